@@ -1,0 +1,1 @@
+"""Model inference on untrusted machines, with a certificate for every answer."""
