@@ -1,0 +1,71 @@
+"""Configuration of the log's clients and members."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from venire.transport.dialing import parse_address
+from venire.transport.tls import TlsFiles
+
+LogBackend = Literal["etcd", "embedded"]
+_Duration = Annotated[float, msgspec.Meta(gt=0)]
+
+
+class LogClientConfig(msgspec.Struct, frozen=True):
+    backend: LogBackend
+    # The client address (host:port) of every member.
+    addresses: tuple[str, ...]
+    # An operation raises LogUnavailableError after this time.
+    operation_timeout_s: _Duration = 2.0
+    # etcd only: the shortest time after which an unanswered call is also sent to another member.
+    # It should exceed two round trips between members.
+    attempt_timeout_s: _Duration = 0.1
+
+    def __post_init__(self) -> None:
+        if not self.addresses:
+            raise ValueError("addresses must list at least one log member")
+        if self.backend == "embedded" and len(self.addresses) > 1:
+            raise ValueError(f"the embedded log has one member, got addresses={self.addresses}")
+        for address in self.addresses:
+            parse_address(address)
+
+
+class LogPeer(msgspec.Struct, frozen=True):
+    """How the other members reach an etcd member. Its certificate must list the peer host."""
+
+    name: str
+    client_address: str
+    peer_address: str
+
+    def __post_init__(self) -> None:
+        parse_address(self.client_address)
+        parse_address(self.peer_address)
+
+
+class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
+    backend: LogBackend
+    name: str
+    # The IP address and port on which clients are accepted.
+    listen_address: str
+    data_directory: Path
+    # Holds the fencing state. It must be outside `data_directory` and never restored from a copy.
+    state_directory: Path
+    tls: TlsFiles
+    # Appends fail while the database is larger than this.
+    quota_size_bytes: Annotated[int, msgspec.Meta(ge=1 << 20)] = 8 << 30
+
+    # The remaining fields apply to etcd only. `members` includes this member.
+    members: tuple[LogPeer, ...] = ()
+    # The IP address and port on which peers are accepted. Default: this member's `peer_address`.
+    peer_listen_address: str | None = None
+    # At least ten round trips between members, and equal on all of them.
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 300
+
+    def __post_init__(self) -> None:
+        parse_address(self.listen_address)
+        if self.state_directory.is_relative_to(self.data_directory):
+            raise ValueError("state_directory must be outside data_directory")
+        names = [member.name for member in self.members]
+        if self.backend == "etcd" and (self.name not in names or len(set(names)) < len(names)):
+            raise ValueError(f"members must have distinct names that include {self.name!r}")

@@ -1,0 +1,92 @@
+"""Outgoing connections that are re-established when they fail."""
+
+import asyncio
+import logging
+import random
+import re
+import socket
+import ssl
+from collections.abc import Callable
+from typing import Final
+
+from venire.errors import VenireError
+from venire.transport.framing import FrameConnection
+
+logger = logging.getLogger(__name__)
+
+# A peer that lost power sends no reset. These options end such a connection after about 10 s.
+# Each applies only on the platforms that define it.
+_TCP_TIMEOUT_OPTIONS: Final = {
+    "TCP_KEEPIDLE": 5,
+    "TCP_KEEPINTVL": 1,
+    "TCP_KEEPCNT": 5,
+    "TCP_USER_TIMEOUT": 10_000,
+}
+
+
+class AddressError(VenireError, ValueError):
+    """An address does not have the form host:port."""
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split "host:port" or "[IPv6 address]:port"."""
+    match = re.fullmatch(r"(?:([\w.-]+)|\[([0-9a-fA-F:.]+)\]):(\d{1,5})", address, re.ASCII)
+    if match is None or int(match[3]) > 65535:
+        raise AddressError(f"{address=} must have the form host:port, with a port up to 65535")
+    return match[1] or match[2], int(match[3])
+
+
+def enable_keepalive(transport: asyncio.BaseTransport) -> None:
+    """Make the kernel end the connection if the peer's machine stops responding."""
+    connection_socket = transport.get_extra_info("socket")
+    connection_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_TIMEOUT_OPTIONS.items():
+        if hasattr(socket, name):
+            connection_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+async def maintain_connection(
+    address: str,
+    create_connection: Callable[[], FrameConnection],
+    *,
+    ssl_context: ssl.SSLContext,
+    server_hostname: str,
+    min_backoff_s: float,
+    max_backoff_s: float,
+    connect_timeout_s: float = 10.0,
+) -> None:
+    """Keep one connection to `address` until cancelled. Each attempt calls `create_connection`.
+
+    The back-off is reset only by a connection that outlives `max_backoff_s`, so a server that
+    accepts and then rejects this peer is not redialed at the highest rate.
+    """
+    host, port = parse_address(address)
+    loop = asyncio.get_running_loop()
+    backoff_s = min_backoff_s
+    last_failure = None
+    while True:
+        connection = create_connection()
+        try:
+            async with asyncio.timeout(connect_timeout_s):
+                await loop.create_connection(
+                    lambda connection=connection: connection,  # type: ignore[misc]
+                    host,
+                    port,
+                    ssl=ssl_context,
+                    server_hostname=server_hostname,
+                )
+            if connection.is_open:
+                enable_keepalive(connection.transport)
+            last_failure = None
+            connected_s = loop.time()
+            await connection.wait_closed()
+            if loop.time() - connected_s > max_backoff_s:
+                backoff_s = min_backoff_s
+        except OSError as error:
+            if repr(error) != last_failure:
+                last_failure = repr(error)
+                logger.info("cannot connect", extra={"address": address, "error": last_failure})
+        finally:
+            connection.close()
+        await asyncio.sleep(random.uniform(backoff_s / 2, backoff_s))
+        backoff_s = min(2 * backoff_s, max_backoff_s)
