@@ -1,0 +1,1 @@
+"""The deterministic state machine that turns log entries into round headers."""

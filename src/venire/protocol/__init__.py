@@ -1,0 +1,1 @@
+"""Pure protocol definitions and the offline verifier. Nothing here performs I/O."""

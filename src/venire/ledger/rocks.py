@@ -1,0 +1,110 @@
+"""The on-disk key-value store."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final, cast
+
+from rocksdict import (
+    BlockBasedOptions,
+    Cache,
+    Checkpoint,
+    DBCompressionType,
+    Options,
+    Rdict,
+    WriteBatch,
+)
+
+from venire.errors import VenireError
+from venire.ledger.schema import STORE_VERSION
+
+_VERSION_KEY: Final = b"\x00version"
+_MEBIBYTE: Final = 1024 * 1024
+
+
+class StoreError(VenireError):
+    """The store cannot be opened or written. The replica stops rather than acknowledge."""
+
+
+def _build_options() -> Options:
+    table_options = BlockBasedOptions()
+    # Every new request looks up a key that is absent.
+    table_options.set_bloom_filter(10, False)
+    # With indexes and filters inside the cache, memory does not grow with the store.
+    table_options.set_block_cache(Cache(128 * _MEBIBYTE))
+    table_options.set_cache_index_and_filter_blocks(True)
+    table_options.set_pin_l0_filter_and_index_blocks_in_cache(True)
+    options = Options(raw_mode=True)
+    options.set_block_based_table_factory(table_options)
+    # Hashes, signatures and ciphertexts do not compress.
+    options.set_compression_type(DBCompressionType.none())
+    options.set_write_buffer_size(32 * _MEBIBYTE)
+    options.set_max_write_buffer_number(4)
+    options.set_max_background_jobs(2)
+    # Incremental write-back keeps a flush from delaying the fsync calls of other processes.
+    options.set_bytes_per_sync(_MEBIBYTE)
+    options.set_wal_bytes_per_sync(_MEBIBYTE)
+    options.set_max_open_files(512)
+    options.set_keep_log_file_num(2)
+    options.set_max_log_file_size(4 * _MEBIBYTE)
+    return options
+
+
+class RocksStore:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with self._translate_errors():
+            self._database = Rdict(str(directory), _build_options())
+        stored_version = self.get(_VERSION_KEY)
+        if stored_version is None:
+            self.write({_VERSION_KEY: STORE_VERSION.to_bytes(4)})
+        elif (version := int.from_bytes(stored_version)) != STORE_VERSION:
+            raise StoreError(f"the store in {directory} has {version=}, expected {STORE_VERSION}")
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:  # rocksdict raises no narrower type.
+            raise StoreError(f"the store in {self._directory} failed: {error}") from error
+
+    def get(self, key: bytes) -> bytes | None:
+        return cast("bytes | None", self._database.get(key))
+
+    def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        iterator = self._database.iter()
+        iterator.seek(start)
+        while iterator.valid() and (key := iterator.key()) < stop:
+            yield key, iterator.value()
+            iterator.next()
+        with self._translate_errors():
+            iterator.status()
+
+    def write(self, changes: Mapping[bytes, bytes | None]) -> None:
+        batch = WriteBatch(raw_mode=True)
+        for key, value in changes.items():
+            if value is None:
+                batch.delete(key)
+            else:
+                batch.put(key, value)
+        with self._translate_errors():
+            self._database.write(batch)
+
+    def delete_range(self, start: bytes, stop: bytes) -> None:
+        with self._translate_errors():
+            self._database.delete_range(start, stop)
+
+    def sync(self) -> None:
+        """Make every earlier write durable."""
+        with self._translate_errors():
+            self._database.flush_wal(True)
+
+    def create_snapshot(self, output_directory: Path) -> None:
+        """Write a consistent copy, of hard links if it is on the same file system."""
+        with self._translate_errors():
+            Checkpoint(self._database).create_checkpoint(str(output_directory))
+
+    def close(self) -> None:
+        with self._translate_errors():
+            self._database.close()

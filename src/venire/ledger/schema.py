@@ -1,0 +1,125 @@
+"""Everything that a replica stores. A change to a row or a prefix needs a new STORE_VERSION."""
+
+from typing import Final, Literal
+
+from msgspec import Struct
+
+from venire.ledger.store import KeyValueStore, ResidentTable, Table, WriteBuffer
+from venire.protocol.entries import ChangePolicy, ClockReading, LoggedEntry, PublicRound
+from venire.protocol.epochs import EpochRecord
+from venire.protocol.header import Header
+
+STORE_VERSION: Final = 1
+
+
+class _Row(Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class PendingRequest(_Row, frozen=True):
+    input_commitment: bytes
+    accept_position: int
+    accept_index: int
+    model_id: bytes
+    deadline_ms: int
+    gateway: str
+
+
+class Outcome(_Row, frozen=True):
+    input_commitment: bytes
+    accept_position: int
+    accept_index: int
+    round: int
+    outcome_index: int
+    settle_position: int | None  # None for a refusal.
+    leaf_index: int
+
+
+class CommitLocation(_Row, frozen=True):
+    round: int
+    commitment_index: int
+    expiry_ms: int
+
+
+class Round(_Row, frozen=True):
+    header: Header
+    commitments: tuple[bytes, ...]
+    outcome_leaves: tuple[bytes, ...]
+
+
+class Member(_Row, frozen=True):
+    return_time_ms: int = 0  # The member is suspended until this log time.
+    suspension_count: int = 0
+    is_banned: bool = False
+    # The latest absence report that no second gateway has confirmed.
+    reporter: str = ""
+    report_time_ms: int = 0
+
+
+class Departure(_Row, frozen=True):
+    reason: Literal["left", "revoked", "evicted"]
+    position: int
+
+
+class Counters(Struct, kw_only=True):
+    """The state that is neither in the latest header nor in a table."""
+
+    round: int = 0
+    round_tokens: int = 0
+    commits_this_second: int = 0
+    commit_count: int = 0
+    certified_count: int = 0
+    refused_count: int = 0
+    eviction_count: int = 0
+    start_time_ms: int = 0
+    next_epoch_time_ms: int = 0
+    peak_member_count: int = 0
+    reference_size: int
+    # The latest valid change, which is in force from the next epoch.
+    policy_change: ChangePolicy | None = None
+
+
+class Tables:
+    def __init__(self, store: KeyValueStore) -> None:
+        self.buffer = buffer = WriteBuffer(store)
+        # A signer learns a round's signature while a later round is open.
+        self._signature_buffer = WriteBuffer(store)
+        # Single rows under key 0.
+        self.counters = Table(buffer, b"c", Counters)
+        self.signed_round = Table(self._signature_buffer, b"z", int)
+        # By round number. Round 0 is derived from the genesis file and has no signature.
+        self.rounds = Table(buffer, b"r", Round)
+        self.signatures = Table(self._signature_buffer, b"s", bytes)
+        # By log position.
+        self.entries = Table(buffer, b"e", LoggedEntry)
+        self.payloads = Table(buffer, b"y", bytes)
+        self.settled_commits = Table(buffer, b"t", CommitLocation)
+        # By request key.
+        self.pending = ResidentTable(Table(buffer, b"p", PendingRequest))
+        self.outcomes = Table(buffer, b"o", Outcome)
+        # By commitment.
+        self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
+        # By clock key.
+        self.clocks = ResidentTable(Table(buffer, b"w", ClockReading))
+        # By node key.
+        self.members = ResidentTable(Table(buffer, b"m", Member))
+        self.departures = Table(buffer, b"d", Departure)
+        # By invite key: the key of the node that used it, or no bytes if it is revoked.
+        self.spent_invites = Table(buffer, b"i", bytes)
+        # By epoch number.
+        self.epochs = Table(buffer, b"h", EpochRecord)
+        # By eviction index: the log position of the proof.
+        self.evictions = Table(buffer, b"v", int)
+
+    def write_signature(self, round_number: int, signature: bytes) -> None:
+        """Store the signature of the flushed round that follows the signed round."""
+        self.signatures[round_number] = signature
+        self.signed_round[0] = round_number
+        self._signature_buffer.flush()
+
+    def read_public_round(self, round_number: int) -> PublicRound:
+        """Return a round between 1 and the signed round."""
+        header = self.rounds[round_number].header
+        first_position = self.rounds[round_number - 1].header.log_position + 1
+        rows = self.entries.scan(range(first_position, header.log_position + 1))
+        return PublicRound(header, self.signatures[round_number], tuple(row for _, row in rows))

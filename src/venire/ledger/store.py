@@ -1,0 +1,85 @@
+"""Typed tables over a key-value store, with writes buffered until a round is complete."""
+
+from collections.abc import Iterator, Mapping
+from typing import Generic, Protocol, TypeVar
+
+import msgspec
+
+Row = TypeVar("Row")
+
+
+class KeyValueStore(Protocol):
+    def get(self, key: bytes) -> bytes | None: ...
+
+    def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the items with `start <= key < stop` in key order."""
+
+    def write(self, changes: Mapping[bytes, bytes | None]) -> None:
+        """Apply `changes` atomically and in order with earlier writes. None deletes a key."""
+
+
+class WriteBuffer:
+    def __init__(self, store: KeyValueStore) -> None:
+        self.store = store
+        self.changes: dict[bytes, bytes | None] = {}
+
+    def flush(self) -> None:
+        self.store.write(self.changes)
+        self.changes.clear()
+
+
+class Table(Generic[Row]):
+    """Rows of one type under a one-byte key prefix. Integer keys sort numerically."""
+
+    def __init__(self, buffer: WriteBuffer, prefix: bytes, row_type: type[Row]) -> None:
+        self._store = buffer.store
+        self._changes = buffer.changes
+        self._prefix = prefix
+        self._encode = msgspec.msgpack.Encoder().encode
+        self._decode = msgspec.msgpack.Decoder(row_type).decode
+
+    def encode_key(self, key: bytes | int) -> bytes:
+        return self._prefix + (key if isinstance(key, bytes) else key.to_bytes(8))
+
+    def get(self, key: bytes | int) -> Row | None:
+        full_key = self.encode_key(key)
+        data = self._changes[full_key] if full_key in self._changes else self._store.get(full_key)
+        return None if data is None else self._decode(data)
+
+    def __getitem__(self, key: bytes | int) -> Row:
+        row = self.get(key)
+        if row is None:
+            raise KeyError(self.encode_key(key))
+        return row
+
+    def __setitem__(self, key: bytes | int, row: Row) -> None:
+        self._changes[self.encode_key(key)] = self._encode(row)
+
+    def __delitem__(self, key: bytes | int) -> None:
+        self._changes[self.encode_key(key)] = None
+
+    def scan(self, numbers: range | None = None) -> Iterator[tuple[bytes, Row]]:
+        """Yield flushed rows in key order: those with a key in `numbers`, or all of them."""
+        start, stop = self._prefix, bytes([self._prefix[0] + 1])
+        if numbers is not None:
+            start, stop = self.encode_key(numbers.start), self.encode_key(numbers.stop)
+        for key, data in self._store.scan(start, stop):
+            yield key[1:], self._decode(data)
+
+
+class ResidentTable(Generic[Row]):
+    """A table of bounded size that is also held in memory. `rows` is read-only for callers.
+
+    The order of `rows` differs after a restart, so no header may depend on it.
+    """
+
+    def __init__(self, table: Table[Row]) -> None:
+        self._table = table
+        self.rows = dict(table.scan())
+
+    def __setitem__(self, key: bytes, row: Row) -> None:
+        self._table[key] = self.rows[key] = row
+
+    def pop(self, key: bytes) -> Row:
+        del self._table[key]
+        return self.rows.pop(key)

@@ -1,0 +1,133 @@
+"""Decides whether an entry is valid in a ledger's present state.
+
+State conditions are checked here. Signature checks are returned as values, so that a signer can
+run them in other processes while it applies earlier entries.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from venire.ledger.ledger import Ledger
+from venire.protocol import bls, entries
+from venire.protocol.authorization import verify_entry_signatures
+from venire.protocol.errors import VerificationError
+from venire.protocol.evidence import resolve_statements
+from venire.protocol.header import SignedHeader
+from venire.protocol.policy import Policy
+from venire.protocol.requests import build_input_tree
+
+
+class SignatureCheck(NamedTuple):
+    """A call of a pure function. Equal checks have equal results."""
+
+    function: Callable[..., bool]
+    arguments: tuple[Any, ...]
+
+
+def is_valid_entry(ledger: Ledger, entry: entries.Entry) -> bool:
+    checks = list_signature_checks(ledger, entry)
+    return checks is not None and all(function(*arguments) for function, arguments in checks)
+
+
+def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[SignatureCheck] | None:
+    """Return the checks that `entry` must pass, or None if it is invalid whatever they give."""
+    membership, policy = ledger.membership, ledger.membership.epoch.policy
+    match entry:
+        case entries.Settle():
+            return _list_settle_checks(ledger, entry)
+        case entries.Accept() | entries.Sync():
+            return []
+        case entries.Commit():
+            return [] if _can_commit(ledger, entry) else None
+        case entries.ReportAbsence() | entries.Ban():
+            return [] if any(spec.name == entry.gateway for spec in policy.gateways) else None
+        case entries.Malformed():
+            return None
+        case entries.Tick():
+            is_allowed = _is_new_reading(ledger, entry)
+        case entries.Join():
+            is_allowed = membership.can_join(entry, ledger.time_ms)
+        case entries.Leave():
+            is_allowed = entry.public_key in membership.members
+        case entries.Revoke():
+            is_allowed = ledger.tables.spent_invites.get(entry.invite_key) != b""
+        case entries.Evict():
+            is_allowed = membership.can_evict(entry.public_key) and _is_contradicted(ledger, entry)
+        case entries.ChangePolicy():
+            is_allowed = find_policy_error(ledger, entry.policy) is None
+    arguments = (entry, ledger.network_id, ledger.genesis.operator_key)
+    return [SignatureCheck(verify_entry_signatures, arguments)] if is_allowed else None
+
+
+def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
+    latest = ledger.membership.get_latest_policy()
+    pruned_round = policy.pruned_round
+    if policy.sequence != latest.sequence + 1:
+        return f"the policy has sequence={policy.sequence}, expected {latest.sequence + 1}"
+    if not latest.pruned_round <= pruned_round <= ledger.header.round:
+        return f"{pruned_round=} must be between {latest.pruned_round} and {ledger.header.round}"
+    position = ledger.tables.rounds[pruned_round].header.log_position
+    if any(row.accept_position <= position for row in ledger.tables.pending.rows.values()):
+        return f"{pruned_round=} would delete the text of a pending request"
+    return None
+
+
+def _can_commit(ledger: Ledger, entry: entries.Commit) -> bool:
+    return (
+        ledger.membership.can_draw()
+        and entry.commitment not in ledger.tables.open_commits.rows
+        and ledger.counters.commits_this_second
+        < ledger.membership.epoch.policy.max_commits_per_second
+    )
+
+
+def _is_new_reading(ledger: Ledger, entry: entries.Tick) -> bool:
+    signers = ledger.membership.epoch.policy.signers
+    new, old = entry.reading, ledger.tables.clocks.rows.get(entry.clock_key)
+    return any(signer.clock_key == entry.clock_key for signer in signers) and (
+        old is None or (new.round, new.time_ms) > (old.round, old.time_ms)
+    )
+
+
+def _is_contradicted(ledger: Ledger, entry: entries.Evict) -> bool:
+    logged = ledger.tables.entries.get(entry.settle_position)
+    return (
+        logged is not None
+        and logged.is_valid
+        and isinstance(logged.entry, entries.Settle)
+        and logged.entry.evidence.contradicts(entry.execution)
+    )
+
+
+def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[SignatureCheck] | None:
+    evidence = entry.evidence
+    location = ledger.tables.open_commits.rows.get(evidence.compute_commitment())
+    if (
+        location is None
+        or location.round > ledger.header.round
+        or location.expiry_ms < ledger.time_ms
+        or evidence.model_id not in ledger.membership.epoch.manifests
+    ):
+        return None
+    header = ledger.tables.rounds[location.round].header
+    epoch = ledger.epochs.get_epoch(header.epoch)
+    try:
+        statements = resolve_statements(evidence, SignedHeader(header, entry.randomness), epoch)
+    except VerificationError:
+        return None
+    checks = [
+        SignatureCheck(bls.verify_statements, (statements.committees,)),
+        SignatureCheck(_verify_opening, (entry, statements.workers)),
+    ]
+    # A stored signature was verified when it arrived, so skipping it changes no verdict.
+    if ledger.tables.signatures.get(header.round) != entry.randomness:
+        arguments = (ledger.genesis.beacon_key, header.compute_hash(), entry.randomness)
+        checks.append(SignatureCheck(bls.verify_signature, arguments))
+    return checks
+
+
+def _verify_opening(entry: entries.Settle, workers: tuple[bls.Statement, ...]) -> bool:
+    tree = build_input_tree(
+        request_keys=entry.request_keys, input_commitments=entry.input_commitments
+    )
+    return tree.root == entry.evidence.roots[0] and bls.verify_statements(workers)

@@ -1,0 +1,147 @@
+"""BLS12-381 signatures in G1 with public keys in G2. No other module imports a curve library.
+
+blst handles every secret, key and verification. arkworks only converts and adds uncompressed
+votes, and blst checks the sum.
+"""
+
+import secrets
+from collections.abc import Iterable, Sequence
+from functools import lru_cache, reduce
+from operator import add, mul
+from typing import Annotated, Final, TypeAlias
+
+from msgspec import Meta
+from py_arkworks_bls12381 import G1Point, G2Point
+from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
+
+from venire.protocol.errors import InvalidPointError
+
+GROUP_ORDER: Final = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
+SIGNATURE_DOMAIN: Final = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+POSSESSION_DOMAIN: Final = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+
+PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
+Signature: TypeAlias = Annotated[bytes, Meta(min_length=48, max_length=48)]
+UncompressedSignature: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
+# The keys that all signed one message, the message, and the sum of their signatures.
+Statement: TypeAlias = tuple[Sequence[bytes], bytes, bytes]
+
+_GENERATOR: Final = BlstP2Element.uncompress(G2Point().to_compressed_bytes())
+_G1_INFINITY: Final = BlstP1Element()
+_G2_INFINITY: Final = BlstP2Element()
+
+
+@lru_cache(maxsize=2**17)
+def _decode_key(public_key: bytes) -> BlstP2Element:
+    try:
+        point = BlstP2Element.uncompress(public_key)
+    except ValueError as error:
+        raise InvalidPointError(f"public key is not a point of G2: {error}") from error
+    if point == _G2_INFINITY:
+        raise InvalidPointError("public key is the point at infinity")
+    return point
+
+
+def _decode_signature(signature: bytes) -> BlstP1Element:
+    try:
+        return BlstP1Element.uncompress(signature)
+    except ValueError as error:
+        raise InvalidPointError(f"signature is not a point of G1: {error}") from error
+
+
+def _sum_keys(public_keys: Iterable[bytes]) -> BlstP2Element:
+    total = sum(map(_decode_key, public_keys), _G2_INFINITY)
+    if total == _G2_INFINITY:
+        raise InvalidPointError("public keys sum to the point at infinity")
+    return total
+
+
+def generate_secret_key() -> int:
+    return 1 + secrets.randbelow(GROUP_ORDER - 1)
+
+
+def derive_public_key(secret_key: int) -> bytes:
+    return bytes(_GENERATOR.scalar_mul(secret_key).compress())
+
+
+def preload_keys(public_keys: Iterable[bytes]) -> None:
+    """Decompress valid `public_keys` into this process's cache before they are needed."""
+    for public_key in public_keys:
+        _decode_key(public_key)
+
+
+def sign_message(secret_key: int, message: bytes, domain: bytes = SIGNATURE_DOMAIN) -> bytes:
+    return bytes(BlstP1Element.hash_to_group(message, domain).scalar_mul(secret_key).compress())
+
+
+def verify_statements(statements: Sequence[Statement], domain: bytes = SIGNATURE_DOMAIN) -> bool:
+    """Return whether every key signed its statement's message.
+
+    Each key needs a verified proof of possession. Only the sum of the signatures is checked, so
+    with several statements one signature is not unique and must not be used as randomness.
+    """
+    try:
+        total = reduce(add, (_decode_signature(signature) for _, _, signature in statements))
+        loops = [
+            miller_loop(BlstP1Element.hash_to_group(message, domain), _sum_keys(public_keys))
+            for public_keys, message, _ in statements
+        ]
+    except InvalidPointError:
+        return False
+    return bool(final_verify(miller_loop(total, _GENERATOR), reduce(mul, loops)))
+
+
+def verify_signature(
+    public_key: bytes, message: bytes, signature: bytes, domain: bytes = SIGNATURE_DOMAIN
+) -> bool:
+    return verify_statements([((public_key,), message, signature)], domain)
+
+
+def verify_each_signature(public_key: bytes, pairs: Sequence[tuple[bytes, bytes]]) -> bool:
+    """Return whether each (message, signature) in `pairs` is valid, using two pairings in all."""
+    message_total = signature_total = _G1_INFINITY
+    try:
+        for message, signature in pairs:
+            # Random weights prevent errors in two signatures from cancelling.
+            weight = secrets.randbits(128)
+            point = BlstP1Element.hash_to_group(message, SIGNATURE_DOMAIN)
+            message_total += point.scalar_mul(weight)
+            signature_total += _decode_signature(signature).scalar_mul(weight)
+        message_loop = miller_loop(message_total, _decode_key(public_key))
+    except InvalidPointError:
+        return False
+    return bool(final_verify(miller_loop(signature_total, _GENERATOR), message_loop))
+
+
+def prove_possession(secret_key: int) -> bytes:
+    return sign_message(secret_key, derive_public_key(secret_key), POSSESSION_DOMAIN)
+
+
+def verify_possession(public_key: bytes, proof: bytes) -> bool:
+    return verify_signature(public_key, public_key, proof, POSSESSION_DOMAIN)
+
+
+def uncompress_signature(signature: bytes) -> bytes:
+    """Return the affine coordinates of a signature that this process made."""
+    return G1Point.from_compressed_bytes_unchecked(signature).to_xy_bytes_be()
+
+
+def aggregate_signatures(uncompressed_signatures: Iterable[bytes]) -> bytes:
+    """Return the compressed sum, which is unverified."""
+    try:
+        points = map(G1Point.from_xy_bytes_unchecked_be, uncompressed_signatures)
+        return sum(points, G1Point.identity()).to_compressed_bytes()
+    except ValueError as error:
+        raise InvalidPointError(f"signature is not on the curve: {error}") from error
+
+
+def combine_signatures(terms: Iterable[tuple[bytes, int]]) -> bytes:
+    """Return the linear combination of (signature, coefficient) `terms`."""
+    points = (_decode_signature(signature).scalar_mul(factor) for signature, factor in terms)
+    return bytes(reduce(add, points).compress())
+
+
+def combine_keys(terms: Iterable[tuple[bytes, int]]) -> bytes:
+    """Return the linear combination of (public key, coefficient) `terms`."""
+    points = (_decode_key(public_key).scalar_mul(factor) for public_key, factor in terms)
+    return bytes(reduce(add, points).compress())

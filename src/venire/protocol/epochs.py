@@ -1,0 +1,76 @@
+"""The roster and policy of each epoch, rebuilt from published differences."""
+
+from collections.abc import Callable, Iterable
+from typing import Final
+
+from venire.protocol import bls
+from venire.protocol.encoding import Record, Uint, hash_fields
+from venire.protocol.errors import MissingEpochError
+from venire.protocol.policy import Policy
+
+# The record of an epoch whose number is a multiple of this lists the whole roster and the
+# policy, which bounds the records needed to rebuild any epoch.
+CHECKPOINT_INTERVAL: Final = 256
+_CACHED_EPOCH_COUNT: Final = 512
+
+
+class EpochRecord(Record, frozen=True):
+    epoch: Uint
+    added_keys: tuple[bls.PublicKey, ...]
+    removed_keys: tuple[bls.PublicKey, ...]
+    policy: Policy | None  # None if unchanged
+
+
+class Epoch:
+    def __init__(self, number: int, public_keys: Iterable[bytes], policy: Policy) -> None:
+        self.number = number
+        self.roster = tuple(sorted(public_keys))
+        self.roster_root = hash_fields("roster", b"".join(self.roster))
+        self.policy = policy
+        self.policy_hash = policy.compute_hash()
+        self.manifests = {manifest.compute_model_id(): manifest for manifest in policy.models}
+
+    def build_record(self, previous: "Epoch | None") -> EpochRecord:
+        if previous is None or self.number % CHECKPOINT_INTERVAL == 0:
+            return EpochRecord(self.number, self.roster, (), self.policy)
+        keys, previous_keys = set(self.roster), set(previous.roster)
+        return EpochRecord(
+            self.number,
+            added_keys=tuple(sorted(keys - previous_keys)),
+            removed_keys=tuple(sorted(previous_keys - keys)),
+            policy=None if self.policy == previous.policy else self.policy,
+        )
+
+
+class EpochHistory:
+    """Rebuilds epochs on demand. The caller compares each with a signed header before use."""
+
+    def __init__(self, load_record: Callable[[int], EpochRecord | None]) -> None:
+        self._load_record = load_record
+        self._epochs: dict[int, Epoch] = {}
+
+    def get_epoch(self, number: int) -> Epoch:
+        """Raise MissingEpochError with the first record that `load_record` lacks."""
+        if number not in self._epochs:
+            self._epochs[number] = self._build_epoch(number)
+            if len(self._epochs) > _CACHED_EPOCH_COUNT:
+                del self._epochs[next(iter(self._epochs))]
+        return self._epochs[number]
+
+    def _build_epoch(self, number: int) -> Epoch:
+        numbers = range(number - number % CHECKPOINT_INTERVAL, number + 1)
+        base = next(filter(None, map(self._epochs.get, reversed(numbers))), None)
+        # A dict keeps the keys almost sorted, so that sorting them again takes linear time.
+        keys = dict.fromkeys(base.roster if base else ())
+        policy = base.policy if base else None
+        for record_number in range(base.number + 1, number + 1) if base else numbers:
+            record = self._load_record(record_number)
+            if record is None:
+                raise MissingEpochError(record_number)
+            for public_key in record.removed_keys:
+                keys.pop(public_key, None)
+            keys.update(dict.fromkeys(record.added_keys))
+            policy = record.policy or policy
+        if policy is None:
+            raise MissingEpochError(numbers.start)
+        return Epoch(number, keys, policy)

@@ -1,0 +1,31 @@
+"""Errors that untrusted protocol data can cause."""
+
+from venire.errors import VenireError
+
+
+class InvalidPointError(VenireError):
+    """Bytes do not encode a usable BLS12-381 public key or signature."""
+
+
+class VerificationError(VenireError):
+    """An answer, a refusal or the public data behind it does not verify."""
+
+
+class MissingEpochError(VerificationError):
+    """The available public log lacks an epoch that verification needs."""
+
+    def __init__(self, epoch: int) -> None:
+        super().__init__(f"the public log has no roster for {epoch=}; export the log again")
+        self.epoch = epoch
+
+
+class InsufficientQuorumError(VerificationError):
+    """The signers of a segment are not a quorum of its committee."""
+
+    def __init__(self, *, segment_index: int, signer_count: int, skipped_count: int) -> None:
+        super().__init__(
+            f"the bitmap of {segment_index=} is no quorum: {signer_count=}, {skipped_count=}"
+        )
+        self.segment_index = segment_index
+        self.signer_count = signer_count
+        self.skipped_count = skipped_count

@@ -1,0 +1,33 @@
+"""The round header: the message of the beacon."""
+
+from venire.protocol import bls
+from venire.protocol.encoding import Hash, Record, Uint, hash_fields
+from venire.protocol.quorum import QuorumRule, get_quorum_rule
+
+
+class Header(Record, frozen=True, kw_only=True):
+    network_id: Hash
+    round: Uint
+    previous_hash: Hash
+    log_position: Uint
+    log_hash: Hash
+    time_ms: Uint
+    epoch: Uint
+    roster_root: Hash
+    roster_size: Uint
+    dishonest_count: Uint
+    policy_hash: Hash
+    commitments_root: Hash
+    outcomes_root: Hash
+
+    def compute_hash(self) -> bytes:
+        return hash_fields("header", self)
+
+    def get_quorum_rule(self) -> QuorumRule:
+        return get_quorum_rule(roster_size=self.roster_size, dishonest_count=self.dishonest_count)
+
+
+class SignedHeader(Record, frozen=True):
+    header: Header
+    # The threshold signature of the header's hash, which is the round's randomness.
+    signature: bls.Signature

@@ -1,0 +1,28 @@
+"""Constants that every participant must agree on."""
+
+from typing import Final
+
+SEGMENT_COUNT: Final = 6
+
+# One committee is captured with probability at most 2**-SECURITY_BITS. At
+# MAX_DRAWS_PER_SECOND that is 8.2e-7 expected captures a year.
+SECURITY_BITS: Final = 60
+MAX_DRAWS_PER_SECOND: Final = 30_000
+MAX_COMMITS_PER_SECOND: Final = MAX_DRAWS_PER_SECOND // SEGMENT_COUNT
+# Without this cap, any `dishonest_count + 1` keys would be a quorum of every committee.
+MAX_COMMITTEE_SIZE: Final = 512
+# One node in DISHONEST_DIVISOR is assumed to be dishonest.
+DISHONEST_DIVISOR: Final = 5
+# Corrupting a chosen committee member is assumed to take longer than this.
+SETTLE_WINDOW_MS: Final = 30_000
+
+# A gateway answers a request that exceeds one of these with a 4xx status.
+MAX_TEXT_SIZE_BYTES: Final = 64 * 1024
+MAX_REQUEST_ID_SIZE_BYTES: Final = 256
+DEFAULT_DEADLINE_MS: Final = 10_000
+MAX_DEADLINE_MS: Final = 3_600_000
+
+# Requests per task, `Accept` entry and `Settle` entry.
+MAX_BATCH_SIZE: Final = 256
+# Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
+MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024

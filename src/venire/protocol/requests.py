@@ -1,0 +1,63 @@
+"""The hashes that identify a request, its activations and its outcome."""
+
+from collections.abc import Sequence
+from hashlib import sha256
+from typing import Final
+
+from venire.protocol.encoding import encode_tag, hash_fields
+from venire.protocol.merkle import MerkleTree
+
+TENANT_ID_SIZE_BYTES: Final = 16
+
+# Leaves are hashed about 500 times per request. All their fields but the last have a fixed
+# size, so they omit length prefixes.
+_INPUT_TAG: Final = encode_tag("input")
+_ACTIVATION_TAG: Final = encode_tag("activation")
+_CERTIFIED_TAG: Final = encode_tag("certified")
+_REFUSED_TAG: Final = encode_tag("refused")
+
+
+def compute_request_key(tenant_id: bytes, request_id: str) -> bytes:
+    return hash_fields("request", tenant_id, request_id)
+
+
+def compute_input_commitment(*, salt: bytes, text: bytes) -> bytes:
+    return hash_fields("text", salt, text)
+
+
+def build_input_tree(
+    *, request_keys: Sequence[bytes], input_commitments: Sequence[bytes]
+) -> MerkleTree:
+    """Return the tree of root 0. The root of a single request is its leaf."""
+    return MerkleTree(
+        [
+            sha256(_INPUT_TAG + request_key + input_commitment).digest()
+            for request_key, input_commitment in zip(request_keys, input_commitments, strict=True)
+        ]
+    )
+
+
+def build_activation_tree(*, keyed_salts: Sequence[bytes], activations: bytes) -> MerkleTree:
+    """Return the tree of one of roots 1 to 6. The root of a single request is its leaf.
+
+    `keyed_salts` holds `request_key + salt` for each request, and `activations` their equally
+    long activations, concatenated.
+    """
+    size = len(activations) // len(keyed_salts)
+    return MerkleTree(
+        [
+            sha256(_ACTIVATION_TAG + keyed_salt + activations[start : start + size]).digest()
+            for keyed_salt, start in zip(keyed_salts, range(0, len(activations), size), strict=True)
+        ]
+    )
+
+
+def compute_certified_leaf(
+    *, request_key: bytes, input_commitment: bytes, evidence_hash: bytes, leaf_index: int
+) -> bytes:
+    fields = request_key + input_commitment + evidence_hash + leaf_index.to_bytes(8)
+    return sha256(_CERTIFIED_TAG + fields).digest()
+
+
+def compute_refused_leaf(*, request_key: bytes, input_commitment: bytes) -> bytes:
+    return sha256(_REFUSED_TAG + request_key + input_commitment).digest()

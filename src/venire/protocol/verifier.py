@@ -1,0 +1,167 @@
+"""The offline verifier. It trusts the genesis file and nothing else."""
+
+from collections.abc import Callable
+from functools import lru_cache
+from typing import Final
+
+from venire.protocol import bls, requests
+from venire.protocol.certificate import (
+    REFUSAL_REASON,
+    Certificate,
+    Inclusion,
+    Output,
+    RefusalReceipt,
+    Reply,
+)
+from venire.protocol.epochs import Epoch, EpochHistory, EpochRecord
+from venire.protocol.errors import VerificationError
+from venire.protocol.evidence import Evidence, compute_commitment_leaf, resolve_statements
+from venire.protocol.header import Header
+from venire.protocol.manifest import ModelManifest, encode_logits
+from venire.protocol.merkle import is_valid_path
+from venire.protocol.policy import Genesis
+from venire.protocol.quorum import compute_dishonest_count
+
+# The answers of a batch share their headers and evidence, which are verified once.
+_CACHED_BATCH_COUNT: Final = 4096
+
+
+class Verifier:
+    def __init__(
+        self, genesis: Genesis, load_epoch_record: Callable[[int], EpochRecord | None]
+    ) -> None:
+        """`load_epoch_record` reads the public log, which is untrusted."""
+        self._beacon_key = genesis.beacon_key
+        self._network_id = genesis.compute_network_id()
+        self._epochs = EpochHistory(load_epoch_record)
+        self._verify_header_once = lru_cache(2 * _CACHED_BATCH_COUNT)(self._verify_header)
+        self._verify_evidence_once = lru_cache(_CACHED_BATCH_COUNT)(self._verify_evidence)
+
+    def verify_reply(self, reply: Reply, *, tenant_id: bytes | None = None) -> None:
+        """Raise VerificationError unless `reply` is a proven outcome of its ID and text.
+
+        The caller compares `reply.request_id` and `reply.text` with what it submitted.
+        """
+        proof = reply.certificate
+        if proof is None:
+            raise VerificationError(f"the reply has status={reply.status!r} and no certificate")
+        if tenant_id is not None and proof.tenant_id != tenant_id:
+            raise VerificationError(
+                f"the certificate is for tenant {proof.tenant_id.hex()}, expected {tenant_id.hex()}"
+            )
+        outcome = proof.outcome
+        self._verify_header_once(outcome.header, outcome.signature)
+        request_key = requests.compute_request_key(proof.tenant_id, reply.request_id)
+        commitment = requests.compute_input_commitment(salt=proof.salt, text=reply.text.encode())
+        if isinstance(proof, RefusalReceipt):
+            if (reply.status, reply.reason, reply.output) != ("refused", REFUSAL_REASON, None):
+                raise VerificationError(
+                    f"a refusal needs status='refused', reason={REFUSAL_REASON!r} and no output"
+                )
+            leaf = requests.compute_refused_leaf(
+                request_key=request_key, input_commitment=commitment
+            )
+        elif reply.status != "certified" or reply.output is None or reply.reason is not None:
+            raise VerificationError("an answer needs status='certified', an output and no reason")
+        else:
+            leaf = self._verify_answer(
+                proof, reply.output, request_key=request_key, input_commitment=commitment
+            )
+        if not is_valid_path(
+            outcome.path, leaf=leaf, leaf_index=outcome.index, root=outcome.header.outcomes_root
+        ):
+            raise VerificationError(
+                f"round {outcome.header.round} has no such outcome for this tenant, request ID, "
+                "text and evidence: the outcome path does not reach outcomes_root"
+            )
+
+    def _verify_answer(
+        self, proof: Certificate, output: Output, *, request_key: bytes, input_commitment: bytes
+    ) -> bytes:
+        """Return the outcome leaf that the answer implies."""
+        manifest, evidence_hash = self._verify_evidence_once(proof.evidence, proof.draw)
+        if proof.outcome.header.round <= proof.draw.header.round:
+            raise VerificationError("the outcome round does not follow the draw round")
+        roots, leaf_index = proof.evidence.roots, proof.leaf_index
+        leaf = requests.build_input_tree(
+            request_keys=[request_key], input_commitments=[input_commitment]
+        ).root
+        if not is_valid_path(proof.input_path, leaf=leaf, leaf_index=leaf_index, root=roots[0]):
+            raise VerificationError(
+                "the tenant, request ID, text or salt is not the certified input: "
+                f"input_path does not reach root 0 from {leaf_index=}"
+            )
+        if len(output.logits) != len(manifest.labels):
+            raise VerificationError(
+                f"the output has {len(output.logits)} logits, expected {len(manifest.labels)}"
+            )
+        leaf = requests.build_activation_tree(
+            keyed_salts=[request_key + proof.salt], activations=encode_logits(output.logits)
+        ).root
+        if not is_valid_path(proof.output_path, leaf=leaf, leaf_index=leaf_index, root=roots[-1]):
+            raise VerificationError(
+                "the logits are not the certified output: output_path does not reach root 6"
+            )
+        expected_label = manifest.select_label(output.logits)
+        if output.label != expected_label:
+            raise VerificationError(
+                f"the label is {output.label!r}, but the logits select {expected_label!r}"
+            )
+        return requests.compute_certified_leaf(
+            request_key=request_key,
+            input_commitment=input_commitment,
+            evidence_hash=evidence_hash,
+            leaf_index=leaf_index,
+        )
+
+    def _verify_header(self, header: Header, signature: bytes) -> None:
+        if header.network_id != self._network_id:
+            raise VerificationError(
+                f"the header is from network {header.network_id.hex()}, "
+                f"but the genesis file is for network {self._network_id.hex()}"
+            )
+        if not bls.verify_signature(self._beacon_key, header.compute_hash(), signature):
+            raise VerificationError(
+                f"the beacon signature does not match the header of round {header.round} "
+                "(its round, log position, time, roster, policy and roots)"
+            )
+
+    def _get_pinned_epoch(self, header: Header) -> Epoch:
+        epoch = self._epochs.get_epoch(header.epoch)
+        if (epoch.roster_root, len(epoch.roster)) != (header.roster_root, header.roster_size):
+            raise VerificationError(
+                f"the public log's roster of epoch {header.epoch} is not the signed roster"
+            )
+        if epoch.policy_hash != header.policy_hash:
+            raise VerificationError(
+                f"the public log's policy of epoch {header.epoch} is not the signed policy"
+            )
+        if header.dishonest_count < compute_dishonest_count(header.roster_size):
+            raise VerificationError(
+                f"dishonest_count={header.dishonest_count} is below a fifth of "
+                f"roster_size={header.roster_size}"
+            )
+        return epoch
+
+    def _verify_evidence(self, evidence: Evidence, draw: Inclusion) -> tuple[ModelManifest, bytes]:
+        self._verify_header_once(draw.header, draw.signature)
+        leaf = compute_commitment_leaf(evidence.compute_commitment())
+        if not is_valid_path(
+            draw.path, leaf=leaf, leaf_index=draw.index, root=draw.header.commitments_root
+        ):
+            raise VerificationError(
+                f"round {draw.header.round} has no commitment to this nonce, model, segment roots "
+                "and worker signatures: the draw path does not reach commitments_root"
+            )
+        epoch = self._get_pinned_epoch(draw.header)
+        statements = resolve_statements(evidence, draw, epoch)
+        for description, group in (
+            ("the worker signature does not match the worker", statements.workers),
+            ("the aggregate signature does not match the committee bitmap", statements.committees),
+        ):
+            if not bls.verify_statements(group):
+                segment_indices = [
+                    index for index, item in enumerate(group) if not bls.verify_statements([item])
+                ]
+                raise VerificationError(f"{description} for {segment_indices=}")
+        return epoch.manifests[evidence.model_id], evidence.compute_hash()
