@@ -1,0 +1,1 @@
+"""The integer-only model: file format, reference arithmetic, tuned engine and training."""

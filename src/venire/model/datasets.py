@@ -1,0 +1,87 @@
+"""Reading of texts and labelled examples from JSON Lines and CSV files."""
+
+import csv
+import itertools
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Final, TypeVar
+
+import msgspec
+
+from venire.errors import VenireError
+
+MAX_LABEL_COUNT: Final = 256
+CSV_DELIMITERS: Final = ",;\t"
+
+
+class DatasetError(VenireError):
+    """A file of texts or examples is malformed."""
+
+
+class TextRecord(msgspec.Struct):
+    text: str
+
+
+class Example(TextRecord):
+    label: str
+
+    def __post_init__(self) -> None:
+        self.label = self.label.strip()
+        if not self.label or not self.text.strip():
+            raise ValueError("`text` and `label` must not be empty")
+
+
+RecordT = TypeVar("RecordT", bound=TextRecord)
+
+
+def read_records(path: Path, record_type: type[RecordT]) -> Iterator[RecordT]:
+    """Yield the records of a UTF-8 file: CSV if it is named .csv or .tsv, otherwise JSON Lines."""
+    parse_lines = _parse_csv if path.suffix.lower() in (".csv", ".tsv") else _parse_json_lines
+    try:
+        with path.open(encoding="utf-8-sig", newline="") as file:
+            yield from parse_lines(file, record_type)
+    except UnicodeDecodeError as error:
+        raise DatasetError(f"{path} is not UTF-8 ({error.reason}): save it as UTF-8") from error
+    except DatasetError as error:
+        raise DatasetError(f"{path}, {error}") from error
+
+
+def collect_labels(examples: Sequence[Example]) -> list[str]:
+    """Return the sorted distinct labels, if a model can have that many."""
+    labels = sorted({example.label for example in examples})
+    if not 2 <= len(labels) <= MAX_LABEL_COUNT:
+        raise DatasetError(
+            f"the examples have {len(labels)} distinct labels, expected 2 to {MAX_LABEL_COUNT}"
+        )
+    return labels
+
+
+def _parse_json_lines(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:
+    decoder = msgspec.json.Decoder(record_type)
+    for line_number, line in enumerate(lines, start=1):
+        if line.strip():
+            try:
+                yield decoder.decode(line)
+            except (msgspec.DecodeError, RecursionError) as error:
+                raise DatasetError(f"line {line_number}: {error}") from error
+
+
+def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:
+    lines, lookahead = itertools.tee(lines)
+    delimiter = max(CSV_DELIMITERS, key=next(filter(str.strip, lookahead), "").count)
+    del lookahead  # Otherwise `tee` buffers the whole file.
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    rows = (row for row in reader if "".join(row).strip())
+    try:
+        columns = [column.strip().lower() for column in next(rows, [])]
+        for field in record_type.__struct_fields__:
+            if columns.count(field) != 1:
+                raise csv.Error(
+                    f"expected a header with one {field!r} column, found {columns!r:.200}"
+                )
+        for row in rows:
+            if len(row) != len(columns):
+                raise csv.Error(f"row has {len(row)} fields, expected {len(columns)}")
+            yield msgspec.convert(dict(zip(columns, row, strict=True)), record_type)
+    except (csv.Error, msgspec.ValidationError) as error:
+        raise DatasetError(f"line {reader.line_num}: {error}") from error

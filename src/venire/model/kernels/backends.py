@@ -1,0 +1,134 @@
+"""The exact dot product and the narrowing of operands, for each instruction set.
+
+A 32-bit word packs `group_size` operands that are consecutive on the reduction axis.
+"""
+
+from collections.abc import Sequence
+from typing import ClassVar, Final
+
+from llvmlite import ir
+from numba.core.registry import cpu_target
+
+from venire.model.kernels.vectors import (
+    INT8,
+    INT16,
+    INT32,
+    LANE_COUNT,
+    VECTOR,
+    VectorBuilder,
+)
+
+
+class Backend(VectorBuilder):
+    """The generic back end, which LLVM lowers for any little-endian CPU."""
+
+    name: ClassVar[str] = "generic"
+    required_features: ClassVar[tuple[str, ...]] = ()
+    group_size: ClassVar[int] = 2
+    # The number of output channels whose accumulators stay in registers.
+    tile_size: ClassVar[int] = 2
+    # Added to signed activations for instructions that multiply unsigned by signed bytes.
+    zero_point: ClassVar[int] = 0
+
+    def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
+        """Return `total` plus, in each lane, the dot product of `group_size` packed operands."""
+        wide_type = ir.VectorType(INT32, 2 * LANE_COUNT)
+        products = self.builder.mul(
+            self.builder.sext(self.cast_lanes(activations, INT16), wide_type),
+            self.builder.sext(self.cast_lanes(weights, INT16), wide_type),
+        )
+        even = self.shuffle_lanes(products, products, range(0, 2 * LANE_COUNT, 2))
+        odd = self.shuffle_lanes(products, products, range(1, 2 * LANE_COUNT, 2))
+        return self.builder.add(total, self.builder.add(even, odd))
+
+    def pack_operands(
+        self, vectors: Sequence[ir.Value], *, rectify: bool, interleave: bool
+    ) -> ir.Value:
+        """Narrow `group_size` vectors into one.
+
+        With `rectify` the values are clamped to [0, 127]; otherwise they are clamped to
+        [-128, 127] and offset by `zero_point`. With `interleave` a word holds the same lane of
+        every vector; otherwise it holds consecutive lanes of one vector.
+        """
+        order = [(index, lane) for index in range(self.group_size) for lane in range(LANE_COUNT)]
+        if interleave:
+            order.sort(key=lambda pair: pair[1])
+        narrowed = self.narrow_vectors(vectors, rectify=rectify)
+        indices = [self.locate_operand(index, lane) for index, lane in order]
+        return self.cast_lanes(self.shuffle_lanes(narrowed, narrowed, indices), INT32)
+
+    def narrow_vectors(self, vectors: Sequence[ir.Value], *, rectify: bool) -> ir.Value:
+        clamped = [self.clamp_vector(vector, 0 if rectify else -128, 127) for vector in vectors]
+        packed_type = ir.VectorType(ir.IntType(32 // self.group_size), LANE_COUNT * self.group_size)
+        return self.builder.trunc(self.concatenate_vectors(clamped), packed_type)
+
+    def locate_operand(self, vector_index: int, lane: int) -> int:
+        """Return the index that `narrow_vectors` gives to `vectors[vector_index][lane]`."""
+        return vector_index * LANE_COUNT + lane
+
+
+class Avx2Backend(Backend):
+    """Uses 16-bit operands, because the 8-bit instruction `vpmaddubsw` saturates."""
+
+    name = "avx2"
+    required_features = ("avx2",)
+    tile_size = 4
+
+    def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
+        def multiply_pairs(left: ir.Value, right: ir.Value) -> ir.Value:
+            operands = self.cast_lanes(left, INT16), self.cast_lanes(right, INT16)
+            return self.call_intrinsic("llvm.x86.avx2.pmadd.wd", left.type, *operands)
+
+        return self.builder.add(total, self.map_registers(multiply_pairs, 8, activations, weights))
+
+
+class ArmDotProductBackend(Backend):
+    name = "arm-dotprod"
+    required_features = ("dotprod",)
+    group_size = 4
+    tile_size = 4
+
+    def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
+        def accumulate_register(part: ir.Value, left: ir.Value, right: ir.Value) -> ir.Value:
+            operands = part, self.cast_lanes(left, INT8), self.cast_lanes(right, INT8)
+            return self.call_intrinsic("llvm.aarch64.neon.sdot.v4i32.v16i8", part.type, *operands)
+
+        return self.map_registers(accumulate_register, 4, total, activations, weights)
+
+
+class Avx512VnniBackend(Backend):
+    name = "avx512-vnni"
+    required_features = ("avx512vnni", "avx512bw")
+    group_size = 4
+    tile_size = 16
+    zero_point = 128
+
+    def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
+        operands = total, self.cast_lanes(activations, INT8), self.cast_lanes(weights, INT8)
+        return self.call_intrinsic("llvm.x86.avx512.vpdpbusd.512", VECTOR, *operands)
+
+    def narrow_vectors(self, vectors: Sequence[ir.Value], *, rectify: bool) -> ir.Value:
+        int16_type, int8_type = ir.VectorType(INT16, 32), ir.VectorType(INT8, 64)
+        low = self.call_intrinsic("llvm.x86.avx512.packssdw.512", int16_type, *vectors[:2])
+        high = self.call_intrinsic("llvm.x86.avx512.packssdw.512", int16_type, *vectors[2:])
+        packed = self.call_intrinsic("llvm.x86.avx512.packsswb.512", int8_type, low, high)
+        if rectify:
+            return self.call_intrinsic("llvm.smax.v64i8", int8_type, packed, int8_type(None))
+        return self.builder.add(packed, int8_type([self.zero_point] * 64))
+
+    def locate_operand(self, vector_index: int, lane: int) -> int:
+        # The pack instructions operate within each 128-bit block.
+        return lane // 4 * 16 + vector_index * 4 + lane % 4
+
+
+# In descending order of speed.
+BACKENDS: Final = (Avx512VnniBackend, Avx2Backend, ArmDotProductBackend, Backend)
+
+
+def list_supported_backends() -> list[type[Backend]]:
+    """Return the back ends that Numba's target CPU can run, fastest first."""
+    _triple, _cpu_name, features = cpu_target.target_context.codegen().magic_tuple()
+    enabled_features = {feature[1:] for feature in features.split(",") if feature.startswith("+")}
+    return [
+        backend for backend in BACKENDS if enabled_features.issuperset(backend.required_features)
+    ]

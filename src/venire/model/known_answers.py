@@ -1,0 +1,46 @@
+"""The self-test that a node passes before it joins, so that a faulty CPU is never evicted."""
+
+from hashlib import shake_128
+from typing import Final
+
+from venire.errors import VenireError
+from venire.model.architecture import ACTIVATION_SIZE_BYTES
+from venire.model.interface import BaseEngine
+from venire.model.reference import ReferenceEngine
+from venire.protocol.limits import SEGMENT_COUNT
+
+KNOWN_TEXTS: Final = (
+    b"",
+    "This Agreement is governed by the laws of Zürich (§ 12.3), without exception.".encode(),
+    bytes(range(256)) + shake_128(b"text").digest(4096),
+)
+# Full-range values saturate the residual additions, and sparse values saturate the normalisation.
+KNOWN_ACTIVATIONS: Final = shake_128(b"activation").digest(ACTIVATION_SIZE_BYTES) + (
+    b"\x80\x7f\x01\xff" * 3
+).ljust(ACTIVATION_SIZE_BYTES, b"\0")
+
+
+class KnownAnswerError(VenireError):
+    """The engine's output differs from the reference arithmetic on this machine."""
+
+    def __init__(self, *, segment_index: int) -> None:
+        super().__init__(
+            f"this CPU computes the model differently from the reference ({segment_index=}), "
+            "so the network would evict a node that ran on it. Set NUMBA_CPU_NAME=generic to use "
+            "portable instructions, and report the CPU model as a bug."
+        )
+        self.segment_index = segment_index
+
+
+def check_known_answers(engine: BaseEngine) -> None:
+    """Raise `KnownAnswerError` unless every segment matches the reference on fixed inputs."""
+    reference = ReferenceEngine(engine.model)
+    expected = reference.run_first_segment(KNOWN_TEXTS)
+    if engine.run_first_segment(KNOWN_TEXTS) != expected:
+        raise KnownAnswerError(segment_index=0)
+    activations = expected + KNOWN_ACTIVATIONS
+    for segment_index in range(1, SEGMENT_COUNT):
+        expected = reference.run_later_segment(segment_index, activations)
+        if engine.run_later_segment(segment_index, activations) != expected:
+            raise KnownAnswerError(segment_index=segment_index)
+        activations = expected

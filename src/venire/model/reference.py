@@ -1,0 +1,105 @@
+"""The plain NumPy implementation that defines the model's arithmetic.
+
+A state is int32 [request, token, channel] with values in the int8 range. `>>` rounds towards
+negative infinity. No intermediate value overflows int32 for any model that `decode_model` accepts.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from venire.model.architecture import (
+    CHANNEL_COUNT,
+    EXPAND_SHIFT,
+    LAYERS_PER_SEGMENT,
+    NORMALISATION_NUMERATOR,
+    NORMALISATION_SHIFT,
+    POOLING_NUMERATOR,
+    POOLING_SHIFT,
+    PROJECT_SHIFT,
+    TOKEN_COUNT,
+    TOKEN_SHIFT,
+)
+from venire.model.features import extract_buckets
+from venire.model.interface import BaseEngine
+from venire.model.weights import Weights
+from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.manifest import encode_logits
+
+Tensor: TypeAlias = NDArray[np.signedinteger[Any]]
+
+
+def saturate_int8(values: Tensor) -> Tensor:
+    return values.clip(-128, 127)
+
+
+def apply_linear(inputs: Tensor, matrix: Tensor, bias: Tensor) -> Tensor:
+    # Equal to `inputs @ matrix`, for which NumPy has no vectorised integer loop.
+    products: Tensor = np.einsum("...i,io->...o", inputs, matrix.astype(np.int32))
+    return products + bias
+
+
+def compute_pooling_scale(feature_count: int) -> int:
+    return math.isqrt(POOLING_NUMERATOR // max(feature_count, 1))
+
+
+def embed_text(embeddings: Tensor, text: bytes) -> Tensor:
+    """Return the state [token, channel]. Each token sums one sixteenth of the features."""
+    buckets = extract_buckets(text)
+    totals = np.zeros((TOKEN_COUNT, CHANNEL_COUNT), np.int32)
+    for feature_index, bucket in enumerate(buckets):
+        totals[feature_index * TOKEN_COUNT // len(buckets)] += embeddings[bucket]
+    return saturate_int8(totals * compute_pooling_scale(len(buckets)) >> POOLING_SHIFT)
+
+
+def normalise_tokens(state: Tensor) -> Tensor:
+    norms = np.abs(state).sum(axis=-1, keepdims=True, dtype=np.int32)
+    return saturate_int8(state * (NORMALISATION_NUMERATOR // (norms + 1)) >> NORMALISATION_SHIFT)
+
+
+def run_layer(weights: Weights, layer_index: int, state: Tensor) -> Tensor:
+    """Apply one mixer block: a linear map across tokens, then a perceptron across channels."""
+    mixed = apply_linear(
+        normalise_tokens(state).mT,
+        weights.token_weights[layer_index],
+        weights.token_bias[layer_index],
+    )
+    state = saturate_int8(state + (mixed.mT >> TOKEN_SHIFT))
+    expanded = apply_linear(
+        normalise_tokens(state),
+        weights.expand_weights[layer_index],
+        weights.expand_bias[layer_index],
+    )
+    hidden = (expanded >> EXPAND_SHIFT).clip(0, 127)
+    projected = apply_linear(
+        hidden, weights.project_weights[layer_index], weights.project_bias[layer_index]
+    )
+    return saturate_int8(state + (projected >> PROJECT_SHIFT))
+
+
+def encode_state(state: Tensor) -> bytes:
+    return state.mT.astype(np.int8).tobytes()
+
+
+def decode_state(activations: bytes | bytearray) -> Tensor:
+    values = np.frombuffer(activations, np.int8).reshape(-1, CHANNEL_COUNT, TOKEN_COUNT)
+    return values.mT.astype(np.int32, order="C")
+
+
+class ReferenceEngine(BaseEngine):
+    def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
+        states = (embed_text(self.model.weights.embeddings, text) for text in texts)
+        return self._run_segment(0, bytearray().join(map(encode_state, states)))
+
+    def _run_segment(self, segment_index: int, activations: bytearray) -> bytes:
+        weights = self.model.weights
+        state = decode_state(activations)
+        for offset in range(LAYERS_PER_SEGMENT):
+            state = run_layer(weights, segment_index * LAYERS_PER_SEGMENT + offset, state)
+        if segment_index < SEGMENT_COUNT - 1:
+            return encode_state(state)
+        logits = apply_linear(state.sum(axis=1), weights.head_weights, weights.head_bias)
+        return encode_logits(logits.ravel().tolist())
