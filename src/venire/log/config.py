@@ -18,8 +18,8 @@ class LogClientConfig(msgspec.Struct, frozen=True):
     addresses: tuple[str, ...]
     # An operation raises LogUnavailableError after this time.
     operation_timeout_s: _Duration = 2.0
-    # etcd only: the shortest time after which an unanswered call is also sent to another member.
-    # It should exceed two round trips between members.
+    # etcd only: a call that is unanswered for this long makes the client look for a new leader.
+    # It should exceed two round trips to the farthest member.
     attempt_timeout_s: _Duration = 0.1
 
     def __post_init__(self) -> None:
@@ -69,3 +69,15 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
         names = [member.name for member in self.members]
         if self.backend == "etcd" and (self.name not in names or len(set(names)) < len(names)):
             raise ValueError(f"members must have distinct names that include {self.name!r}")
+        # A single etcd 3.4 member can acknowledge a write before it is durable.
+        if self.backend == "etcd" and len(names) < 3:
+            raise ValueError(f"an etcd log needs at least 3 members, got {len(names)}")
+
+    def get_own_peer(self) -> LogPeer:
+        return next(member for member in self.members if member.name == self.name)
+
+    def get_other_peers(self) -> list[LogPeer]:
+        return [member for member in self.members if member.name != self.name]
+
+    def get_peer_listen_address(self) -> str:
+        return self.peer_listen_address or self.get_own_peer().peer_address

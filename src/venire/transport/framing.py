@@ -66,9 +66,13 @@ class FrameConnection(asyncio.Protocol):
         if self.is_open:
             self._set_write_limits()
 
+    @property
+    def is_writable(self) -> bool:
+        return self.is_open and self._writable_event.is_set() and not self.transport.is_closing()
+
     def send_frame(self, frame: bytes) -> bool:
         """Queue the result of `encode_frame`. Return False if closed or if the buffer is full."""
-        if not (self.is_open and self._writable_event.is_set()) or self.transport.is_closing():
+        if not self.is_writable:
             return False
         self.transport.write(frame)
         return True

@@ -1,0 +1,184 @@
+"""Append-to-subscriber latency, CPU and failover stall of the ordered log, under open-loop load.
+
+Run from the repository root: python -m benchmarks.log --backend etcd --fault kill-leader
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+import json
+import math
+import multiprocessing
+import random
+import signal
+import struct
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import click
+import psutil
+import uvloop
+
+from tests.log.harness import LogCluster
+from venire.log.connect import open_log
+from venire.log.etcd.channel import messages
+from venire.log.interface import LogUnavailableError
+
+# Each record starts with its scheduled send time on the machine's monotonic clock.
+TIMESTAMP = struct.Struct("d")
+END_RECORD = b"end"
+FAULTS = ["none", "kill-leader", "pause-leader", "kill-follower", "pause-follower", "catch-up"]
+
+
+async def run_client(config, tls, options, start_s, seed):
+    log = options.open_log(config, tls)
+    generator = random.Random(seed)
+    latencies_s = []
+    digest = hashlib.sha256()
+
+    async def append_record(data):
+        try:
+            await log.append(data)
+        except LogUnavailableError:
+            latencies_s.extend([math.inf] * options.clients)
+
+    async def append_records():
+        scheduled_s = start_s
+        min_size, max_size = options.sizes
+        padding = generator.randbytes(max_size)
+        while scheduled_s < start_s + options.duration:
+            await asyncio.sleep(max(0, scheduled_s - time.monotonic()))
+            size_bytes = int(min_size * (max_size / min_size) ** generator.random())
+            # uvloop's timers can fire up to 1 ms early.
+            timestamp = TIMESTAMP.pack(min(scheduled_s, time.monotonic()))
+            tasks.create_task(append_record(timestamp + padding[:size_bytes]))
+            scheduled_s += generator.expovariate(options.rate / options.clients)
+
+    async def receive_records():
+        async for records in log.subscribe(0):
+            for record in records:
+                if record.data == END_RECORD:
+                    return
+                latencies_s.append(time.monotonic() - TIMESTAMP.unpack_from(record.data)[0])
+                digest.update(record.data[: TIMESTAMP.size])
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(receive_records())
+        tasks.create_task(append_records())
+        await asyncio.sleep(start_s - time.monotonic())
+        start_cpu_s = time.process_time()
+    cpu_s = time.process_time() - start_cpu_s
+    await log.close()
+    return latencies_s, cpu_s, digest.digest()
+
+
+def run_client_process(*arguments):
+    return uvloop.run(run_client(*arguments))
+
+
+async def trim_periodically(log, interval_s):
+    while True:
+        position = await log.get_end_position()
+        await asyncio.sleep(interval_s)
+        await log.trim(position)
+
+
+async def measure_catch_up(log):
+    end_position = await log.get_end_position()
+    start_s = time.monotonic()
+    async with contextlib.aclosing(log.subscribe(0)) as batches:
+        while (await anext(batches))[-1].position < end_position:
+            pass
+    return {"catch_up_records": end_position, "catch_up_s": round(time.monotonic() - start_s, 2)}
+
+
+async def inject_fault(cluster, fault):
+    if fault == "none":
+        return {}
+    if fault == "catch-up":
+        return await measure_catch_up(cluster.log)
+    action, role = fault.split("-")
+    index = (await cluster.find_leader() + (role == "follower")) % len(cluster.indices)
+    cluster.signal_members(signal.SIGKILL if action == "kill" else signal.SIGSTOP, index)
+    await asyncio.sleep(2)
+    if action == "kill":
+        cluster.start_members(index)
+    else:
+        cluster.signal_members(signal.SIGCONT, index)
+    return {}
+
+
+async def describe_members(cluster, duration_s):
+    members = [psutil.Process(process.pid) for process in cluster.processes.values()]
+    paths = cluster.configs[0].data_directory.rglob("*")
+    report = {
+        "member_cores": [round(sum(member.cpu_times()[:2]) / duration_s, 2) for member in members],
+        "member_rss_mib": [member.memory_info().rss >> 20 for member in members],
+        "disk_mib": sum(path.stat().st_size for path in paths) >> 20,
+    }
+    if cluster.backend == "etcd":
+        report["raft_term"] = (await cluster.call_member(0, messages.StatusRequest())).raftTerm
+    return report
+
+
+async def run_benchmark(directory, options):
+    member_options = {"election_timeout_ms": options.election_ms} if options.election_ms else {}
+    async with LogCluster(directory, options.backend, **member_options) as cluster:
+        with ProcessPoolExecutor(options.clients, multiprocessing.get_context("spawn")) as pool:
+            start_s = time.monotonic() + 4
+            arguments = (cluster.get_client_config(), cluster.client_tls, options, start_s)
+            clients = [
+                asyncio.wrap_future(pool.submit(run_client_process, *arguments, seed))
+                for seed in range(options.clients)
+            ]
+            trimmer = asyncio.create_task(trim_periodically(cluster.log, options.trim_interval))
+            if options.fault == "catch-up":
+                trimmer.cancel()
+            await asyncio.sleep(start_s + options.duration / 2 - time.monotonic())
+            report = await inject_fault(cluster, options.fault)
+            await asyncio.sleep(start_s + options.duration + 2 - time.monotonic())
+            await cluster.log.append(END_RECORD)
+            latencies, cpu_times_s, digests = zip(*await asyncio.gather(*clients), strict=True)
+            trimmer.cancel()
+        report |= await describe_members(cluster, options.duration)
+    if len(set(digests)) != 1:
+        raise click.ClickException("the subscribers received different sequences")
+    latencies_s = sorted(itertools.chain(*latencies))
+    quantiles = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1}
+    return {
+        name: round(1000 * latencies_s[int(quantile * (len(latencies_s) - 1))], 1)
+        for name, quantile in quantiles.items()
+    } | {
+        "client_cores": round(sum(cpu_times_s) / options.clients / options.duration, 3),
+        "load_average": round(psutil.getloadavg()[0]),
+        **report,
+    }
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--backend", type=click.Choice(["etcd", "embedded"]), default="etcd")
+@click.option("--clients", default=10, help="Processes that each append and subscribe.")
+@click.option("--rate", default=400.0, help="Appends per second, in total.")
+@click.option(
+    "--sizes", type=(int, int), default=(200, 61440), help="Bounds of the log-uniform record size."
+)
+@click.option("--duration", default=15.0, help="Seconds of load.")
+@click.option("--trim-interval", default=5.0, help="Seconds between trims.")
+@click.option("--election-ms", type=int, help="etcd's election timeout.")
+@click.option("--fault", type=click.Choice(FAULTS), default="none", help="Injected at half time.")
+@click.pass_obj
+def main(client_factory, **arguments):
+    """Print one JSON line. An append that fails counts as infinite latency."""
+    options = SimpleNamespace(open_log=client_factory, **arguments)
+    if options.backend == "embedded" and options.fault not in ("none", "catch-up"):
+        raise click.UsageError(f"--fault {options.fault} requires --backend etcd")
+    with tempfile.TemporaryDirectory() as directory:
+        click.echo(json.dumps(uvloop.run(run_benchmark(Path(directory), options))))
+
+
+if __name__ == "__main__":
+    main(obj=open_log)

@@ -1,0 +1,61 @@
+"""The queue between a subscription's connection and its consumer."""
+
+import asyncio
+from typing import Final
+
+from venire.log.interface import LogError, LogRecord
+
+# A back end stops reading from the network while this much is waiting for the consumer.
+MAX_BUFFER_SIZE_BYTES: Final = 4 << 20
+# Counted for each record, so that empty records also fill a buffer.
+RECORD_OVERHEAD_BYTES: Final = 128
+
+
+class LogContinuityError(LogError):
+    """A member skipped, repeated or reordered a record. The back end subscribes again."""
+
+
+class RecordBuffer:
+    """Checks continuity and merges the records that arrive while the consumer is busy."""
+
+    def __init__(self, after_position: int) -> None:
+        self.end_position = after_position
+        self._records: list[LogRecord] = []
+        self._size_bytes = 0
+        self._error: BaseException | None = None
+        self._readable_event = asyncio.Event()
+        self._writable_event = asyncio.Event()
+        self._writable_event.set()
+
+    @property
+    def is_full(self) -> bool:
+        return self._size_bytes >= MAX_BUFFER_SIZE_BYTES
+
+    def add_record(self, record: LogRecord) -> None:
+        if record.position != self.end_position + 1:
+            raise LogContinuityError(f"got {record.position=}, expected {self.end_position + 1}")
+        self.end_position = record.position
+        self._records.append(record)
+        self._size_bytes += len(record.data) + RECORD_OVERHEAD_BYTES
+        self._readable_event.set()
+        if self.is_full:
+            self._writable_event.clear()
+
+    def set_error(self, error: BaseException) -> None:
+        """Make `take_records` raise `error` once the buffered records have been taken."""
+        self._error = error
+        self._readable_event.set()
+
+    async def wait_for_space(self) -> None:
+        await self._writable_event.wait()
+
+    async def take_records(self) -> list[LogRecord]:
+        while not self._records:
+            if self._error is not None:
+                raise self._error
+            self._readable_event.clear()
+            await self._readable_event.wait()
+        records, self._records = self._records, []
+        self._size_bytes = 0
+        self._writable_event.set()
+        return records

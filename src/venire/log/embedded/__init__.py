@@ -1,0 +1,1 @@
+"""The single-process back end: SQLite behind a TLS socket."""

@@ -1,0 +1,162 @@
+"""The embedded log's client: one connection for calls and one for each subscription."""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from venire.log.buffer import RecordBuffer
+from venire.log.client import LOG_IDENTITY, LogClient
+from venire.log.config import LogClientConfig
+from venire.log.embedded.messages import (
+    MAX_FRAME_SIZE_BYTES,
+    MAX_WRITE_BUFFER_SIZE_BYTES,
+    Append,
+    GetEndPosition,
+    Records,
+    Reply,
+    Subscribe,
+    Trim,
+    Trimmed,
+)
+from venire.log.interface import LogTrimmedError
+from venire.transport.dialing import maintain_connection
+from venire.transport.framing import FrameConnection
+from venire.transport.tls import TlsFiles, create_client_context
+
+# The delay before a call is repeated after the server reported a storage error.
+_RETRY_DELAY_S: Final = 0.25
+_CALL_IDS: Final = itertools.count()
+_REPLY_DECODER: Final = msgspec.msgpack.Decoder(Reply)
+_EVENT_DECODER: Final = msgspec.msgpack.Decoder(Records | Trimmed)
+
+
+class _CallConnection(FrameConnection):
+    def __init__(self, opened_event: asyncio.Event) -> None:
+        super().__init__(
+            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
+            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
+        )
+        self._opened_event = opened_event
+        self._replies: dict[int, asyncio.Future[Reply | None]] = {}
+
+    async def send_request(self, request: Append | GetEndPosition | Trim) -> Reply | None:
+        """Return the reply, or None if the connection ends first."""
+        await self.drain()
+        if not self.send_frame(request.encode_frame()):
+            await self.wait_closed()
+            return None
+        self._replies[request.call_id] = asyncio.get_running_loop().create_future()
+        try:
+            return await self._replies[request.call_id]
+        finally:
+            del self._replies[request.call_id]
+
+    def handle_open(self) -> None:
+        self._opened_event.set()
+
+    def handle_frame(self, payload: bytes | memoryview) -> None:
+        reply = _REPLY_DECODER.decode(payload)
+        if (future := self._replies.get(reply.call_id)) and not future.done():
+            future.set_result(reply)
+
+    def handle_close(self) -> None:
+        for future in self._replies.values():
+            if not future.done():
+                future.set_result(None)
+
+
+class _SubscriptionConnection(FrameConnection):
+    def __init__(self, buffer: RecordBuffer) -> None:
+        super().__init__(
+            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
+            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
+        )
+        self._buffer = buffer
+        self._resume_task: asyncio.Task[None] | None = None
+
+    def handle_open(self) -> None:
+        self.send_frame(Subscribe(self._buffer.end_position).encode_frame())
+        self._pause_if_full()
+
+    def handle_frame(self, payload: bytes | memoryview) -> None:
+        match _EVENT_DECODER.decode(payload):
+            case Records(records):
+                for record in records:
+                    self._buffer.add_record(record)
+                self._pause_if_full()
+            case Trimmed(trimmed_position):
+                self._buffer.set_error(
+                    LogTrimmedError(
+                        after_position=self._buffer.end_position, trimmed_position=trimmed_position
+                    )
+                )
+
+    def handle_close(self) -> None:
+        if self._resume_task is not None:
+            self._resume_task.cancel()
+
+    def _pause_if_full(self) -> None:
+        if self._buffer.is_full and self._resume_task is None:
+            self.transport.pause_reading()
+            self._resume_task = asyncio.create_task(self._resume_reading())
+
+    async def _resume_reading(self) -> None:
+        await self._buffer.wait_for_space()
+        self._resume_task = None
+        self.transport.resume_reading()
+
+
+class EmbeddedLog(LogClient):
+    def __init__(self, config: LogClientConfig, tls: TlsFiles) -> None:
+        self._context = create_client_context(tls)
+        super().__init__(config, tls, self._context)
+        self._opened_event = asyncio.Event()
+        self._connection = _CallConnection(self._opened_event)
+        self._storage_error: str | None = None
+        self._start_task(self._maintain_connection(self._replace_call_connection))
+
+    async def _append_record(self, writer_id: bytes, sequence_number: int, data: bytes) -> None:
+        await self._call_server(Append(next(_CALL_IDS), writer_id, sequence_number, data))
+        self._storage_error = None
+
+    async def _read_end_position(self) -> int:
+        return (await self._call_server(GetEndPosition(next(_CALL_IDS)))).end_position
+
+    async def _trim_records(self, through_position: int) -> None:
+        await self._call_server(Trim(next(_CALL_IDS), through_position))
+
+    async def _fill_buffer(self, buffer: RecordBuffer) -> None:
+        await self._maintain_connection(lambda: _SubscriptionConnection(buffer))
+
+    def _describe_failure(self) -> str:
+        if not self._connection.is_open:
+            return f"no connection to {self._config.addresses[0]}"
+        return self._storage_error or f"no reply from {self._config.addresses[0]}"
+
+    def _replace_call_connection(self) -> FrameConnection:
+        self._connection = _CallConnection(self._opened_event)
+        return self._connection
+
+    async def _maintain_connection(self, create_connection: Callable[[], FrameConnection]) -> None:
+        await maintain_connection(
+            self._config.addresses[0],
+            create_connection,
+            ssl_context=self._context,
+            server_hostname=LOG_IDENTITY,
+            min_backoff_s=0.02,
+            max_backoff_s=0.25,
+        )
+
+    async def _call_server(self, request: Append | GetEndPosition | Trim) -> Reply:
+        while True:
+            if not self._connection.is_open:
+                self._opened_event.clear()
+                await self._opened_event.wait()
+            elif reply := await self._connection.send_request(request):
+                if reply.error is None:
+                    return reply
+                self._storage_error = reply.error
+                await asyncio.sleep(_RETRY_DELAY_S)

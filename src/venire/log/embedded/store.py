@@ -1,0 +1,112 @@
+"""Durable storage of the embedded log."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Final
+
+from venire.log.buffer import RECORD_OVERHEAD_BYTES
+from venire.log.embedded.messages import BATCH_SIZE_BYTES, Append
+from venire.log.interface import LogError, LogRecord
+
+FORMAT_VERSION: Final = 1
+
+_SCHEMA: Final = f"""
+BEGIN;
+CREATE TABLE records (position INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE writers (id BLOB PRIMARY KEY, sequence_number INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE trimmed (position INTEGER NOT NULL);
+INSERT INTO trimmed VALUES (0);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+_SETTINGS: Final = """
+PRAGMA page_size = 16384;
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA secure_delete = OFF;
+PRAGMA wal_autocheckpoint = 256;
+"""
+_ADVANCE_WRITER: Final = """
+INSERT INTO writers VALUES (?, ?) ON CONFLICT (id) DO UPDATE
+SET sequence_number = excluded.sequence_number WHERE sequence_number < excluded.sequence_number
+"""
+
+
+class LogStoreError(LogError):
+    """The database cannot be opened or written."""
+
+
+class LogStore:
+    def __init__(self, path: Path, *, quota_size_bytes: int) -> None:
+        self._quota_size_bytes = quota_size_bytes
+        try:
+            path.touch(mode=0o600)
+            self._database = sqlite3.connect(path)
+            self._database.executescript(_SETTINGS)
+            version = self._query_integer("PRAGMA user_version")
+            if version == 0:
+                self._database.executescript(_SCHEMA)
+            elif version != FORMAT_VERSION:
+                raise LogStoreError(f"{path} has format {version=}, expected {FORMAT_VERSION}")
+            self._page_size_bytes = self._query_integer("PRAGMA page_size")
+            self.trimmed_position = self._query_integer("SELECT position FROM trimmed")
+            last_position = self._query_integer("SELECT coalesce(max(position), 0) FROM records")
+        except sqlite3.Error as error:
+            raise LogStoreError(f"cannot open {path}: {error}") from error
+        self.end_position = max(last_position, self.trimmed_position)
+
+    def append_records(self, appends: Iterable[Append]) -> None:
+        """Commit `appends` with one fsync, skipping those that were already applied."""
+        position = self.end_position
+        with self._open_transaction():
+            page_count = self._query_integer("PRAGMA page_count")
+            page_count -= self._query_integer("PRAGMA freelist_count")
+            if page_count * self._page_size_bytes > self._quota_size_bytes:
+                raise LogStoreError(
+                    f"database space exceeded: quota_size_bytes={self._quota_size_bytes}"
+                )
+            for append in appends:
+                writer = (append.writer_id, append.sequence_number)
+                if self._database.execute(_ADVANCE_WRITER, writer).rowcount:
+                    position += 1
+                    row = (position, append.data)
+                    self._database.execute("INSERT INTO records VALUES (?, ?)", row)
+        self.end_position = position
+
+    def read_batch(self, after_position: int) -> list[LogRecord]:
+        query = "SELECT position, data FROM records WHERE position > ? ORDER BY position"
+        records = []
+        size_bytes = 0
+        with contextlib.closing(self._database.execute(query, (after_position,))) as rows:
+            for position, data in rows:
+                records.append(LogRecord(position, data))
+                size_bytes += len(data) + RECORD_OVERHEAD_BYTES
+                if size_bytes >= BATCH_SIZE_BYTES:
+                    break
+        return records
+
+    def trim_records(self, through_position: int) -> None:
+        position = min(through_position, self.end_position)
+        if position > self.trimmed_position:
+            with self._open_transaction():
+                self._database.execute("DELETE FROM records WHERE position <= ?", (position,))
+                self._database.execute("UPDATE trimmed SET position = ?", (position,))
+            self.trimmed_position = position
+
+    def close(self) -> None:
+        self._database.close()
+
+    @contextlib.contextmanager
+    def _open_transaction(self) -> Iterator[None]:
+        try:
+            with self._database:
+                yield
+        except sqlite3.Error as error:
+            raise LogStoreError(f"cannot write to the log database: {error}") from error
+
+    def _query_integer(self, query: str) -> int:
+        return int(self._database.execute(query).fetchone()[0])

@@ -1,0 +1,81 @@
+"""A gRPC connection to one etcd member."""
+
+import asyncio
+import ssl
+from collections.abc import Coroutine
+from typing import Any, Final, TypeVar
+
+from aetcd.rpc import rpc_pb2
+from grpclib.client import Channel, Stream
+from grpclib.config import Configuration
+from grpclib.const import Cardinality
+from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
+from h2.exceptions import H2Error
+
+from venire.log.client import LOG_IDENTITY
+from venire.transport.dialing import parse_address
+from venire.transport.tls import TlsFiles, create_client_context
+
+ResultT = TypeVar("ResultT")
+
+messages: Final[Any] = rpc_pb2
+CALL_ERRORS: Final = (OSError, GRPCError, ProtocolError, StreamTerminatedError, H2Error)
+
+_METHODS: Final = {
+    method.input_type.name: (
+        f"/{service.full_name}/{method.name}",
+        getattr(messages, method.output_type.name),
+    )
+    for service in messages.DESCRIPTOR.services_by_name.values()
+    for method in service.methods
+}
+_CONFIGURATION: Final = Configuration(
+    ssl_target_name_override=LOG_IDENTITY,
+    # The stream window bounds the unread data of a watch. The connection window is much larger,
+    # so that a watch with a slow consumer does not block the other calls.
+    http2_stream_window_size=4 << 20,
+    http2_connection_window_size=1 << 30,
+)
+
+
+def create_channel_context(tls: TlsFiles) -> ssl.SSLContext:
+    context = create_client_context(tls)
+    context.set_alpn_protocols(["h2"])
+    return context
+
+
+def start_call(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+    """Run a coroutine that uses a channel in a task of its own, whose result may be ignored.
+
+    grpclib reports a lost connection by cancelling the current task and replacing the exception.
+    In the caller's task, that would break `asyncio.timeout` and could swallow a real cancellation.
+    """
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task
+
+
+class MemberChannel:
+    """Connects on first use, and again after a failure or `close`."""
+
+    def __init__(self, address: str, context: ssl.SSLContext) -> None:
+        self.address = address
+        self._channel = Channel(*parse_address(address), ssl=context, config=_CONFIGURATION)
+
+    def send_request(self, request: Any) -> asyncio.Task[Any]:
+        """Call the unary method that takes the type of `request`."""
+        return start_call(self._call_method(request))
+
+    def open_stream(self, request: Any, cardinality: Cardinality) -> Stream[Any, Any]:
+        path, response_type = _METHODS[type(request).__name__]
+        return self._channel.request(path, cardinality, type(request), response_type)
+
+    def close(self) -> None:
+        self._channel.close()
+
+    async def _call_method(self, request: Any) -> Any:
+        async with self.open_stream(request, Cardinality.UNARY_UNARY) as stream:
+            await stream.send_message(request, end=True)
+            response = await stream.recv_message()
+            await stream.recv_trailing_metadata()
+        return response

@@ -1,0 +1,62 @@
+"""The command line and the environment of an etcd member."""
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+from venire.log.client import LOG_IDENTITY
+from venire.log.config import LogMemberConfig, LogPeer
+
+
+def get_peer_url(peer: LogPeer) -> str:
+    return f"https://{peer.peer_address}"
+
+
+def build_command(
+    executable: Path, config: LogMemberConfig, *, existing_urls: Mapping[str, str] | None = None
+) -> list[str]:
+    """`existing_urls` maps names to peer URLs in a running cluster that this member joins.
+
+    etcd ignores the `initial-cluster` flags once the data directory has a write-ahead log.
+    """
+    peer = config.get_own_peer()
+    peer_urls = existing_urls or {member.name: get_peer_url(member) for member in config.members}
+    flags: dict[str, object] = {
+        "name": config.name,
+        "data-dir": config.data_directory,
+        "listen-client-urls": f"https://{config.listen_address}",
+        "advertise-client-urls": f"https://{peer.client_address}",
+        "listen-peer-urls": f"https://{config.get_peer_listen_address()}",
+        "initial-advertise-peer-urls": get_peer_url(peer),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster-state": "existing" if existing_urls else "new",
+        "peer-cert-allowed-cn": LOG_IDENTITY,
+        # Identity is independent of the source address, which address translation changes.
+        "experimental-peer-skip-client-san-verification": "true",
+        "enable-grpc-gateway": "false",
+        "election-timeout": config.election_timeout_ms,
+        "heartbeat-interval": config.election_timeout_ms // 10,
+        # A member that returns from a pause or a partition must not depose the leader.
+        "pre-vote": "true",
+        # The check refuses a learner while any member is down. The launcher only removes a stopped
+        # member and promotes one that has caught up, and neither can cost the quorum.
+        "strict-reconfig-check": "false",
+        "quota-backend-bytes": config.quota_size_bytes,
+        # Raft entries stay in memory until a snapshot.
+        "snapshot-count": 1000,
+        "max-wals": 2,
+        "max-snapshots": 2,
+        "logger": "zap",
+        "log-level": "warn",
+    }
+    for prefix in ("", "peer-"):
+        flags[f"{prefix}client-cert-auth"] = "true"
+        flags[f"{prefix}trusted-ca-file"] = config.tls.ca_path
+        flags[f"{prefix}cert-file"] = config.tls.certificate_path
+        flags[f"{prefix}key-file"] = config.tls.key_path
+    return [str(executable), *(f"--{name}={value}" for name, value in flags.items())]
+
+
+def build_environment() -> dict[str, str]:
+    # Some 3.4 builds use a Go version that needs these to offer TLS 1.3 and to release memory.
+    return {"GODEBUG": "tls13=1,madvdontneed=1", **os.environ}

@@ -1,0 +1,77 @@
+"""Starts etcd, but never as a voter on a data directory that may lack acknowledged writes."""
+
+import asyncio
+import logging
+import os
+from pathlib import Path
+
+from venire.log.config import LogMemberConfig
+from venire.log.etcd.bootstrap import wait_for_new_peers
+from venire.log.etcd.command import build_command, build_environment
+from venire.log.etcd.install import find_or_install_etcd
+from venire.log.etcd.monitor import monitor_member
+from venire.log.etcd.rejoin import connect_to_quorum, rejoin_cluster
+from venire.log.interface import LogError
+from venire.log.rollback import DataState, RollbackDetector
+from venire.service import run_service
+
+logger = logging.getLogger(__name__)
+
+
+def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
+    """Replace this process with etcd. Returns if stopped earlier, and in the forked monitor."""
+    executable = find_or_install_etcd()
+    detector = RollbackDetector(config, database_name="member/wal")
+    config.data_directory.chmod(0o700)
+    if trust_data and not detector.database_path.exists():
+        raise LogError(f"--trust-data requires an etcd database in {config.data_directory}")
+    state = DataState.CURRENT if trust_data else detector.get_state()
+    is_prepared = False
+
+    async def prepare_member() -> None:
+        nonlocal is_prepared
+        await _prepare_data_directory(executable, config, state)
+        is_prepared = True
+
+    run_service(prepare_member(), name=config.name)
+    if not is_prepared:
+        return
+    detector.mark_current()
+    # etcd inherits the write end, so the monitor reads end-of-file when etcd exits.
+    read_descriptor, write_descriptor = os.pipe()
+    if os.fork() == 0:
+        os.close(write_descriptor)
+        run_service(monitor_member(config, detector, read_descriptor), name=config.name)
+        return
+    os.set_inheritable(write_descriptor, True)
+    os.execve(executable, build_command(executable, config), build_environment())
+
+
+async def _prepare_data_directory(
+    executable: Path, config: LogMemberConfig, state: DataState
+) -> None:
+    is_first_start = state is DataState.NEW and await _is_new_cluster(config)
+    if not (is_first_start or state is DataState.CURRENT):
+        logger.warning(
+            "fenced: waiting for a quorum of the other members to catch up from",
+            extra={"reason": f"the data directory {state.value}"},
+        )
+        await rejoin_cluster(executable, config)
+    logger.info("starting etcd", extra={"executable": executable})
+
+
+async def _is_new_cluster(config: LogMemberConfig) -> bool:
+    async def wait_for_quorum() -> None:
+        (await connect_to_quorum(config)).close()
+
+    bootstrap_task = asyncio.create_task(wait_for_new_peers(config))
+    tasks = (bootstrap_task, asyncio.create_task(wait_for_quorum()))
+    try:
+        completed, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in completed:
+            task.result()
+        return bootstrap_task in completed
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

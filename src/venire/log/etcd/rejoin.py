@@ -1,0 +1,113 @@
+"""Replacement of a member whose data is not current: remove, add as a learner, promote."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import shutil
+from pathlib import Path
+from typing import Any, Final
+
+from venire.log.config import LogMemberConfig
+from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+from venire.log.etcd.client import RECORD_KEY
+from venire.log.etcd.command import build_command, build_environment, get_peer_url
+from venire.log.interface import LogError
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_S: Final = 0.1
+_RETRY_INTERVAL_S: Final = 0.5
+# A learner exits if the membership changes while it starts. Repeated exits have a local cause.
+_MAX_LEARNER_START_COUNT: Final = 5
+# Runs its arguments and kills them when standard input closes, even if the launcher was killed.
+_SUPERVISOR_SCRIPT: Final = 'exec 3<&0; (read -r _ <&3; kill -KILL $$ 2>/dev/null) & exec "$@"'
+
+
+async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
+    """Return a channel to another member that has just served a linearizable read."""
+    context = create_channel_context(config.tls)
+    peers = itertools.cycle(config.get_other_peers())
+    while True:
+        channel = MemberChannel(next(peers).client_address, context)
+        with contextlib.suppress(*CALL_ERRORS), contextlib.ExitStack() as cleanup:
+            cleanup.callback(channel.close)
+            request = messages.RangeRequest(key=RECORD_KEY, count_only=True)
+            await _call_member(config, channel, request)
+            cleanup.pop_all()
+            return channel
+        await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def rejoin_cluster(executable: Path, config: LogMemberConfig) -> None:
+    """Return once the data directory belongs to a stopped voting member with a new Raft ID.
+
+    The old data is deleted only after a quorum of the other members has removed the old ID.
+    """
+    for _ in range(_MAX_LEARNER_START_COUNT):
+        member_id, peer_urls = await _register_learner(config)
+        if (member_directory := config.data_directory / "member").exists():
+            shutil.rmtree(member_directory)
+        command = build_command(executable, config, existing_urls=peer_urls)
+        learner = await asyncio.create_subprocess_exec(
+            *("/bin/sh", "-c", _SUPERVISOR_SCRIPT, "etcd-learner", *command),
+            stdin=asyncio.subprocess.PIPE,
+            env=build_environment(),
+        )
+        try:
+            while learner.returncode is None:
+                if await _try_promotion(config, member_id):
+                    logger.info("caught up and promoted", extra={"member_id": f"{member_id:x}"})
+                    return
+                await asyncio.sleep(_POLL_INTERVAL_S)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                learner.terminate()
+            await learner.wait()
+        logger.warning("the learner exited", extra={"exit_code": learner.returncode})
+        await asyncio.sleep(_RETRY_INTERVAL_S)
+    raise LogError(f"etcd exited {_MAX_LEARNER_START_COUNT} times as a learner: see its output")
+
+
+async def _register_learner(config: LogMemberConfig) -> tuple[int, dict[str, str]]:
+    """Return the new member ID, and the peer URL of every member by name."""
+    peer_url = get_peer_url(config.get_own_peer())
+    while True:
+        try:
+            with contextlib.closing(await connect_to_quorum(config)) as channel:
+                response = await _call_member(config, channel, messages.MemberListRequest())
+                for member in response.members:
+                    if member.name == config.name or peer_url in member.peerURLs:
+                        request = messages.MemberRemoveRequest(ID=member.ID)
+                        await _call_member(config, channel, request)
+                request = messages.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
+                response = await _call_member(config, channel, request)
+        except CALL_ERRORS as error:
+            logger.info("retrying the membership change", extra={"error": repr(error)})
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+            continue
+        peer_urls = {
+            member.name or f"{member.ID:x}": member.peerURLs[0]
+            for member in response.members
+            if member.ID != response.member.ID
+        }
+        return response.member.ID, {**peer_urls, config.name: peer_url}
+
+
+async def _try_promotion(config: LogMemberConfig, member_id: int) -> bool:
+    """Return whether the local member votes. etcd promotes only a learner that has caught up."""
+    local_channel = MemberChannel(config.listen_address, create_channel_context(config.tls))
+    with contextlib.closing(local_channel), contextlib.suppress(*CALL_ERRORS):
+        # etcd answers clients only after it has applied an entry that it proposed at start-up,
+        # and with it every write that was acknowledged earlier.
+        status = await _call_member(config, local_channel, messages.StatusRequest())
+        if status.header.member_id == member_id and not status.isLearner:
+            return True
+        with contextlib.closing(await connect_to_quorum(config)) as channel:
+            await _call_member(config, channel, messages.MemberPromoteRequest(ID=member_id))
+    return False
+
+
+async def _call_member(config: LogMemberConfig, channel: MemberChannel, request: Any) -> Any:
+    async with asyncio.timeout(5 * config.election_timeout_ms / 1000):
+        return await channel.send_request(request)

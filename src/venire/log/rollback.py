@@ -1,0 +1,127 @@
+"""Detection of a data directory that was emptied or replaced with an older copy.
+
+The state directory holds two pieces of evidence about the data directory:
+
+- The change time (ctime) of a marker file. No copying tool can preserve it.
+- A counter that advances in both directories while the member runs, and once more when it stops.
+  It reveals a restore that leaves the marker untouched, such as rsync or a volume snapshot.
+"""
+
+import asyncio
+import enum
+import fcntl
+import logging
+import os
+import struct
+import time
+from typing import Final
+
+from venire.files import sync_directory, write_file_atomically
+from venire.log.config import LogMemberConfig
+from venire.log.interface import LogError
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION: Final = 1
+COUNTER_INTERVAL_S: Final = 1.0
+# The processes of the previous run may take this long to exit.
+_LOCK_TIMEOUT_S: Final = 3.0
+# Format version, marker ctime in nanoseconds, counter. It fits one sector, so a write is atomic.
+_STAMP: Final = struct.Struct(">BQQ")
+
+
+class DataState(enum.Enum):
+    NEW = "has never been used by this member"
+    CURRENT = "is current"
+    EMPTY = "has lost its database"
+    OUTDATED = "is older than the member's last run"
+    COPIED = "was copied, or its ownership or permissions changed"
+    UNVERIFIED = "cannot be verified, because the state directory was lost"
+
+
+class RollbackDetector:
+    """Locks the state directory until this process and its successors have exited."""
+
+    def __init__(self, config: LogMemberConfig, *, database_name: str) -> None:
+        self.database_path = config.data_directory / database_name
+        self._marker_path = config.data_directory / "marker"
+        # The data directory's stamp is written first, so a crash never leaves it behind the other.
+        self._stamp_paths = (config.data_directory / "stamp", config.state_directory / "log-stamp")
+        self._stamp_descriptors: list[int] = []
+        for directory in (config.data_directory, config.state_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            sync_directory(directory.parent)
+        _acquire_lock(config)
+
+    def get_state(self) -> DataState:
+        data_stamp, expected_stamp = self._read_stamp(0), self._read_stamp(1)
+        if not self.database_path.exists():
+            return DataState.EMPTY if self._stamp_paths[1].exists() else DataState.NEW
+        if expected_stamp is None:
+            return DataState.UNVERIFIED
+        if data_stamp is None or data_stamp[0] != expected_stamp[0] or data_stamp < expected_stamp:
+            return DataState.OUTDATED
+        if not self._marker_path.exists() or self._marker_path.stat().st_ctime_ns != data_stamp[0]:
+            return DataState.COPIED
+        return DataState.CURRENT
+
+    def mark_current(self) -> None:
+        """Record that the data directory is current, which outdates every existing copy."""
+        if self.get_state() is not DataState.CURRENT:
+            write_file_atomically(self._marker_path, b"")
+            with self._marker_path.open("rb") as marker:
+                # The rename changed the ctime, which must also survive a power cut.
+                os.fsync(marker.fileno())
+            stamp = _STAMP.pack(FORMAT_VERSION, self._marker_path.stat().st_ctime_ns, 0)
+            for path in self._stamp_paths:
+                write_file_atomically(path, stamp)
+        # Writing through descriptors cannot update a copy that replaces the directory later.
+        self._stamp_descriptors = [os.open(path, os.O_RDWR) for path in self._stamp_paths]
+        self._advance_counter()
+
+    async def run_counter(self) -> None:
+        """Advance the counter periodically, and a last time on cancellation."""
+        update: asyncio.Future[None] | None = None
+        try:
+            while True:
+                await asyncio.sleep(COUNTER_INTERVAL_S)
+                update = asyncio.get_running_loop().run_in_executor(None, self._advance_counter)
+                await asyncio.shield(update)
+        finally:
+            if update is not None:
+                await update
+            self._advance_counter()
+
+    def _advance_counter(self) -> None:
+        try:
+            content = os.pread(self._stamp_descriptors[0], _STAMP.size, 0)
+            version, marker_ctime_ns, counter = _STAMP.unpack(content)
+            for descriptor in self._stamp_descriptors:
+                os.pwrite(descriptor, _STAMP.pack(version, marker_ctime_ns, counter + 1), 0)
+                os.fsync(descriptor)
+        except OSError as error:
+            logger.warning("cannot advance the rollback counter", extra={"error": error})
+
+    def _read_stamp(self, index: int) -> tuple[int, int] | None:
+        path = self._stamp_paths[index]
+        try:
+            version, marker_ctime_ns, counter = _STAMP.unpack(path.read_bytes())
+        except (FileNotFoundError, struct.error):
+            return None
+        if version != FORMAT_VERSION:
+            raise LogError(f"{path} has format {version=}, expected {FORMAT_VERSION}")
+        return marker_ctime_ns, counter
+
+
+def _acquire_lock(config: LogMemberConfig) -> None:
+    descriptor = os.open(config.state_directory / "log-lock", os.O_CREAT | os.O_RDWR, 0o600)
+    os.set_inheritable(descriptor, True)
+    deadline_s = time.monotonic() + _LOCK_TIMEOUT_S
+    while True:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return
+        except BlockingIOError:
+            if time.monotonic() > deadline_s:
+                raise LogError(f"another log member is using {config.state_directory}") from None
+            time.sleep(0.02)
