@@ -60,6 +60,7 @@ def write_config(path: Path, config: msgspec.Struct) -> None:
     directory = _normalize_path(path.parent)
 
     def encode_path(value: Path) -> str:
+        value = _normalize_path(value)
         return str(value.relative_to(directory) if value.is_relative_to(directory) else value)
 
     table = msgspec.to_builtins(config, enc_hook=encode_path, str_keys=True)

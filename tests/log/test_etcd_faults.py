@@ -1,0 +1,124 @@
+"""Failover and fencing, with real etcd members."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+
+import pytest
+
+from tests.log.harness import LogCluster, WriteLoad, read_records, wait_until
+from venire.log.client import LOG_IDENTITY
+from venire.log.etcd.channel import messages
+from venire.log.etcd.command import build_command, build_environment
+from venire.log.etcd.install import find_or_install_etcd
+from venire.log.interface import LogUnavailableError
+from venire.transport.dialing import parse_address
+from venire.transport.tls import create_client_context
+
+PAYLOADS = [b"%d" % index for index in range(100)]
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with LogCluster(tmp_path, "etcd") as cluster:
+        yield cluster
+
+
+async def append_without_last_member(cluster):
+    """Leave PAYLOADS on members 0 and 1 only, with every member stopped."""
+    cluster.kill_members(2)
+    for payload in PAYLOADS:
+        await cluster.log.append(payload)
+    cluster.kill_members(0, 1)
+
+
+async def test_leader_pause_and_crash_lose_and_repeat_nothing(cluster):
+    async with WriteLoad(cluster) as load:
+        leader_index = await cluster.find_leader()
+        cluster.signal_members(signal.SIGSTOP, leader_index)
+        await load.wait_for_progress()
+        cluster.signal_members(signal.SIGCONT, leader_index)
+        await cluster.wait_for_voters(leader_index)
+        cluster.kill_members(await cluster.find_leader())
+
+
+async def test_majority_with_intact_disks_restarts_without_the_rest(cluster):
+    await append_without_last_member(cluster)
+    cluster.start_members(1, 2)
+    assert [record.data for record in await read_records(cluster.log)] == PAYLOADS
+
+
+async def test_unfenced_member_with_an_empty_disk_loses_acknowledged_records(cluster):
+    """The control for the next test: etcd started without the launcher loses all 100 records."""
+    await append_without_last_member(cluster)
+    shutil.rmtree(cluster.configs[1].data_directory)
+    command = build_command(find_or_install_etcd(), cluster.configs[1])
+    cluster.start_process(1, command, build_environment())
+    await wait_until((cluster.configs[1].data_directory / "member/wal").exists)
+    cluster.start_members(2)
+    assert await read_records(cluster.log) == []
+
+
+@pytest.mark.parametrize("fault", ["empty_disk", "old_copy", "lost_state"])
+async def test_fenced_member_does_not_vote_until_it_has_caught_up(cluster, tmp_path, fault):
+    config = cluster.configs[1]
+    shutil.copytree(
+        config.data_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp")
+    )
+    await append_without_last_member(cluster)
+    shutil.rmtree(config.data_directory)
+    if fault == "old_copy":
+        (tmp_path / "copy").rename(config.data_directory)
+    elif fault == "lost_state":
+        shutil.rmtree(config.state_directory)
+
+    cluster.start_members(1, 2)
+    await wait_until(lambda: cluster.is_etcd_running(2) and "waiting" in cluster.read_output(1))
+    with pytest.raises(LogUnavailableError):
+        await cluster.open_client(operation_timeout_s=1.5).get_end_position()
+    assert not cluster.is_etcd_running(1)
+
+    cluster.start_members(0)
+    await cluster.wait_for_voters(1)
+    cluster.kill_members(0)
+    log = cluster.open_client(addresses=(config.listen_address,))
+    assert [record.data for record in await read_records(log)] == PAYLOADS
+
+
+async def test_two_of_five_members_rejoin_concurrently_under_load(tmp_path):
+    async with LogCluster(tmp_path, "etcd", member_count=5) as cluster, WriteLoad(cluster):
+        leader_index = await cluster.find_leader()
+        indices = [(leader_index + offset) % 5 for offset in range(5)]
+        cluster.kill_members(*indices[:2])
+        for index in indices[:2]:
+            shutil.rmtree(cluster.configs[index].data_directory)
+        cluster.start_members(*indices[:2])
+        await cluster.wait_for_voters(*indices[:2])
+        cluster.kill_members(*indices[2:4])
+
+
+async def test_writes_to_other_keys_do_not_disturb_the_log(cluster):
+    async with WriteLoad(cluster) as load:
+        for _ in range(5):
+            await cluster.call_member(0, messages.PutRequest(key=b"other", value=b"value"))
+    records = await read_records(cluster.log)
+    await cluster.log.trim(records[30].position)
+    assert (await read_records(cluster.log, records[30].position))[:5] == load.received[31:36]
+
+
+async def test_only_log_certificates_are_accepted_on_the_peer_port(cluster):
+    async def request_version(tls):
+        with contextlib.suppress(OSError):
+            reader, writer = await asyncio.open_connection(
+                *parse_address(cluster.peers[0].peer_address),
+                ssl=create_client_context(tls),
+                server_hostname=LOG_IDENTITY,
+            )
+            with contextlib.closing(writer):
+                writer.write(b"GET /version HTTP/1.0\r\n\r\n")
+                return await reader.read()
+        return b""
+
+    assert b"etcdserver" in await request_version(cluster.configs[1].tls)
+    assert await request_version(cluster.client_tls) == b""
