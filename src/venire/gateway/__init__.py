@@ -1,0 +1,1 @@
+"""The gateway: client API, batching, dispatch, vote aggregation and stored answers."""

@@ -111,8 +111,14 @@ class Tables:
         # By eviction index: the log position of the proof.
         self.evictions = Table(buffer, b"v", int)
 
-    def write_signature(self, round_number: int, signature: bytes) -> None:
-        """Store the signature of the flushed round that follows the signed round."""
+    def write_signature(self, round_number: int, signature: bytes, *, with_round: bool) -> None:
+        """Store the signature of the round that follows the signed round.
+
+        `with_round` flushes that round in the same atomic write; otherwise it is already flushed.
+        """
+        if with_round:
+            self._signature_buffer.changes.update(self.buffer.changes)
+            self.buffer.changes.clear()
         self.signatures[round_number] = signature
         self.signed_round[0] = round_number
         self._signature_buffer.flush()

@@ -1,0 +1,1 @@
+"""The volunteer node: runs segments as a worker or as a checker."""

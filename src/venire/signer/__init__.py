@@ -1,0 +1,1 @@
+"""The beacon signer: replays the log and threshold-signs each round."""

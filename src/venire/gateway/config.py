@@ -1,0 +1,31 @@
+"""A gateway's configuration."""
+
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from venire.gateway.scheduling.config import SchedulingConfig
+from venire.replica.config import ReplicaConfig
+
+
+class HttpsFiles(Struct, frozen=True):
+    certificate_path: Path
+    key_path: Path
+
+
+class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
+    # Where clients connect. Without `https`, it must be a loopback address.
+    api_listen_address: str
+    https: HttpsFiles | None = None
+    # Tenants, their limits and the hashes of their API keys. Changes apply without a restart.
+    tenants_path: Path
+    # Where nodes connect.
+    node_listen_address: str
+    # 32 random bytes, the same on every gateway. Without them no stored answer can be read.
+    secret_path: Path
+    # Holds `<model ID in hex>.model` for each model of the policy except the shipped one.
+    model_directory: Path | None = None
+    # Child processes that share the node connections and their TLS work.
+    relay_count: Annotated[int, Meta(ge=1, le=64)] = 3
+    scheduling: SchedulingConfig = SchedulingConfig()

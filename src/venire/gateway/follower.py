@@ -1,0 +1,142 @@
+"""A gateway's replica. It applies only signed rounds, so all that it holds may be served."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final
+
+from venire.gateway.errors import UnavailableError
+from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, MAX_ROUND_ENTRY_COUNT, CompletedRound
+from venire.log.interface import LogRecord
+from venire.protocol.encoding import HASH_SIZE_BYTES
+from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record
+from venire.replica.config import ReplicaConfig
+from venire.replica.messages import Proposal, Status
+from venire.replica.replica import Replica, VerifierPools
+
+logger = logging.getLogger(__name__)
+
+_MAX_BUFFERED_RECORD_COUNT: Final = 4 * MAX_ROUND_ENTRY_COUNT
+_BARRIER_TIMEOUT_S: Final = 3.0
+# Each barrier costs the network a round, so concurrent readers share one.
+_BARRIER_INTERVAL_S: Final = 0.02
+# The estimate of log time may fall at this rate, which exceeds the drift of any real clock.
+_MAX_CLOCK_DRIFT: Final = 1e-3
+
+
+def read_clock_ms() -> float:
+    return time.monotonic() * 1000
+
+
+class Follower(Replica):
+    def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
+        super().__init__(config, pools)
+        # Called in order with each signed round, once it is in the ledger.
+        self.round_listeners: list[Callable[[CompletedRound], None]] = []
+        self.extend_status: Callable[[Status], Status] = lambda status: status
+        self._records: deque[LogRecord] = deque()
+        self._barrier_event = asyncio.Event()
+        self._barrier_waiters: list[asyncio.Future[None]] = []
+        self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
+        self._has_caught_up = False
+        self._clock_offset_ms = float("-inf")
+        self._clock_sample_time_ms = 0.0
+
+    def is_current(self) -> bool:
+        return self._has_caught_up and self.is_beacon_advancing()
+
+    def get_status(self) -> Status:
+        return self.extend_status(super().get_status())
+
+    def get_gateway_statuses(self) -> dict[str, Status]:
+        """Return the status of each other gateway that answers polls."""
+        peers, policy = self.peers.get_live_peers(), self.ledger.membership.epoch.policy
+        return {spec.name: peers[spec.name][1] for spec in policy.gateways if spec.name in peers}
+
+    def estimate_log_time_ms(self) -> int:
+        """Extrapolate from the freshest header seen. Meaningful only if `is_current`."""
+        return int(read_clock_ms() + self._clock_offset_ms)
+
+    async def wait_for_barrier(self) -> None:
+        """Return once the ledger holds every entry that was durable when this call began."""
+        waiter: asyncio.Future[None] = self._loop.create_future()
+        self._barrier_waiters.append(waiter)
+        self._barrier_event.set()
+        try:
+            async with asyncio.timeout(_BARRIER_TIMEOUT_S):
+                await waiter
+        except TimeoutError:
+            raise UnavailableError("the log or the beacon did not answer in time") from None
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
+        is_durable = await super().append_entry(entry, payload)
+        # Rounds can still arrive from peers while this gateway is cut off from the log.
+        self._has_caught_up &= is_durable
+        return is_durable
+
+    async def append_barriers(self) -> None:
+        while True:
+            await self._barrier_event.wait()
+            self._barrier_event.clear()
+            self._waiters_by_nonce = {
+                nonce: waiters
+                for nonce, waiters in self._waiters_by_nonce.items()
+                if not all(waiter.done() for waiter in waiters)
+            }
+            nonce = secrets.token_bytes(HASH_SIZE_BYTES)
+            self._waiters_by_nonce[nonce], self._barrier_waiters = self._barrier_waiters, []
+            await asyncio.gather(self.append_entry(Sync(nonce)), asyncio.sleep(_BARRIER_INTERVAL_S))
+
+    async def track_currency(self) -> None:
+        while True:
+            with suppress(UnavailableError):
+                # The signers of the first barrier are live, so their clock readings precede the
+                # second, whose header therefore has a fresh log time even after an outage.
+                await self.wait_for_barrier()
+                await asyncio.sleep(HEARTBEAT_INTERVAL_MS / 1000)
+                await self.wait_for_barrier()
+                self._has_caught_up = True
+                logger.info("caught up", extra={"round": self.signed_header.round})
+                await self.wait_until(lambda: not self.is_current())
+                self._has_caught_up = False
+                logger.warning("lost the log or the beacon")
+
+    def _get_subscription_position(self) -> int:
+        self._records.clear()
+        return self.ledger.position
+
+    async def _handle_records(self, records: list[LogRecord]) -> None:
+        self._records += (record for record in records if record.position > self.ledger.position)
+        self._progress_event.set()
+        await self.wait_until(lambda: len(self._records) < _MAX_BUFFERED_RECORD_COUNT)
+
+    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
+        if not self._records or self._records[-1].position < proposal.header.log_position:
+            return None
+        entries = []
+        for record in self._records:
+            if record.position > proposal.header.log_position:
+                break
+            entry, payload = decode_record(record.data)
+            is_valid = record.position not in proposal.invalid_positions
+            entries.append((LoggedEntry(record.position, entry, is_valid), payload))
+        return entries
+
+    def _handle_new_round(self, completed: CompletedRound) -> None:
+        while self._records and self._records[0].position <= self.ledger.position:
+            self._records.popleft()
+        now_ms = read_clock_ms()
+        drift_ms = (now_ms - self._clock_sample_time_ms) * _MAX_CLOCK_DRIFT
+        self._clock_offset_ms = max(self._clock_offset_ms - drift_ms, self.ledger.time_ms - now_ms)
+        self._clock_sample_time_ms = now_ms
+        for listener in self.round_listeners:
+            listener(completed)
+        for logged in completed.entries:
+            if isinstance(logged.entry, Sync):
+                for waiter in self._waiters_by_nonce.pop(logged.entry.nonce, ()):
+                    if not waiter.done():
+                        waiter.set_result(None)

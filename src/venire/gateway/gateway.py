@@ -1,0 +1,43 @@
+"""The parts of a running gateway, as its client API sees them."""
+
+import socket
+from collections.abc import Coroutine
+from typing import Any
+
+from venire.config import ConfigError
+from venire.gateway.config import GatewayConfig
+from venire.gateway.dispatcher import Dispatcher
+from venire.gateway.follower import Follower
+from venire.gateway.links import RelayConnection
+from venire.gateway.requests import RequestService
+from venire.gateway.vault import SECRET_SIZE_BYTES, Vault
+from venire.replica.replica import VerifierPools
+from venire.runtime import BackgroundTasks
+
+
+class Gateway:
+    def __init__(
+        self, config: GatewayConfig, pools: VerifierPools, relay_sockets: list[socket.socket]
+    ) -> None:
+        secret = config.secret_path.read_bytes()
+        if len(secret) != SECRET_SIZE_BYTES:
+            raise ConfigError(f"{config.secret_path} must hold exactly {SECRET_SIZE_BYTES} bytes")
+        vault = Vault(secret)
+        self.config = config
+        self._relay_sockets = relay_sockets
+        self._tasks = BackgroundTasks()
+        self.follower = Follower(config, pools)
+        self.dispatcher = Dispatcher(config.scheduling, self.follower, vault, self._tasks)
+        self.requests = RequestService(self.follower, self.dispatcher, vault, self._tasks)
+
+    async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
+        await self.follower.run(
+            self._tasks.run(),
+            self.follower.append_barriers(),
+            self.follower.track_currency(),
+            self.dispatcher.run(),
+            self.dispatcher.registrar.run(),
+            self.requests.run(),
+            *(RelayConnection(self.dispatcher).run(end) for end in self._relay_sockets),
+            *coroutines,
+        )

@@ -1,0 +1,29 @@
+"""Starts a gateway and its child processes."""
+
+from functools import partial
+
+from venire.gateway.api.server import serve_api
+from venire.gateway.config import GatewayConfig
+from venire.gateway.gateway import Gateway
+from venire.gateway.relay import run_relay
+from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
+from venire.protocol.policy import decode_genesis
+from venire.replica.processes import fork_child
+from venire.replica.replica import VerifierPools
+from venire.runtime import tune_garbage_collector
+from venire.service import run_service
+
+
+def run_gateway(config: GatewayConfig) -> None:
+    network_id = decode_genesis(config.genesis_path.read_bytes()).compute_network_id()
+    shipped_model_id = decode_model(DEFAULT_MODEL_PATH.read_bytes()).model_id
+    tune_garbage_collector()
+    pools = VerifierPools(config)
+    serve_relay = partial(run_relay, config, network_id, shipped_model_id)
+    relay_sockets = [fork_child(serve_relay) for _ in range(config.relay_count)]
+
+    async def serve() -> None:
+        gateway = Gateway(config, pools, relay_sockets)
+        await gateway.run(serve_api(gateway))
+
+    run_service(serve(), name=config.name)

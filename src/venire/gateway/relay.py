@@ -1,0 +1,181 @@
+"""A child process of a gateway that holds node connections.
+
+Relays share one listening port. They do the TLS work, authenticate nodes, copy each task to its
+recipients and serve model files, so that none of this delays the gateway's own loop.
+"""
+
+import asyncio
+import secrets
+import socket
+from itertools import count
+from typing import Final, TypeAlias
+
+import msgspec
+
+from venire.gateway.config import GatewayConfig
+from venire.gateway.follower import read_clock_ms
+from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES
+from venire.protocol import bls, messages
+from venire.protocol.encoding import HASH_SIZE_BYTES
+from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BYTES, NodeMessage
+from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES
+from venire.service import run_service
+from venire.transport import tls
+from venire.transport.dialing import enable_keepalive, parse_address
+from venire.transport.messaging import MessageConnection, PeerError
+
+_HANDSHAKE_TIMEOUT_S: Final = 20.0
+_MAX_HELLO_SIZE_BYTES: Final = 1024
+# A paused node costs at most this much, after which its tasks are dropped.
+_MAX_NODE_BUFFER_SIZE_BYTES: Final = 2 * MAX_MESSAGE_SIZE_BYTES
+# Per connection: a download of each of a policy's 8 models.
+_MAX_MODEL_CHUNK_COUNT: Final = 8 * (MAX_MODEL_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1)
+
+
+class Deliver(messages.Message, frozen=True):
+    """Sends `frame` on each link. The first delivery on a link admits its node."""
+
+    link_ids: list[int]
+    frame: bytes
+
+
+class CloseLink(messages.Message, frozen=True):
+    link_id: int
+
+
+RelayCommand: TypeAlias = Deliver | CloseLink
+# A link ID with the node's message, or with None when the link has closed.
+RelayEvents: TypeAlias = list[tuple[int, NodeMessage | None]]
+
+
+class _NodeLink(MessageConnection[NodeMessage]):
+    decoder = msgspec.msgpack.Decoder(NodeMessage)
+
+    def __init__(self, relay: "Relay", link_id: int) -> None:
+        super().__init__(
+            max_frame_size_bytes=_MAX_HELLO_SIZE_BYTES,
+            max_buffer_size_bytes=_MAX_NODE_BUFFER_SIZE_BYTES,
+        )
+        self._relay = relay
+        self._link_id = link_id
+        self._chunk_count = 0
+        self._is_authenticated = False
+        self.is_admitted = False
+        # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
+        self.credit_count = 16
+
+    def handle_open(self) -> None:
+        enable_keepalive(self.transport)
+        self._challenge = messages.Challenge(
+            1, secrets.token_bytes(HASH_SIZE_BYTES), read_clock_ms()
+        )
+        self._handshake_timer = self._loop.call_later(_HANDSHAKE_TIMEOUT_S, self.abort)
+        self.send_message(self._challenge)
+
+    def handle_message(self, message: NodeMessage) -> None:
+        if isinstance(message, messages.Hello):
+            self._authenticate_node(message)
+        elif not self.is_admitted or self.credit_count == 0:
+            raise PeerError(f"the node sent an unsolicited {type(message).__name__}")
+        elif isinstance(message, messages.FetchModel):
+            self._chunk_count += 1
+            if self._chunk_count > _MAX_MODEL_CHUNK_COUNT:
+                raise PeerError(f"the node fetched over {_MAX_MODEL_CHUNK_COUNT} model chunks")
+            if not self.send_message(messages.ModelChunk(self._relay.read_model_chunk(message))):
+                raise PeerError("the node fetched a model chunk while its buffer was full")
+        else:
+            self.credit_count -= 1
+            self._relay.add_event(self._link_id, message)
+
+    def handle_close(self) -> None:
+        if self._relay.links.pop(self._link_id, None):
+            self._relay.add_event(self._link_id, None)
+
+    def _authenticate_node(self, hello: messages.Hello) -> None:
+        relay = self._relay
+        message = self._challenge.compute_message(relay.network_id, relay.config.name)
+        if self._is_authenticated or not bls.verify_signature(
+            hello.join.public_key, message, hello.signature
+        ):
+            raise PeerError("the node's Hello is repeated or has an invalid signature")
+        self._is_authenticated = True
+        self._handshake_timer.cancel()
+        relay.links[self._link_id] = self
+        relay.add_event(self._link_id, hello)
+
+
+class Relay(MessageConnection[RelayCommand]):
+    """The relay's end of its socket to the gateway."""
+
+    decoder = msgspec.msgpack.Decoder(RelayCommand)
+
+    def __init__(
+        self, config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes
+    ) -> None:
+        super().__init__(
+            max_frame_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
+            max_buffer_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
+        )
+        self.config = config
+        self.network_id = network_id
+        self._shipped_model_id = shipped_model_id
+        self.links: dict[int, _NodeLink] = {}
+        self._events: RelayEvents = []
+
+    def handle_message(self, message: RelayCommand) -> None:
+        if isinstance(message, CloseLink):
+            if link := self.links.get(message.link_id):
+                link.close()
+            return
+        for link_id in message.link_ids:
+            if link := self.links.get(link_id):
+                link.is_admitted = True
+                link.max_frame_size_bytes = MAX_MESSAGE_SIZE_BYTES
+                link.credit_count = min(link.credit_count + 2, 4096)
+                link.send_frame(message.frame)
+
+    def add_event(self, link_id: int, message: NodeMessage | None) -> None:
+        if not self._events:
+            self._loop.call_soon(self._flush_events)
+        self._events.append((link_id, message))
+
+    def read_model_chunk(self, query: messages.FetchModel) -> bytes:
+        path = DEFAULT_MODEL_PATH
+        if query.model_id != self._shipped_model_id:
+            if self.config.model_directory is None:
+                raise PeerError(f"model_directory is needed for model {query.model_id.hex()}")
+            path = self.config.model_directory / f"{query.model_id.hex()}.model"
+        try:
+            with path.open("rb") as file:
+                file.seek(query.offset)
+                return file.read(MODEL_CHUNK_SIZE_BYTES)
+        except OSError as error:
+            raise PeerError(f"cannot serve a model: {error}") from error
+
+    def _flush_events(self) -> None:
+        if not self.send_message(self._events):
+            self.abort()
+        self._events.clear()
+
+
+def run_relay(
+    config: GatewayConfig, network_id: bytes, shipped_model_id: bytes, parent_socket: socket.socket
+) -> None:
+    async def serve() -> None:
+        loop, link_ids = asyncio.get_running_loop(), count()
+        relay = Relay(config, network_id=network_id, shipped_model_id=shipped_model_id)
+        await loop.create_unix_connection(lambda: relay, sock=parent_socket)
+        context = tls.create_server_context(config.tls, require_client_certificate=False)
+        await loop.create_server(
+            lambda: _NodeLink(relay, next(link_ids)),
+            *parse_address(config.node_listen_address),
+            ssl=context,
+            ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
+            reuse_port=True,
+            backlog=4096,
+        )
+        reloader = asyncio.create_task(tls.reload_certificates(config.tls, context))
+        await relay.wait_closed()
+        reloader.cancel()
+
+    run_service(serve(), name=f"{config.name}/relay")

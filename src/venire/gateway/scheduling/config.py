@@ -1,0 +1,23 @@
+"""Scheduling parameters. None of them affects what a certificate proves."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from venire.protocol.limits import MAX_BATCH_SIZE
+
+
+class SchedulingConfig(Struct, frozen=True, kw_only=True):
+    # For all gateways together. A batch costs about 230 signatures and node wake-ups whatever
+    # its size, so a higher rate trades CPU for a shorter wait in the queue.
+    batches_per_second: Annotated[float, Meta(gt=0)] = 45.0
+    max_batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)] = 64
+    # With this many batches in flight only full ones start, so batches grow when nodes slow down.
+    max_partial_batch_count: Annotated[int, Meta(ge=1)] = 3
+    # Requests in flight at one gateway. The working limit shrinks while batches are slow.
+    max_window_size: Annotated[int, Meta(ge=16)] = 768
+    # Workers that must agree on a segment before its commit.
+    worker_count: Annotated[int, Meta(ge=1, le=3)] = 2
+    # Bounds on the unexpected failures that a committee's first prefix tolerates.
+    min_spare_count: Annotated[int, Meta(ge=0)] = 1
+    max_spare_count: Annotated[int, Meta(ge=0)] = 5

@@ -1,0 +1,51 @@
+"""The state that all parts of one scheduler share."""
+
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from venire.gateway.scheduling.config import SchedulingConfig
+from venire.gateway.scheduling.effects import Effect
+from venire.gateway.scheduling.nodes import NodePool, NodeRecord
+from venire.gateway.vault import Vault
+from venire.protocol.epochs import Epoch
+from venire.protocol.messages import TaskReply
+
+
+class MovingAverage:
+    def __init__(self, initial_value: float, *, weight: float) -> None:
+        self.value = initial_value
+        self._weight = weight
+
+    def add_sample(self, sample: float) -> None:
+        self.value += (sample - self.value) * self._weight
+
+
+class OpenTask(Protocol):
+    expiry_ms: float
+
+    def handle_reply(self, node: NodeRecord, reply: TaskReply) -> None: ...
+
+    def handle_timer(self) -> bool: ...
+
+    def handle_expiry(self) -> None: ...
+
+
+@dataclass(slots=True, kw_only=True)
+class Context:
+    gateway_name: str
+    network_id: bytes
+    config: SchedulingConfig
+    vault: Vault
+    nodes: NodePool
+    epoch: Epoch
+    now_ms: float
+    next_task_id: int
+    effects: list[Effect] = field(default_factory=list)
+    # By task ID: the tasks that accept replies, and the subset that awaits some.
+    open_tasks: dict[int, OpenTask] = field(default_factory=dict)
+    timed_tasks: dict[int, OpenTask] = field(default_factory=dict)
+    # The time to a stage's first claim, and to half of a committee's votes.
+    claim_time_ms: MovingAverage = field(default_factory=lambda: MovingAverage(20, weight=0.05))
+    vote_time_ms: MovingAverage = field(default_factory=lambda: MovingAverage(50, weight=0.05))
+    # The share of reliable checkers that never sent the winning vote.
+    absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))

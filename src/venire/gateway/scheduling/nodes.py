@@ -1,0 +1,140 @@
+"""What one gateway has observed about each node. It guides whom to ask, never who counts."""
+
+from collections import deque
+from collections.abc import Collection, Container, Iterable
+from dataclasses import dataclass
+from random import Random
+from typing import Final
+
+# A late reply adds two strikes and a timely one removes one. A single pause therefore leaves a
+# node reliable, and a node that is late a third of the time does not stay so.
+_RELIABLE_STRIKE_COUNT: Final = 2
+_MAX_STRIKE_COUNT: Final = 8
+_PROBE_INTERVAL_PER_STRIKE_MS: Final = 500
+# Longer than a pause of 10 s, which suspension would only prolong.
+ABSENCE_TIMEOUT_MS: Final = 12_000
+_REPORT_INTERVAL_MS: Final = 10_000
+# Covers the time until a ban or an eviction removes the node from the roster.
+_EXCLUSION_MS: Final = 60_000
+_WORKER_POOL_SIZE: Final = 256
+
+
+@dataclass(slots=True, eq=False)
+class NodeRecord:
+    public_key: bytes
+    # The start of the present run of failures. A disconnected node is failing.
+    failing_since_ms: float | None
+    model_ids: Collection[bytes] = ()  # Empty while disconnected.
+    connect_time_ms: float = 0.0
+    is_in_roster: bool = False
+    is_overdue: bool = False
+    strike_count: int = 0
+    probe_time_ms: float = 0.0
+    report_time_ms: float = 0.0
+    excluded_until_ms: float | None = None
+
+    def is_reachable(self, model_id: bytes) -> bool:
+        return model_id in self.model_ids and self.excluded_until_ms is None
+
+    def is_reliable(self, model_id: bytes) -> bool:
+        return (
+            not self.is_overdue
+            and self.strike_count <= _RELIABLE_STRIKE_COUNT
+            and self.is_reachable(model_id)
+        )
+
+    def claim_probe(self, now_ms: float) -> bool:
+        """Return whether this unreliable node is due a task on which nothing depends."""
+        if self.is_overdue or now_ms < self.probe_time_ms:
+            return False
+        self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_STRIKE_MS * self.strike_count
+        return True
+
+    def record_success(self) -> None:
+        self.failing_since_ms = None
+        if self.strike_count:
+            self.strike_count -= 1
+            self.probe_time_ms = 0.0
+
+    def record_failure(self, now_ms: float) -> None:
+        if not self.is_overdue:
+            self.strike_count = min(self.strike_count + 2, _MAX_STRIKE_COUNT)
+        if self.failing_since_ms is None:
+            self.failing_since_ms = now_ms
+
+    def exclude(self, now_ms: float) -> None:
+        self.excluded_until_ms = now_ms + _EXCLUSION_MS
+
+    def is_absent(self, now_ms: float) -> bool:
+        return (
+            self.failing_since_ms is not None
+            and now_ms - self.failing_since_ms >= ABSENCE_TIMEOUT_MS
+            and (self.is_overdue or not self.model_ids or self.strike_count == _MAX_STRIKE_COUNT)
+        )
+
+
+class NodePool:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._records: dict[bytes, NodeRecord] = {}
+        self._roster: tuple[bytes, ...] = ()
+        # The latest signers of verified quorums: a moment ago they were timely and right.
+        self._workers: deque[NodeRecord] = deque(maxlen=_WORKER_POOL_SIZE)
+
+    def get_record(self, public_key: bytes, now_ms: float) -> NodeRecord:
+        record = self._records.get(public_key)
+        if record is None:
+            record = self._records[public_key] = NodeRecord(public_key, now_ms)
+        return record
+
+    def set_roster(self, roster: tuple[bytes, ...], now_ms: float) -> None:
+        for public_key in sorted(set(roster).symmetric_difference(self._roster)):
+            record = self.get_record(public_key, now_ms)
+            record.is_in_roster = not record.is_in_roster
+            if record.failing_since_ms is not None and record.model_ids and not record.is_overdue:
+                record.failing_since_ms = now_ms  # It had no task while it was suspended.
+        self._roster = roster
+
+    def set_models(self, public_key: bytes, model_ids: Collection[bytes], now_ms: float) -> None:
+        record = self.get_record(public_key, now_ms)
+        record.model_ids = model_ids
+        record.connect_time_ms = now_ms
+        record.is_overdue = False
+        if not model_ids:
+            record.failing_since_ms = record.failing_since_ms or now_ms
+        elif record.strike_count < _MAX_STRIKE_COUNT:
+            record.failing_since_ms = None
+
+    def add_workers(self, records: Iterable[NodeRecord]) -> None:
+        self._workers.extend(records)
+
+    def choose_worker(self, model_id: bytes, unusable: Container[NodeRecord]) -> NodeRecord | None:
+        """Try the worker pool, then reliable roster members, then any that are connected."""
+        if not self._roster:
+            return None
+        for attempt_index in range(48):
+            if self._workers and attempt_index < 8:
+                record = self._random.choice(self._workers)
+            else:
+                record = self._records[self._random.choice(self._roster)]
+            is_suitable = record.is_reliable if attempt_index < 32 else record.is_reachable
+            if record.is_in_roster and is_suitable(model_id) and record not in unusable:
+                return record
+        return None
+
+    def collect_absent_keys(self, now_ms: float) -> list[bytes]:
+        """Return the nodes due an absence report, and forget expired exclusions and records."""
+        absent_keys = []
+        for record in list(self._records.values()):
+            if record.excluded_until_ms is not None:
+                if record.excluded_until_ms < now_ms:
+                    record.excluded_until_ms = None
+            elif record.failing_since_ms is None:
+                continue
+            elif not record.is_in_roster:
+                if not record.model_ids:
+                    del self._records[record.public_key]
+            elif record.report_time_ms <= now_ms and record.is_absent(now_ms):
+                record.report_time_ms = now_ms + _REPORT_INTERVAL_MS
+                absent_keys.append(record.public_key)
+        return absent_keys

@@ -1,0 +1,142 @@
+"""Runs a batch through the workers of each segment.
+
+A segment starts as soon as one worker of the previous segment replies. If later replies outvote
+that worker, the segments after it start again.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+from msgspec.structs import replace
+
+from venire.gateway.scheduling.context import Context
+from venire.gateway.scheduling.inquiry import Inquiry
+from venire.gateway.scheduling.nodes import NodeRecord
+from venire.model.weights import ACTIVATION_SIZE_BYTES
+from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.messages import Claim, Task, TaskReply
+from venire.protocol.requests import build_activation_tree
+
+_MIN_TIMEOUT_MS: Final = 6.0
+# Bounds the cost of a segment when no worker answers. The batch then times out.
+_MAX_WORKER_COUNT: Final = 24
+
+
+class Stage(Inquiry):
+    """The workers of one segment."""
+
+    def __init__(
+        self, context: Context, task: Task, input_root: bytes, pipeline: "Pipeline"
+    ) -> None:
+        super().__init__(context, task, input_root)
+        self._pipeline = pipeline
+        self._timeout_count = 0
+        self.outputs: dict[bytes, bytes] = {}
+        # The root that the pipeline follows, and the root that a committee has established.
+        self.output_root: bytes | None = None
+        self.established_root: bytes | None = None
+
+    def list_workers(self, output_root: bytes | None) -> list[NodeRecord]:
+        """Return the workers whose claim of `output_root` can be committed."""
+        claims = self.signatures.get(output_root, ()) if output_root else ()
+        return [node for node in claims if node.is_in_roster and node.excluded_until_ms is None]
+
+    def count_missing_claims(self) -> int:
+        required_count = 1 if self.established_root else self._context.config.worker_count
+        return required_count - len(self.list_workers(self.output_root))
+
+    def choose_output_root(self) -> bytes | None:
+        if self.established_root is not None:
+            return self.established_root if self.established_root in self.outputs else None
+        return max(self.signatures, key=lambda root: len(self.list_workers(root)), default=None)
+
+    def ask_missing_workers(self) -> None:
+        workers: list[NodeRecord] = []
+        missing_count = self.count_missing_claims() - len(self._awaited)
+        if missing_count > 0:
+            # After a timeout, a spare keeps a second one from adding to the wait.
+            ask_count = missing_count + (self._timeout_count > 0)
+            for _ in range(min(ask_count, _MAX_WORKER_COUNT - len(self.asked))):
+                unusable = [*self.asked, *workers]
+                if worker := self._context.nodes.choose_worker(self.task.model_id, unusable):
+                    workers.append(worker)
+        self._ask_nodes(workers)
+
+    def _read_reply(self, reply: TaskReply) -> tuple[bytes, bytes] | None:
+        size_bytes = self._pipeline.get_output_size_bytes(self.task.segment_index)
+        if not isinstance(reply, Claim) or len(reply.outputs) != size_bytes:
+            return None
+        for output_root, outputs in self.outputs.items():
+            if outputs == reply.outputs:
+                return output_root, reply.signature
+        if not self.outputs:
+            average = self._context.claim_time_ms
+            average.add_sample(
+                min(self._context.now_ms - self.start_time_ms, 8 * average.value + 1)
+            )
+        tree = build_activation_tree(keyed_salts=self.task.keyed_salts, activations=reply.outputs)
+        self.outputs[tree.root] = reply.outputs
+        return tree.root, reply.signature
+
+    def _handle_output(self, node: NodeRecord, output_root: bytes | None) -> None:
+        self._pipeline.advance_stage(self)
+
+    def _compute_timeout_ms(self) -> float:
+        timeout_ms = _MIN_TIMEOUT_MS + 3 * self._context.claim_time_ms.value
+        return timeout_ms * 1.5**self._timeout_count
+
+    def _handle_failures(self) -> None:
+        self._timeout_count += 1
+        self._pipeline.advance_stage(self)
+
+
+class Pipeline:
+    def __init__(
+        self,
+        context: Context,
+        first_task: Task,
+        *,
+        input_root: bytes,
+        label_count: int,
+        handle_completion: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._request_count = len(first_task.keyed_salts)
+        self._label_count = label_count
+        self._handle_completion = handle_completion
+        self.stages = [Stage(context, first_task, input_root, self)]
+        # While this is False the stages keep their roots, whatever arrives.
+        self.is_running = False
+
+    def get_output_size_bytes(self, segment_index: int) -> int:
+        is_last = segment_index == SEGMENT_COUNT - 1
+        return self._request_count * (4 * self._label_count if is_last else ACTIVATION_SIZE_BYTES)
+
+    def resume(self) -> None:
+        """Run until every segment has enough agreeing workers, then call `handle_completion`."""
+        self.is_running = True
+        for stage in list(self.stages):
+            self.advance_stage(stage)
+
+    def advance_stage(self, stage: Stage) -> None:
+        if not self.is_running or stage not in self.stages:
+            return
+        next_index = stage.task.segment_index + 1
+        output_root = stage.choose_output_root()
+        if output_root != stage.output_root:
+            stage.output_root = output_root
+            del self.stages[next_index:]
+            if output_root is not None and next_index < SEGMENT_COUNT:
+                task = replace(
+                    stage.task, segment_index=next_index, inputs=stage.outputs[output_root]
+                )
+                self.stages.append(Stage(self._context, task, output_root, self))
+                self.stages[-1].ask_missing_workers()
+        stage.ask_missing_workers()
+        if len(self.stages) == SEGMENT_COUNT and all(map(_is_complete, reversed(self.stages))):
+            self.is_running = False
+            self._handle_completion()
+
+
+def _is_complete(stage: Stage) -> bool:
+    return stage.count_missing_claims() <= 0 and stage.established_root in (None, stage.output_root)

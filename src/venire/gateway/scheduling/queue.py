@@ -1,0 +1,59 @@
+"""Requests that wait for a batch, earliest deadline first."""
+
+import heapq
+from dataclasses import dataclass
+from itertools import count
+
+from venire.protocol.limits import MAX_BATCH_TEXT_SIZE_BYTES
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class Request:
+    key: bytes
+    salt: bytes
+    input_commitment: bytes
+    text: bytes
+    model_id: bytes
+    deadline_ms: int  # In log time.
+    is_bulk: bool
+    # Empty for a request that was taken over from the log.
+    tenant_id: bytes = b""
+    arrival_time_ms: float = 0.0
+    is_active: bool = True
+
+
+class RequestQueue:
+    def __init__(self) -> None:
+        self._heap: list[tuple[int, int, Request]] = []
+        self._sequence = count()
+        self.size_bytes = 0
+
+    def __len__(self) -> int:
+        return len(self._heap)
+
+    def push(self, request: Request) -> None:
+        heapq.heappush(self._heap, (request.deadline_ms, next(self._sequence), request))
+        self.size_bytes += len(request.text)
+
+    def peek(self) -> Request | None:
+        while self._heap and not self._heap[0][2].is_active:
+            self._pop()
+        return self._heap[0][2] if self._heap else None
+
+    def take_batch(self, max_size: int) -> list[Request]:
+        """Remove the most urgent requests that share a model and fit one task."""
+        requests: list[Request] = []
+        size_bytes = 0
+        while len(requests) < max_size and (request := self.peek()):
+            size_bytes += len(request.text)
+            if requests and (
+                size_bytes > MAX_BATCH_TEXT_SIZE_BYTES or request.model_id != requests[0].model_id
+            ):
+                break
+            requests.append(self._pop())
+        return requests
+
+    def _pop(self) -> Request:
+        request = heapq.heappop(self._heap)[2]
+        self.size_bytes -= len(request.text)
+        return request

@@ -1,0 +1,97 @@
+"""Turns observed misbehaviour into log entries: absence reports, bans and evictions."""
+
+from collections import deque
+from collections.abc import Iterable
+from typing import Final
+
+from venire.gateway.scheduling.context import Context
+from venire.gateway.scheduling.effects import AppendEntry, RunJob
+from venire.gateway.scheduling.inquiry import Inquiry
+from venire.gateway.scheduling.nodes import NodeRecord
+from venire.gateway.scheduling.verification import verify_reply
+from venire.protocol.entries import MAX_REPORTED_KEY_COUNT, Ban, Evict, ReportAbsence
+from venire.protocol.evidence import Evidence
+from venire.runtime import split_chunks
+
+# An offender is excluded at once. Its proof is paced, so that a fifth of the pool turning
+# dishonest does not queue hundreds of pairings in front of settlements.
+_PROOF_INTERVAL_MS: Final = 10
+_BAN_INTERVAL_MS: Final = 20
+_ABSENCE_INTERVAL_MS: Final = 1_000
+
+
+class Sanctions:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._proof_jobs: deque[RunJob] = deque()
+        self._accused: set[NodeRecord] = set()
+        self._banned_keys: dict[bytes, None] = {}
+        self._proof_time_ms = self._ban_time_ms = self._absence_time_ms = context.now_ms
+
+    def has_work(self) -> bool:
+        return bool(self._proof_jobs or self._banned_keys)
+
+    def ban_node(self, node: NodeRecord) -> None:
+        node.exclude(self._context.now_ms)
+        self._banned_keys[node.public_key] = None
+
+    def audit_inquiries(
+        self, inquiries: Iterable[Inquiry], evidence: Evidence, settle_position: int
+    ) -> None:
+        """Evict every node whose reply, now or later, contradicts the settled `evidence`."""
+
+        def audit_signature(inquiry: Inquiry, output_root: bytes, node: NodeRecord) -> None:
+            if evidence.contradicts(inquiry.get_execution(output_root)):
+                self._accuse_node(inquiry, output_root, node, settle_position)
+
+        for inquiry in inquiries:
+            inquiry.audit_signature = audit_signature
+            for output_root, signatures in inquiry.signatures.items():
+                if output_root != evidence.roots[inquiry.task.segment_index + 1]:
+                    for node in signatures:
+                        audit_signature(inquiry, output_root, node)
+
+    def handle_timer(self) -> None:
+        context, now_ms = self._context, self._context.now_ms
+        if self._proof_jobs and now_ms >= self._proof_time_ms:
+            self._proof_time_ms = now_ms + _PROOF_INTERVAL_MS
+            context.effects.append(self._proof_jobs.popleft())
+        if self._banned_keys and now_ms >= self._ban_time_ms:
+            self._ban_time_ms = now_ms + _BAN_INTERVAL_MS
+            self._report_keys(Ban, list(self._banned_keys))
+            self._banned_keys.clear()
+        if now_ms >= self._absence_time_ms:
+            self._absence_time_ms = now_ms + _ABSENCE_INTERVAL_MS
+            self._report_keys(ReportAbsence, context.nodes.collect_absent_keys(now_ms))
+
+    def _report_keys(self, entry_type: type[Ban | ReportAbsence], public_keys: list[bytes]) -> None:
+        for chunk in split_chunks(public_keys, MAX_REPORTED_KEY_COUNT):
+            entry = entry_type(self._context.gateway_name, tuple(chunk))
+            self._context.effects.append(AppendEntry(entry))
+
+    def _accuse_node(
+        self, inquiry: Inquiry, output_root: bytes, node: NodeRecord, settle_position: int
+    ) -> None:
+        if node in self._accused:
+            return
+        self._accused.add(node)
+        node.exclude(self._context.now_ms)
+        execution, draw = inquiry.get_execution(output_root), inquiry.task.draw
+
+        def handle_result(signature: bytes | None) -> None:
+            self._accused.remove(node)
+            if signature is None:
+                self.ban_node(node)
+                return
+            proof = Evict(
+                public_key=node.public_key,
+                settle_position=settle_position,
+                execution=execution,
+                draw=draw,
+                signature=signature,
+            )
+            self._context.effects.append(AppendEntry(proof))
+
+        signature = inquiry.signatures[output_root][node]
+        arguments = (node.public_key, inquiry.compute_message(output_root), signature, bool(draw))
+        self._proof_jobs.append(RunJob(verify_reply, arguments, handle_result))

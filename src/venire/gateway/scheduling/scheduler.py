@@ -1,0 +1,272 @@
+"""Decides when batches start, and routes every input to the batch that it concerns.
+
+Each public method takes the driver's monotonic time. After any call, the driver performs the
+result of `take_effects`.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any, Final
+
+from venire.gateway.scheduling.batch import Batch
+from venire.gateway.scheduling.config import SchedulingConfig
+from venire.gateway.scheduling.context import Context
+from venire.gateway.scheduling.effects import Effect, FlushAccepts, RunJob
+from venire.gateway.scheduling.nodes import NodePool
+from venire.gateway.scheduling.queue import Request, RequestQueue
+from venire.gateway.scheduling.sanctions import Sanctions
+from venire.gateway.vault import Vault
+from venire.ledger.ledger import CompletedRound
+from venire.protocol.entries import Ban, Commit, Entry, Evict, LoggedEntry, Settle
+from venire.protocol.epochs import Epoch
+from venire.protocol.header import SignedHeader
+from venire.protocol.limits import MAX_BATCH_TEXT_SIZE_BYTES
+from venire.protocol.messages import TaskReply
+
+# A batch is given up after this time, or after the shorter one if a committee lacks members.
+BATCH_TIMEOUT_MS: Final = 5_000
+_EXHAUSTED_TIMEOUT_MS: Final = 2_000
+_RETRY_INTERVAL_MS: Final = 100
+# The window halves after a batch slower than this, and otherwise grows by the batch's size.
+_SLOW_BATCH_MS: Final = 2_000
+_MIN_WINDOW_SIZE: Final = 16
+_INITIAL_WINDOW_SIZE: Final = 128
+# Without a settlement for this long, other gateways take over the pending requests.
+_STALL_TIMEOUT_MS: Final = 3_000
+_MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
+# A tenant with fewer requests at this gateway is admitted even while others are shed.
+_TENANT_RESERVE_SIZE: Final = 128
+
+
+@dataclass(slots=True, kw_only=True)
+class _Lane:
+    """Interactive and bulk requests have separate queues and batches, so neither waits."""
+
+    window_share: float
+    # Requests are shed while the queue is this long, or its head has waited this long.
+    max_queue_length: int
+    max_queue_time_ms: float
+    queue: RequestQueue = field(default_factory=RequestQueue)
+    batches: list[Batch] = field(default_factory=list)
+    last_start_ms: float = float("-inf")
+
+
+class Scheduler:
+    def __init__(
+        self,
+        config: SchedulingConfig,
+        *,
+        gateway_name: str,
+        network_id: bytes,
+        epoch: Epoch,
+        vault: Vault,
+        random: Random,
+        now_ms: float,
+    ) -> None:
+        self._context = Context(
+            gateway_name=gateway_name,
+            network_id=network_id,
+            config=config,
+            vault=vault,
+            nodes=NodePool(random),
+            epoch=epoch,
+            now_ms=now_ms,
+            next_task_id=random.getrandbits(48),
+        )
+        self._context.nodes.set_roster(epoch.roster, now_ms)
+        self._sanctions = Sanctions(self._context)
+        # Indexed by `Request.is_bulk`.
+        self._lanes = (
+            _Lane(window_share=1.0, max_queue_length=1024, max_queue_time_ms=500),
+            _Lane(window_share=0.25, max_queue_length=16_384, max_queue_time_ms=20_000),
+        )
+        self.requests: dict[bytes, Request] = {}
+        self._tenant_request_counts: Counter[bytes] = Counter()
+        self._window_size = min(_INITIAL_WINDOW_SIZE, config.max_window_size)
+        self._progress_time_ms = self._retry_time_ms = self._resume_time_ms = now_ms
+
+    def take_effects(self) -> list[Effect]:
+        effects, self._context.effects = self._context.effects, []
+        return effects
+
+    def is_busy(self) -> bool:
+        """Return whether `handle_timer` is needed every few milliseconds, not just every 100."""
+        return bool(self.requests or self._context.timed_tasks) or self._sanctions.has_work()
+
+    def is_stalled(self, *, now_ms: float) -> bool:
+        return bool(self.requests) and now_ms - self._progress_time_ms > _STALL_TIMEOUT_MS
+
+    def has_capacity(self, tenant_id: bytes, *, is_bulk: bool, now_ms: float) -> bool:
+        lane = self._lanes[is_bulk]
+        head = lane.queue.peek()
+        if head is None:
+            return True
+        fill = max(
+            len(lane.queue) / lane.max_queue_length, lane.queue.size_bytes / _MAX_QUEUE_SIZE_BYTES
+        )
+        if self._tenant_request_counts[tenant_id] < _TENANT_RESERVE_SIZE:
+            return fill < 2
+        return fill < 1 and now_ms - head.arrival_time_ms < lane.max_queue_time_ms
+
+    def add_request(self, request: Request, *, now_ms: float) -> None:
+        """Queue `request` in place of any other with its key. `handle_timer` starts batches."""
+        self.remove_requests([request.key])
+        if not self.requests:
+            self._progress_time_ms = now_ms
+        request.arrival_time_ms = now_ms
+        self.requests[request.key] = request
+        self._tenant_request_counts[request.tenant_id] += 1
+        self._lanes[request.is_bulk].queue.push(request)
+
+    def remove_requests(self, request_keys: Iterable[bytes]) -> None:
+        for key in request_keys:
+            if request := self.requests.pop(key, None):
+                request.is_active = False
+                self._tenant_request_counts[request.tenant_id] -= 1
+
+    def set_node_models(
+        self, public_key: bytes, model_ids: Collection[bytes], *, now_ms: float
+    ) -> None:
+        """Record the models that a connected node can run, or none if it has disconnected."""
+        self._context.nodes.set_models(public_key, model_ids, now_ms)
+
+    def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> None:
+        """`public_key` must be the authenticated sender of `reply`."""
+        context = self._context
+        context.now_ms = now_ms
+        node = context.nodes.get_record(public_key, now_ms)
+        node.is_overdue = False
+        if task := context.open_tasks.get(reply.task_id):
+            task.handle_reply(node, reply)
+
+    def handle_job_result(self, job: RunJob, result: Any, *, now_ms: float) -> None:
+        self._context.now_ms = now_ms
+        job.handle_result(result)
+
+    def handle_append_failure(self, entry: Entry, *, now_ms: float) -> None:
+        self._context.now_ms = now_ms
+        if batch := self._find_batch(entry):
+            self._abandon_batch(batch)
+
+    def handle_round(
+        self, completed: CompletedRound, signature: bytes, epoch: Epoch, *, now_ms: float
+    ) -> None:
+        """Process each signed round in order, with the epoch that its header pins."""
+        context = self._context
+        context.now_ms = now_ms
+        if epoch is not context.epoch:
+            context.epoch = epoch
+            context.nodes.set_roster(epoch.roster, now_ms)
+        self.remove_requests(completed.finished_keys)
+        for logged in completed.entries:
+            entry = logged.entry
+            if batch := self._find_batch(entry):
+                self._advance_batch(batch, logged, completed, signature)
+            elif logged.is_valid and isinstance(entry, Ban | Evict):
+                keys = entry.public_keys if isinstance(entry, Ban) else (entry.public_key,)
+                for public_key in keys:
+                    context.nodes.get_record(public_key, now_ms).exclude(now_ms)
+        self._start_batches()
+
+    def handle_timer(self, *, now_ms: float) -> None:
+        context = self._context
+        context.now_ms = now_ms
+        for task_id, task in list(context.timed_tasks.items()):
+            if not task.handle_timer():
+                del context.timed_tasks[task_id]
+        if now_ms >= self._retry_time_ms:
+            self._retry_time_ms = now_ms + _RETRY_INTERVAL_MS
+            self._expire_tasks()
+            self._retry_batches()
+        self._sanctions.handle_timer()
+        self._start_batches()
+
+    def _find_batch(self, entry: Entry) -> Batch | None:
+        if not isinstance(entry, Commit | Settle):
+            return None
+        commitment = (
+            entry.commitment if isinstance(entry, Commit) else entry.evidence.compute_commitment()
+        )
+        batches = (batch for lane in self._lanes for batch in lane.batches)
+        return next((batch for batch in batches if batch.get_commitment() == commitment), None)
+
+    def _advance_batch(
+        self, batch: Batch, logged: LoggedEntry, completed: CompletedRound, signature: bytes
+    ) -> None:
+        if logged.is_valid and isinstance(logged.entry, Settle):
+            self._progress_time_ms = self._context.now_ms
+            batch.handle_settlement(logged.entry.evidence, logged.position)
+            self._close_batch(batch)
+        elif logged.is_valid and batch.get_commitment() in completed.commitments:
+            batch.handle_draw(SignedHeader(completed.header, signature))
+        else:
+            self._abandon_batch(batch)
+
+    def _expire_tasks(self) -> None:
+        open_tasks = self._context.open_tasks
+        while open_tasks:
+            task_id, task = next(iter(open_tasks.items()))
+            if task.expiry_ms > self._context.now_ms:
+                break
+            open_tasks.pop(task_id).handle_expiry()
+
+    def _retry_batches(self) -> None:
+        for batch in [batch for lane in self._lanes for batch in lane.batches]:
+            age_ms = self._context.now_ms - batch.start_time_ms
+            if age_ms < _RETRY_INTERVAL_MS:
+                continue
+            timeout_ms = BATCH_TIMEOUT_MS if batch.retry_asks() else _EXHAUSTED_TIMEOUT_MS
+            if age_ms > timeout_ms or not any(request.is_active for request in batch.requests):
+                self._abandon_batch(batch)
+
+    def _abandon_batch(self, batch: Batch) -> None:
+        # Without the pause, a spent draw budget would make rejected commits spin.
+        self._resume_time_ms = self._context.now_ms + _RETRY_INTERVAL_MS
+        self._close_batch(batch)
+
+    def _close_batch(self, batch: Batch) -> None:
+        batch.abandon()
+        lane = self._lanes[batch.requests[0].is_bulk]
+        lane.batches.remove(batch)
+        for request in batch.requests:
+            if request.is_active:
+                lane.queue.push(request)
+        if self._context.now_ms - batch.start_time_ms > _SLOW_BATCH_MS:
+            self._window_size = max(self._window_size // 2, _MIN_WINDOW_SIZE)
+        else:
+            max_size = self._context.config.max_window_size
+            self._window_size = min(self._window_size + batch.weight, max_size)
+
+    def _start_batches(self) -> None:
+        context = self._context
+        if context.now_ms < self._resume_time_ms:
+            return
+        for lane in self._lanes:
+            while lane.queue.peek() and (batch_size := self._choose_batch_size(lane)):
+                requests = lane.queue.take_batch(batch_size)
+                if requests[0].model_id not in context.epoch.manifests:
+                    # The model was retired, so the ledger will refuse these at their deadlines.
+                    self.remove_requests(request.key for request in requests)
+                    continue
+                lane.last_start_ms = context.now_ms
+                lane.batches.append(Batch(context, self._sanctions, requests))
+                context.effects.append(FlushAccepts())
+
+    def _choose_batch_size(self, lane: _Lane) -> int:
+        """Return the size limit of a batch to start now, or 0 to keep waiting."""
+        config = self._context.config
+        window_size = max(int(self._window_size * lane.window_share), _MIN_WINDOW_SIZE)
+        max_size = min(config.max_batch_size, window_size)
+        free_size = window_size - sum(batch.weight for batch in lane.batches)
+        if free_size < min(len(lane.queue), max_size):
+            return 0
+        gateway_count = len(self._context.epoch.policy.gateways)
+        interval_ms = 1000 * gateway_count / config.batches_per_second
+        is_due = (
+            len(lane.batches) < config.max_partial_batch_count
+            and self._context.now_ms - lane.last_start_ms >= interval_ms
+        )
+        is_full = len(lane.queue) >= max_size or lane.queue.size_bytes >= MAX_BATCH_TEXT_SIZE_BYTES
+        return max_size if not lane.batches or is_due or is_full else 0

@@ -1,0 +1,50 @@
+"""Signature jobs. They are pure, so that another process can run them."""
+
+from collections.abc import Sequence
+
+from venire.protocol import bls
+from venire.protocol.errors import InvalidPointError
+
+
+def find_invalid_statements(statements: Sequence[bls.Statement]) -> list[int]:
+    if bls.verify_statements(statements):
+        return []
+    return [index for index, item in enumerate(statements) if not bls.verify_statements([item])]
+
+
+def verify_reply(
+    public_key: bytes, message: bytes, signature: bytes, is_vote: bool
+) -> bytes | None:
+    """Return the compressed signature of one claim or vote if it is valid."""
+    if is_vote:
+        return _aggregate_if_valid(message, [(public_key, signature)])
+    return signature if bls.verify_signature(public_key, message, signature) else None
+
+
+def aggregate_votes(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> bytes | list[bytes]:
+    """Return the verified aggregate of (key, signature) `votes`, or else the offending keys."""
+    return _aggregate_if_valid(message, votes) or _find_offenders(message, votes)
+
+
+def _aggregate_if_valid(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> bytes | None:
+    public_keys, signatures = zip(*votes, strict=True)
+    try:
+        aggregate = bls.aggregate_signatures(signatures)
+    except InvalidPointError:
+        return None
+    return aggregate if bls.verify_statements([(public_keys, message, aggregate)]) else None
+
+
+def _find_offenders(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
+    """Bisect `votes`, whose aggregate is invalid."""
+    if len(votes) == 1:
+        # Two keys that sum to infinity spoil an aggregate of valid votes, so elimination alone
+        # proves nothing.
+        return [] if _aggregate_if_valid(message, votes) else [votes[0][0]]
+    left, right = votes[: len(votes) // 2], votes[len(votes) // 2 :]
+    if _aggregate_if_valid(message, left):
+        return _find_offenders(message, right)
+    offenders = [left[0][0]] if len(left) == 1 else _find_offenders(message, left)
+    if len(right) > 1 and _aggregate_if_valid(message, right):
+        return offenders
+    return offenders + _find_offenders(message, right)

@@ -1,0 +1,79 @@
+"""A node's configuration and its durable identity."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from venire.config import ConfigError
+from venire.files import write_file_atomically
+from venire.protocol import bls
+from venire.protocol.authorization import sign_join
+from venire.protocol.encoding import Hash, Name, Record, Uint
+from venire.protocol.entries import Join
+from venire.protocol.invitation import decode_invitation
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True):
+    # Holds the private key. It is created from `invite` at the first start.
+    identity_path: Path
+    # Downloaded models and the status file. Its content can be deleted at any time.
+    data_directory: Path
+    invite: str | None = None
+    # The share of one core above which tasks are declined. A node never uses more than one.
+    cpu_limit: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    niceness: Annotated[int, Meta(ge=0, le=19)] = 10
+
+
+class Identity(Record, frozen=True, kw_only=True):
+    version: Literal[1]
+    network_id: Hash
+    ca_pem: str
+    secret_key: Hash
+    join: Join
+    # The latest known gateways, and the policy that listed them.
+    gateways: dict[Name, str]
+    policy_sequence: Uint = 0
+
+
+def save_identity(path: Path, identity: Identity) -> None:
+    write_file_atomically(path, msgspec.json.encode(identity))
+
+
+def load_identity(config: NodeConfig) -> Identity:
+    """Return the stored identity, after binding its key to `config.invite` if that is new.
+
+    The key is durable before any gateway sees it, so a join can be repeated after any crash.
+    """
+    path, stored = config.identity_path, None
+    if path.exists():
+        try:
+            stored = msgspec.json.decode(path.read_bytes(), type=Identity)
+        except msgspec.DecodeError as error:
+            raise ConfigError(f"cannot read node identity {path}: {error}") from error
+    if config.invite is None:
+        if stored is None:
+            raise ConfigError(f"{path} does not exist, so an invite is required")
+        return stored
+    invitation = decode_invitation(config.invite)
+    if stored and stored.network_id != invitation.network_id:
+        raise ConfigError(f"{path} belongs to another network than the invite")
+    if stored and stored.join.invite == invitation.invite:
+        return stored
+    secret_key = int.from_bytes(stored.secret_key) if stored else bls.generate_secret_key()
+    identity = Identity(
+        version=1,
+        network_id=invitation.network_id,
+        ca_pem=invitation.ca_pem,
+        secret_key=secret_key.to_bytes(32),
+        join=sign_join(
+            secret_key,
+            invitation.invite,
+            network_id=invitation.network_id,
+            invite_secret=invitation.invite_secret,
+        ),
+        gateways=invitation.gateways,
+    )
+    save_identity(path, identity)
+    return identity

@@ -1,0 +1,49 @@
+"""The checked engines of this process, by model ID. Forked nodes share their parent's."""
+
+from functools import cache
+from pathlib import Path
+
+from venire.files import write_file_atomically
+from venire.model.engine import Engine
+from venire.model.known_answers import check_known_answers
+from venire.model.weights import DEFAULT_MODEL_PATH, InvalidModelError, Model, decode_model
+
+
+def _create_engine(model: Model) -> Engine:
+    engine = Engine(model)
+    check_known_answers(engine)
+    return engine
+
+
+@cache
+def load_shipped_engine() -> tuple[bytes, Engine]:
+    model = decode_model(DEFAULT_MODEL_PATH.read_bytes())
+    return model.model_id, _create_engine(model)
+
+
+class EngineSet:
+    def __init__(self, cache_directory: Path) -> None:
+        self._cache_directory = cache_directory
+        self.engines = dict([load_shipped_engine()])
+
+    def load_cached_model(self, model_id: bytes) -> bool:
+        """Return whether the model is usable without a download."""
+        if model_id not in self.engines:
+            try:
+                self._add_engine(model_id, self._get_path(model_id).read_bytes())
+            except (FileNotFoundError, InvalidModelError):
+                return False
+        return True
+
+    def add_downloaded_model(self, model_id: bytes, data: bytes) -> None:
+        self._add_engine(model_id, data)
+        write_file_atomically(self._get_path(model_id), data)
+
+    def _get_path(self, model_id: bytes) -> Path:
+        return self._cache_directory / f"{model_id.hex()}.model"
+
+    def _add_engine(self, model_id: bytes, data: bytes) -> None:
+        model = decode_model(data)
+        if model.model_id != model_id:
+            raise InvalidModelError(f"got model {model.model_id.hex()}, expected {model_id.hex()}")
+        self.engines[model_id] = _create_engine(model)

@@ -1,0 +1,43 @@
+"""The status file, from which a volunteer reads the node's standing and contribution."""
+
+from pathlib import Path
+from typing import Final, Literal
+
+import msgspec
+
+from venire.protocol.messages import NodeStatus
+
+_FILE_NAME: Final = "status.json"
+
+
+class StatusReport(msgspec.Struct, kw_only=True):
+    version: Literal[1] = 1
+    public_key: bytes = b""
+    pid: int = 0
+    status: NodeStatus = "joining"
+    reason: str = ""
+    return_time_ms: int = 0
+    last_suspension_reason: str = ""
+    connected_gateways: list[str] = []
+    claim_count: int = 0
+    vote_count: int = 0
+    # Segment runs, counted per request.
+    execution_count: int = 0
+    expired_task_count: int = 0
+    capped_task_count: int = 0
+    cpu_time_s: float = 0.0
+
+
+def read_status(data_directory: Path) -> StatusReport | None:
+    try:
+        return msgspec.json.decode((data_directory / _FILE_NAME).read_bytes(), type=StatusReport)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
+def write_status(data_directory: Path, report: StatusReport) -> None:
+    """Replace the file without fsync: the counts are informational."""
+    data_directory.mkdir(parents=True, exist_ok=True)
+    temporary_path = data_directory / f".{_FILE_NAME}"
+    temporary_path.write_bytes(msgspec.json.encode(report))
+    temporary_path.replace(data_directory / _FILE_NAME)

@@ -1,0 +1,35 @@
+"""Configuration common to gateways and signers."""
+
+from pathlib import Path
+from typing import Annotated, Final, Literal
+
+from msgspec import Meta, Struct
+
+from venire.log.config import LogClientConfig
+from venire.protocol.encoding import Name
+from venire.transport.tls import TlsFiles
+
+# Below `data_directory`.
+STORE_DIRECTORY_NAME: Final = "store"
+SNAPSHOT_DIRECTORY_NAME: Final = "snapshot"
+
+
+class PeerOverride(Struct, frozen=True):
+    role: Literal["gateway", "signer"]
+    name: Name
+    address: str
+
+
+class ReplicaConfig(Struct, frozen=True, kw_only=True):
+    name: Name
+    genesis_path: Path
+    data_directory: Path
+    tls: TlsFiles
+    log: LogClientConfig
+    # Where other gateways and signers connect.
+    peer_listen_address: str
+    # Addresses that replace or add to those in the policy. A replica with an empty disk needs
+    # one if every replica of the genesis file has moved or been retired.
+    peers: tuple[PeerOverride, ...] = ()
+    # Child processes that verify signatures.
+    verifier_count: Annotated[int, Meta(ge=1, le=64)] = 3

@@ -1,0 +1,72 @@
+"""Messages between replicas. Every replica dials every other, and only the dialer asks."""
+
+from typing import Annotated, Final, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from venire.ledger.ledger import MAX_ROUND_ENTRY_COUNT
+from venire.log.interface import MAX_RECORD_SIZE_BYTES
+from venire.protocol import bls
+from venire.protocol.encoding import Uint
+from venire.protocol.entries import ChangePolicy, PublicRound
+from venire.protocol.header import Header
+from venire.protocol.messages import Message
+
+# A transfer ends with the round that passes either limit.
+MAX_TRANSFER_ROUND_COUNT: Final = 96
+TRANSFER_SIZE_BYTES: Final = 1024 * 1024
+MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
+    MAX_ROUND_ENTRY_COUNT * MAX_RECORD_SIZE_BYTES
+)
+MAX_QUERY_SIZE_BYTES: Final = 1024
+
+
+class Poll(Message, frozen=True):
+    """Asks for a Status, and asks a signer to stream its shares of the rounds that follow."""
+
+    signed_round: Uint
+
+
+class Status(Message, frozen=True, kw_only=True):
+    signed_round: Uint
+    # The log position through which entries and beacon signatures are synced to disk.
+    durable_position: Uint
+    # Gateways only: whether its own pending requests advance, and its connected nodes.
+    is_serving: bool = False
+    node_count: Uint = 0
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    header: Header
+    invalid_positions: Annotated[tuple[Uint, ...], Meta(max_length=MAX_ROUND_ENTRY_COUNT)]
+
+
+class Share(Message, frozen=True):
+    proposal: Proposal
+    signature: bls.Signature
+
+
+class FetchRounds(Message, frozen=True):
+    first_round: Annotated[int, Meta(ge=1, lt=2**53)]
+
+
+class Transfer(Message, frozen=True):
+    # Each round with one payload per entry.
+    rounds: Annotated[
+        list[tuple[PublicRound, list[bytes]]], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)
+    ]
+    # The operator's consent to the omission of pruned payloads.
+    policy_change: ChangePolicy | None
+
+
+class TakeSnapshot(Message, frozen=True):
+    """Honoured only from a holder of the replica's own certificate."""
+
+
+class SnapshotTaken(Message, frozen=True):
+    pass
+
+
+Query: TypeAlias = Poll | FetchRounds | TakeSnapshot
+Response: TypeAlias = Status | Share | Transfer | SnapshotTaken

@@ -1,0 +1,173 @@
+"""Mutually authenticated connections to the other gateways and signers."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from venire.protocol.policy import Policy
+from venire.replica import messages
+from venire.replica.config import ReplicaConfig
+from venire.replica.messages import Query, Response, Share, Status
+from venire.transport import tls
+from venire.transport.dialing import enable_keepalive, maintain_connection, parse_address
+from venire.transport.messaging import MessageConnection, PeerError
+
+POLL_INTERVAL_S: Final = 0.1
+# A peer that has answered no poll for this long counts as down.
+STATUS_TIMEOUT_S: Final = 0.5
+# A new connection recovers from a partition sooner than TCP's retransmission back-off.
+RECONNECT_TIMEOUT_S: Final = 3.0
+
+
+class InboundPeer(MessageConnection[Query]):
+    decoder = msgspec.msgpack.Decoder(Query)
+
+    def __init__(self, mesh: "PeerMesh") -> None:
+        super().__init__(
+            max_frame_size_bytes=messages.MAX_QUERY_SIZE_BYTES,
+            max_buffer_size_bytes=8 * messages.TRANSFER_SIZE_BYTES,
+        )
+        self._mesh = mesh
+        self.role = self.name = ""
+        self.signed_round: int | None = None
+        self.last_shared_round = 0
+        self.is_transfer_pending = False
+        self.next_transfer_s = 0.0
+
+    def handle_open(self) -> None:
+        self.role, self.name = tls.get_peer_identity(self.transport)
+        if self.role not in ("gateway", "signer"):
+            raise PeerError(f"a peer with role={self.role!r} is not a replica")
+        enable_keepalive(self.transport)
+        if previous := self._mesh.inbound.get(self.name):
+            previous.abort()
+        self._mesh.inbound[self.name] = self
+
+    def handle_message(self, message: Query) -> None:
+        self._mesh.handle_query(self, message)
+
+    def handle_close(self) -> None:
+        if self._mesh.inbound.get(self.name) is self:
+            del self._mesh.inbound[self.name]
+
+
+class OutboundPeer(MessageConnection[Response]):
+    decoder = msgspec.msgpack.Decoder(Response)
+
+    def __init__(self, handle_share: Callable[[Share], None]) -> None:
+        super().__init__(
+            max_frame_size_bytes=4 * messages.MAX_QUERY_SIZE_BYTES,
+            max_buffer_size_bytes=64 * messages.MAX_QUERY_SIZE_BYTES,
+        )
+        self._handle_share = handle_share
+        self._response: asyncio.Future[Response | None] | None = None
+        self.status: Status | None = None
+
+    def get_silence_s(self) -> float:
+        return self._loop.time() - self.last_received_s
+
+    async def send_query(self, query: Query, *, timeout_s: float) -> Response | None:
+        """Return the response, or None if the connection ends or `timeout_s` passes first."""
+        if not self.send_message(query):
+            return None
+        self._response = self._loop.create_future()
+        size_limit_bytes = self.max_frame_size_bytes
+        self.max_frame_size_bytes = messages.MAX_RESPONSE_SIZE_BYTES
+        timer = self._loop.call_later(timeout_s, self.abort)
+        try:
+            return await self._response
+        finally:
+            timer.cancel()
+            self.max_frame_size_bytes = size_limit_bytes
+
+    def handle_message(self, message: Response) -> None:
+        if isinstance(message, Share):
+            self._handle_share(message)
+        elif isinstance(message, Status):
+            self.status = message
+        else:
+            self._deliver_response(message)
+
+    def handle_close(self) -> None:
+        self._deliver_response(None)
+
+    def _deliver_response(self, response: Response | None) -> None:
+        if self._response is not None and not self._response.done():
+            self._response.set_result(response)
+
+
+class PeerMesh:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        handle_query: Callable[[InboundPeer, Query], None],
+        handle_share: Callable[[str, Share], None],
+    ) -> None:
+        self._config = config
+        self.handle_query = handle_query
+        self._handle_share = handle_share
+        self._client_context = tls.create_client_context(config.tls)
+        self._dialers: dict[tuple[str, str, str], asyncio.Task[None]] = {}
+        self._outbound: dict[str, OutboundPeer] = {}
+        self.inbound: dict[str, InboundPeer] = {}
+
+    async def run(self) -> None:
+        context = tls.create_server_context(self._config.tls, require_client_certificate=True)
+        host, port = parse_address(self._config.peer_listen_address)
+        loop = asyncio.get_running_loop()
+        server = await loop.create_server(lambda: InboundPeer(self), host, port, ssl=context)
+        try:
+            await tls.reload_certificates(self._config.tls, context, self._client_context)
+        finally:
+            server.close()
+            for dialer in self._dialers.values():
+                dialer.cancel()
+            for peer in list(self.inbound.values()):
+                peer.abort()
+
+    def poll_peers(self, policies: list[Policy], signed_round: int) -> None:
+        self._update_dialers(policies)
+        for peer in self._outbound.values():
+            if peer.is_open and peer.get_silence_s() > RECONNECT_TIMEOUT_S:
+                peer.abort()
+            peer.send_message(messages.Poll(signed_round))
+
+    def get_live_peers(self) -> dict[str, tuple[OutboundPeer, Status]]:
+        return {
+            name: (peer, peer.status)
+            for name, peer in self._outbound.items()
+            if peer.is_open and peer.status and peer.get_silence_s() < STATUS_TIMEOUT_S
+        }
+
+    def _update_dialers(self, policies: list[Policy]) -> None:
+        addresses: dict[tuple[str, str], str] = {}
+        for policy in policies:
+            addresses |= {("signer", spec.name): spec.peer_address for spec in policy.signers}
+            addresses |= {("gateway", spec.name): spec.peer_address for spec in policy.gateways}
+        addresses |= {(peer.role, peer.name): peer.address for peer in self._config.peers}
+        targets = {
+            (role, name, address)
+            for (role, name), address in addresses.items()
+            if name != self._config.name
+        }
+        for target in self._dialers.keys() - targets:
+            self._dialers.pop(target).cancel()
+        for target in targets - self._dialers.keys():
+            self._dialers[target] = asyncio.create_task(self._dial_peer(*target))
+
+    async def _dial_peer(self, role: str, name: str, address: str) -> None:
+        def create_connection() -> OutboundPeer:
+            self._outbound[name] = OutboundPeer(lambda share: self._handle_share(name, share))
+            return self._outbound[name]
+
+        await maintain_connection(
+            address,
+            create_connection,
+            ssl_context=self._client_context,
+            server_hostname=tls.format_identity(role, name),
+            min_backoff_s=0.05,
+            max_backoff_s=0.4,
+            connect_timeout_s=2.0,
+        )

@@ -1,0 +1,116 @@
+"""Child processes for CPU-bound work. blst holds the GIL, so threads would stall the event loop."""
+
+import asyncio
+import os
+import pickle
+import signal
+import socket
+import traceback
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import Any, Final, TypeAlias, TypeVar
+
+from venire.errors import VenireError
+from venire.transport.framing import FrameConnection, encode_frame
+
+Result = TypeVar("Result")
+_Job: TypeAlias = tuple[bytes, asyncio.Future[Any]]
+
+# Both ends of a child's socket are trusted, so this only turns a defect into an error.
+MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
+
+
+class ChildExitedError(VenireError):
+    """A child process ended, so its parent stops and leaves the restart to its supervisor."""
+
+
+def fork_child(serve: Callable[[socket.socket], None]) -> socket.socket:
+    """Run `serve` in a child, which must return when its socket closes. Return the other end.
+
+    Call this before any thread or event loop exists.
+    """
+    parent_socket, child_socket = socket.socketpair()
+    for end in (parent_socket, child_socket):
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * 1024 * 1024)
+    if os.fork():
+        child_socket.close()
+        return parent_socket
+    try:
+        parent_socket.close()
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        serve(child_socket)
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+def _serve_jobs(parent_socket: socket.socket) -> None:
+    connection: Connection[Any, Any] = Connection(parent_socket.detach())
+    with suppress(EOFError, ConnectionError):
+        while True:
+            function, arguments = connection.recv()
+            connection.send(function(*arguments))
+
+
+class _Child(FrameConnection):
+    def __init__(self, handle_idle: Callable[[], None]) -> None:
+        super().__init__(
+            max_frame_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
+            max_buffer_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
+        )
+        self._handle_idle = handle_idle
+        self.future: asyncio.Future[Any] | None = None
+        self.own_jobs: deque[_Job] = deque()
+
+    def handle_frame(self, payload: bytes | memoryview) -> None:
+        future, self.future = self.future, None
+        if future is not None and not future.done():
+            future.set_result(pickle.loads(payload))
+        self._handle_idle()
+
+
+class ProcessPool:
+    """Runs pure functions. `concurrent.futures` would add two threads that contend for the GIL."""
+
+    def __init__(self, process_count: int) -> None:
+        self._sockets = [fork_child(_serve_jobs) for _ in range(process_count)]
+        self._children: list[_Child] = []
+        self._jobs: deque[_Job] = deque()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        for child_socket in self._sockets:
+            _, child = await loop.create_unix_connection(
+                lambda: _Child(self._dispatch_jobs), sock=child_socket
+            )
+            self._children.append(child)
+        self._dispatch_jobs()
+        closings = [asyncio.create_task(child.wait_closed()) for child in self._children]
+        await asyncio.wait(closings, return_when=asyncio.FIRST_COMPLETED)
+        raise ChildExitedError("a signature verification process exited")
+
+    def submit(self, function: Callable[..., Result], *arguments: Any) -> asyncio.Future[Result]:
+        return self._enqueue_job(self._jobs, function, arguments)
+
+    def broadcast(self, function: Callable[..., None], *arguments: Any) -> None:
+        """Run `function` in every process, whenever that process has nothing else to do."""
+        for child in self._children:
+            self._enqueue_job(child.own_jobs, function, arguments)
+
+    def _enqueue_job(
+        self, jobs: deque[_Job], function: Callable[..., Result], arguments: tuple[Any, ...]
+    ) -> asyncio.Future[Result]:
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        jobs.append((encode_frame(pickle.dumps((function, arguments))), future))
+        self._dispatch_jobs()
+        return future
+
+    def _dispatch_jobs(self) -> None:
+        for child in self._children:
+            if child.future is None and (jobs := self._jobs or child.own_jobs):
+                frame, child.future = jobs.popleft()
+                child.send_frame(frame)

@@ -1,0 +1,299 @@
+"""A durable ledger whose rounds gain their beacon signatures from signers or from peers."""
+
+import asyncio
+import logging
+import math
+import random
+import shutil
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Coroutine, Iterable
+from contextlib import aclosing, suppress
+from typing import Any, Final
+
+from venire.errors import VenireError
+from venire.ledger.ledger import CompletedRound, Ledger
+from venire.ledger.rocks import RocksStore
+from venire.log.connect import open_log
+from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
+from venire.protocol import bls
+from venire.protocol.entries import Entry, LoggedEntry, encode_record
+from venire.protocol.header import Header, SignedHeader
+from venire.protocol.policy import Policy, SignerSpec, decode_genesis
+from venire.protocol.threshold import recover_signature
+from venire.replica import messages
+from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.messages import Proposal, Status
+from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, OutboundPeer, PeerMesh
+from venire.replica.processes import ProcessPool
+from venire.replica.shares import ShareCollector
+from venire.replica.transfer import build_transfer, is_consistent_transfer
+from venire.runtime import run_together, split_chunks
+from venire.transport.messaging import PeerError
+
+logger = logging.getLogger(__name__)
+
+# A round that a peer has held for this long is fetched instead of awaited.
+_FETCH_DELAY_S: Final = 0.2
+_FETCH_TIMEOUT_S: Final = 5.0
+# Building a transfer blocks the sender's loop, so each peer gets a bounded rate of them.
+_TRANSFER_INTERVAL_S: Final = 0.05
+_SIGNATURES_PER_JOB: Final = 32
+# Signers resend the shares of this many signed rounds, so catch-up can stop this near the end.
+RESENT_ROUND_COUNT: Final = 32
+# Longer than the idle heartbeat plus an election of the log's leader.
+_STALL_TIMEOUT_S: Final = 2.5
+_SYNC_INTERVAL_S: Final = 2.0
+# Small jobs, so that preloading delays a verification by about a millisecond at most.
+_PRELOAD_KEY_COUNT: Final = 16
+
+
+class LogContradictionError(VenireError):
+    """The log disagrees with a signed header. The replica halts, so no fork gets signed."""
+
+    def __init__(self, header: Header) -> None:
+        super().__init__(
+            f"the log contradicts the header of round {header.round} "
+            f"at log_position={header.log_position}; it has lost or changed entries"
+        )
+
+
+class VerifierPools:
+    """Every request waits for the beacon twice, so the beacon never queues behind other work."""
+
+    def __init__(self, config: ReplicaConfig) -> None:
+        self.beacon = ProcessPool(1)
+        self.general = ProcessPool(config.verifier_count)
+
+
+class Replica(ABC):
+    def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
+        self.name = config.name
+        self.pools = pools
+        genesis = decode_genesis(config.genesis_path.read_bytes())
+        self._snapshot_directory = config.data_directory / SNAPSHOT_DIRECTORY_NAME
+        self.store = RocksStore(config.data_directory / STORE_DIRECTORY_NAME)
+        self.ledger = Ledger(genesis, self.store)
+        tables = self.ledger.tables
+        self.signed_header = tables.rounds[tables.signed_round.get(0) or 0].header
+        self.log = open_log(config.log, config.tls)
+        self.peers = PeerMesh(config, self._handle_query, self._handle_share)
+        self._loop = asyncio.get_running_loop()
+        self._shares = ShareCollector(self.signed_header.round)
+        self._progress_event = asyncio.Event()
+        self._durable_position = 0
+        self._last_round_s = -math.inf
+
+    @abstractmethod
+    def _get_subscription_position(self) -> int:
+        """Return the log position after which `_handle_records` expects records."""
+
+    @abstractmethod
+    async def _handle_records(self, records: list[LogRecord]) -> None: ...
+
+    @abstractmethod
+    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
+        """Return the entries and payloads that the ledger lacks, or None if not yet received."""
+
+    @abstractmethod
+    def _handle_new_round(self, completed: CompletedRound) -> None:
+        """Called when a signed round that the ledger had not cut yet has been stored."""
+
+    async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
+        """Run the replica beside `coroutines`, and close it when all of them have ended."""
+        logger.info("starting", extra={"signed_round": self.signed_header.round})
+        try:
+            await run_together(
+                self.pools.beacon.run(),
+                self.pools.general.run(),
+                self.peers.run(),
+                self._poll_peers(),
+                self._follow_log(),
+                self._follow_beacon(),
+                self._catch_up(),
+                self._maintain_store(),
+                self._preload_roster_keys(),
+                *coroutines,
+            )
+        finally:
+            await self.log.close()
+            self.store.close()
+
+    def get_status(self) -> Status:
+        return Status(
+            signed_round=self.signed_header.round, durable_position=self._durable_position
+        )
+
+    def is_beacon_advancing(self) -> bool:
+        return self._loop.time() - self._last_round_s < _STALL_TIMEOUT_S
+
+    def get_signers_after(self, header: Header) -> tuple[SignerSpec, ...]:
+        """Return the signers of the round that follows `header`."""
+        return self.ledger.epochs.get_epoch(header.epoch).policy.signers
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
+        """Return True once `entry` is durable, or False if that is unknown."""
+        try:
+            await self.log.append(encode_record(entry, payload))
+        except LogUnavailableError:
+            return False
+        return True
+
+    async def wait_until(self, is_satisfied: Callable[[], bool]) -> None:
+        while not is_satisfied():
+            await asyncio.sleep(POLL_INTERVAL_S / 5)
+
+    def _apply_signed_round(
+        self, signed: SignedHeader, entries: Iterable[tuple[LoggedEntry, bytes]]
+    ) -> None:
+        header, tables = signed.header, self.ledger.tables
+        if header.round != self.signed_header.round + 1:
+            return  # It arrived both as shares and in a transfer.
+        completed = None
+        for logged, payload in entries:
+            if logged.position > self.ledger.position:
+                completed = self.ledger.apply_entry(logged, payload)
+        own_round = tables.rounds.get(header.round)
+        if own_round is None or own_round.header != header:
+            raise LogContradictionError(header)
+        tables.write_signature(header.round, signed.signature, with_round=completed is not None)
+        self.signed_header = header
+        self._last_round_s = self._loop.time()
+        self._shares.advance_round()
+        self._progress_event.set()
+        if completed is not None:
+            self._handle_new_round(completed)
+
+    def _handle_share(self, signer_name: str, share: messages.Share) -> None:
+        self._shares.add_share(signer_name, share)
+        self._progress_event.set()
+
+    def _handle_query(self, peer: InboundPeer, query: messages.Query) -> None:
+        match query:
+            case messages.Poll():
+                peer.signed_round = query.signed_round
+                peer.send_message(self.get_status())
+            case messages.FetchRounds() if not peer.is_transfer_pending:
+                peer.is_transfer_pending = True
+                self._loop.call_at(peer.next_transfer_s, self._send_transfer, peer, query)
+            case messages.TakeSnapshot() if peer.name == self.name:
+                shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+                self.store.create_snapshot(self._snapshot_directory)
+                peer.send_message(messages.SnapshotTaken())
+            case _:
+                raise PeerError(f"unexpected {type(query).__name__} from {peer.name}")
+
+    def _send_transfer(self, peer: InboundPeer, query: messages.FetchRounds) -> None:
+        if peer.is_open:
+            start_s = self._loop.time()
+            round_numbers = range(query.first_round, self.signed_header.round + 1)
+            peer.send_message(build_transfer(self.ledger, round_numbers))
+            peer.is_transfer_pending = False
+            peer.next_transfer_s = start_s + _TRANSFER_INTERVAL_S
+
+    async def _poll_peers(self) -> None:
+        while True:
+            self.peers.poll_peers(self._list_policies(), self.signed_header.round)
+            self._progress_event.set()
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _list_policies(self) -> list[Policy]:
+        """Replicas of the next policy are dialed early, and those of the signed one are kept."""
+        signed_policy = self.ledger.epochs.get_epoch(self.signed_header.epoch).policy
+        return [signed_policy, self.ledger.membership.get_latest_policy()]
+
+    async def _follow_log(self) -> None:
+        while True:
+            # After a trim, `_catch_up` brings the ledger to a position that the log still holds.
+            with suppress(LogTrimmedError):
+                async with aclosing(
+                    self.log.subscribe(self._get_subscription_position())
+                ) as batches:
+                    async for records in batches:
+                        await self._handle_records(records)
+            await asyncio.sleep(_FETCH_DELAY_S)
+
+    async def _follow_beacon(self) -> None:
+        while True:
+            await self._progress_event.wait()
+            self._progress_event.clear()
+            signers = self.get_signers_after(self.signed_header)
+            agreement = self._shares.find_agreement(signers, now_s=self._loop.time())
+            if agreement is None or (entries := self._get_round_entries(agreement[0])) is None:
+                continue
+            proposal, shares = agreement
+            result = await self.pools.beacon.submit(
+                recover_signature,
+                self.ledger.genesis.beacon_key,
+                [signer.share_key for signer in signers],
+                proposal.header.compute_hash(),
+                shares,
+            )
+            if isinstance(result, bytes):
+                self._apply_signed_round(SignedHeader(proposal.header, result), entries)
+            else:
+                names = [signers[index].name for index in result]
+                logger.warning("invalid beacon shares", extra={"signers": names})
+                self._shares.exclude_signers(names, now_s=self._loop.time())
+                self._progress_event.set()
+
+    async def _catch_up(self) -> None:
+        while True:
+            peers = list(self.peers.get_live_peers().values())
+            await asyncio.sleep(_FETCH_DELAY_S)
+            ahead = [
+                peer for peer, status in peers if status.signed_round > self.signed_header.round
+            ]
+            # Successive transfers come from different peers, which spreads their cost.
+            while ahead:
+                peer = random.choice(ahead)
+                if not await self._fetch_rounds(peer):
+                    ahead.remove(peer)
+                nearby_round = self.signed_header.round + RESENT_ROUND_COUNT // 4
+                ahead = [p for p in ahead if p.status and p.status.signed_round > nearby_round]
+
+    async def _fetch_rounds(self, peer: OutboundPeer) -> bool:
+        """Apply one transfer from `peer`, and return whether it held valid rounds."""
+        previous, genesis = self.signed_header, self.ledger.genesis
+        query = messages.FetchRounds(previous.round + 1)
+        transfer = await peer.send_query(query, timeout_s=_FETCH_TIMEOUT_S)
+        if not isinstance(transfer, messages.Transfer) or not transfer.rounds:
+            return False
+        pairs = [(signed.header.compute_hash(), signed.signature) for signed, _ in transfer.rounds]
+        verdicts = [
+            self.pools.general.submit(bls.verify_each_signature, genesis.beacon_key, chunk)
+            for chunk in split_chunks(pairs, _SIGNATURES_PER_JOB)
+        ]
+        is_consistent = is_consistent_transfer(transfer, previous, genesis)
+        if not (all(await asyncio.gather(*verdicts)) and is_consistent):
+            logger.warning("invalid transfer", extra={"first_round": query.first_round})
+            peer.abort()
+            return False
+        for signed, payloads in transfer.rounds:
+            self._apply_signed_round(signed, zip(signed.entries, payloads, strict=True))
+        return True
+
+    async def _maintain_store(self) -> None:
+        pruned_round, tables = 0, self.ledger.tables
+        while True:
+            self.store.sync()
+            self._durable_position = self.signed_header.log_position
+            policy = self.ledger.epochs.get_epoch(self.signed_header.epoch).policy
+            if policy.pruned_round > pruned_round:
+                pruned_round = policy.pruned_round
+                stop = tables.rounds[pruned_round].header.log_position + 1
+                self.store.delete_range(
+                    tables.payloads.encode_key(0), tables.payloads.encode_key(stop)
+                )
+            await asyncio.sleep(_SYNC_INTERVAL_S)
+
+    async def _preload_roster_keys(self) -> None:
+        """Decompressing the keys of one batch on demand would add 18 ms to its settlement."""
+        loaded_roster: tuple[bytes, ...] = ()
+        while True:
+            await asyncio.sleep(1.0)
+            roster = self.ledger.membership.epoch.roster
+            if roster is not loaded_roster:
+                new_keys = list(set(roster).difference(loaded_roster))
+                for chunk in split_chunks(new_keys, _PRELOAD_KEY_COUNT):
+                    self.pools.general.broadcast(bls.preload_keys, chunk)
+                loaded_roster = roster

@@ -1,0 +1,53 @@
+"""Collects the signers' shares until a threshold of them agree on a round."""
+
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from venire.protocol.policy import SignerSpec
+from venire.protocol.threshold import compute_threshold
+from venire.replica.messages import Proposal, Share
+
+# Shares are sent and kept for this many rounds after the receiver's signed round.
+SHARE_WINDOW_ROUND_COUNT: Final = 512
+# Finding an invalid share triples the cost of a round, so its sender is ignored for a while.
+_EXCLUSION_S: Final = 10.0
+
+
+class ShareCollector:
+    def __init__(self, signed_round: int) -> None:
+        self._signed_round = signed_round
+        self._shares: dict[int, dict[str, Share]] = {}
+        self._excluded_until_s: dict[str, float] = {}
+
+    def add_share(self, signer_name: str, share: Share) -> None:
+        round_number = share.proposal.header.round
+        if 0 < round_number - self._signed_round <= SHARE_WINDOW_ROUND_COUNT:
+            self._shares.setdefault(round_number, {})[signer_name] = share
+
+    def advance_round(self) -> None:
+        self._signed_round += 1
+        self._shares.pop(self._signed_round, None)
+
+    def exclude_signers(self, signer_names: Iterable[str], *, now_s: float) -> None:
+        for name in signer_names:
+            self._shares.get(self._signed_round + 1, {}).pop(name, None)
+            self._excluded_until_s[name] = now_s + _EXCLUSION_S
+
+    def find_agreement(
+        self, signers: Sequence[SignerSpec], *, now_s: float
+    ) -> tuple[Proposal, dict[int, bytes]] | None:
+        """Return the next round's proposal with a threshold of shares, by signer index.
+
+        One of those signers is honest, so the proposal's verdicts are right.
+        """
+        shares = self._shares.get(self._signed_round + 1, {})
+        threshold = compute_threshold(len(signers))
+        groups: dict[Proposal, dict[int, bytes]] = {}
+        for signer_index, signer in enumerate(signers):
+            share = shares.get(signer.name)
+            if share is not None and self._excluded_until_s.get(signer.name, now_s) <= now_s:
+                group = groups.setdefault(share.proposal, {})
+                group[signer_index] = share.signature
+                if len(group) == threshold:
+                    return share.proposal, group
+        return None

@@ -1,0 +1,54 @@
+"""Small helpers for long-running processes."""
+
+import asyncio
+import gc
+from collections.abc import Coroutine, Iterator, Sequence
+from typing import Any, TypeVar
+
+Item = TypeVar("Item")
+
+
+async def run_together(*coroutines: Coroutine[Any, Any, None]) -> None:
+    """Run `coroutines` until one fails, and raise its exception rather than a group."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            for coroutine in coroutines:
+                group.create_task(coroutine)
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+
+
+def tune_garbage_collector() -> None:
+    """Keep existing objects out of collections, which pause the loop and unshare forked pages."""
+    gc.freeze()
+    gc.set_threshold(10_000, 10, 20)
+
+
+def split_chunks(items: Sequence[Item], chunk_size: int) -> Iterator[Sequence[Item]]:
+    return (items[start : start + chunk_size] for start in range(0, len(items), chunk_size))
+
+
+class BackgroundTasks:
+    """Tasks started from callbacks. `run` raises the first failure and cancels them on exit."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def start(self, coroutine: Coroutine[Any, Any, Item]) -> asyncio.Task[Item]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    async def run(self) -> None:
+        try:
+            await self._failure
+        finally:
+            for task in self._tasks:
+                task.cancel()
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and (error := task.exception()) and not self._failure.done():
+            self._failure.set_exception(error)

@@ -1,0 +1,37 @@
+"""A signer's configuration and key file."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from venire.config import ConfigError
+from venire.protocol import bls, ed25519
+from venire.protocol.encoding import Hash, Record
+from venire.replica.config import ReplicaConfig
+
+
+class SignerConfig(ReplicaConfig, frozen=True, kw_only=True):
+    # A JSON `SignerKeys`. It is read again whenever the policy names a share not yet loaded.
+    keys_path: Path
+    # Serves /healthz, /readyz and /metrics over plain HTTP.
+    monitoring_address: str | None = None
+
+
+class SignerKeys(Record, frozen=True, kw_only=True):
+    version: Literal[1]
+    clock_secret: ed25519.Key
+    # Big-endian scalars. During a resharing there are two: the old share and the new one.
+    shares: tuple[Hash, ...] = ()
+
+    def index_shares(self) -> dict[bytes, int]:
+        """Return the shares by their public keys."""
+        scalars = [int.from_bytes(share) for share in self.shares]
+        return {bls.derive_public_key(scalar): scalar for scalar in scalars}
+
+
+def load_signer_keys(path: Path) -> SignerKeys:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=SignerKeys)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read signer keys {path}: {error}") from error

@@ -1,0 +1,20 @@
+"""Starts a signer."""
+
+from venire.replica.replica import VerifierPools
+from venire.runtime import tune_garbage_collector
+from venire.service import run_service
+from venire.signer.config import SignerConfig
+from venire.signer.monitoring import serve_monitoring
+from venire.signer.signer import Signer
+from venire.signer.trimming import trim_log
+
+
+def run_signer(config: SignerConfig) -> None:
+    tune_garbage_collector()
+    run_service(_serve(config, VerifierPools(config)), name=config.name)
+
+
+async def _serve(config: SignerConfig, pools: VerifierPools) -> None:
+    signer = Signer(config, pools)
+    address = config.monitoring_address
+    await signer.serve(trim_log(signer), *([serve_monitoring(signer, address)] if address else []))

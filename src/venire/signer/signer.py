@@ -1,0 +1,196 @@
+"""Validates every entry, and releases a share of each round once that round is on disk."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Coroutine
+from contextlib import suppress
+from functools import lru_cache
+from typing import Any, Final, NamedTuple
+
+from venire.config import ConfigError
+from venire.ledger.ledger import CompletedRound
+from venire.ledger.validation import SignatureCheck, list_signature_checks
+from venire.log.interface import LogRecord, LogUnavailableError
+from venire.protocol import bls
+from venire.protocol.authorization import sign_tick
+from venire.protocol.entries import ClockReading, Entry, LoggedEntry, decode_record
+from venire.protocol.threshold import compute_threshold
+from venire.replica.messages import Poll, Proposal, Query, Share
+from venire.replica.peers import InboundPeer
+from venire.replica.replica import RESENT_ROUND_COUNT, LogContradictionError, Replica, VerifierPools
+from venire.replica.shares import SHARE_WINDOW_ROUND_COUNT
+from venire.signer.config import SignerConfig, load_signer_keys
+from venire.transport.messaging import encode_message
+
+logger = logging.getLogger(__name__)
+
+# Log time lags real time by about half of this, and so do refusals.
+TICK_INTERVAL_S: Final = 0.2
+_MAX_QUEUED_ENTRY_COUNT: Final = 64
+
+
+class _QueuedEntry(NamedTuple):
+    position: int
+    entry: Entry
+    payload: bytes
+    verdicts: dict[SignatureCheck, asyncio.Future[bool]]
+
+
+class Signer(Replica):
+    def __init__(self, config: SignerConfig, pools: VerifierPools) -> None:
+        super().__init__(config, pools)
+        self._keys_path = config.keys_path
+        keys = load_signer_keys(config.keys_path)
+        self._clock_secret = keys.clock_secret
+        self._secret_shares = keys.index_shares()
+        self._queue: asyncio.Queue[_QueuedEntry] = asyncio.Queue(_MAX_QUEUED_ENTRY_COUNT)
+        self._get_share_frame = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._encode_share)
+        self._synced_round = 0
+        self._round_event = asyncio.Event()
+        self.is_signing = False
+
+    async def serve(self, *coroutines: Coroutine[Any, Any, None]) -> None:
+        await self.run(
+            self._apply_entries(), self._sign_rounds(), self._append_ticks(), *coroutines
+        )
+
+    def _get_subscription_position(self) -> int:
+        # Reading the last applied record again detects a log that was rewound and rewritten.
+        return max(self.ledger.position - 1, 0)
+
+    async def _handle_records(self, records: list[LogRecord]) -> None:
+        for record in records:
+            entry, payload = decode_record(record.data)
+            verdicts: dict[SignatureCheck, asyncio.Future[bool]] = {}
+            if record.position > self.ledger.position:
+                # Earlier entries may still change the checks, but they seldom do.
+                self._start_checks(entry, verdicts)
+            await self._queue.put(_QueuedEntry(record.position, entry, payload, verdicts))
+
+    def _start_checks(
+        self, entry: Entry, verdicts: dict[SignatureCheck, asyncio.Future[bool]]
+    ) -> list[SignatureCheck] | None:
+        checks = list_signature_checks(self.ledger, entry)
+        for check in checks or ():
+            if check not in verdicts:
+                verdicts[check] = self.pools.general.submit(check.function, *check.arguments)
+        return checks
+
+    async def _apply_entries(self) -> None:
+        while True:
+            position, entry, payload, verdicts = await self._queue.get()
+            is_valid = False
+            if position > self.ledger.position:
+                checks = self._start_checks(entry, verdicts)
+                is_valid = checks is not None and all([await verdicts[check] for check in checks])
+            if position <= self.ledger.position:
+                logged = self.ledger.tables.entries.get(position)
+                if logged is None or logged.entry != entry:
+                    raise LogContradictionError(self.ledger.header)
+            elif completed := self.ledger.apply_entry(
+                LoggedEntry(position, entry, is_valid), payload
+            ):
+                self.ledger.tables.buffer.flush()
+                self._handle_new_round(completed)
+
+    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
+        return [] if self.ledger.position >= proposal.header.log_position else None
+
+    def _handle_new_round(self, completed: CompletedRound) -> None:
+        self._round_event.set()
+        self._progress_event.set()
+
+    async def _sign_rounds(self) -> None:
+        await self._wait_until_current()
+        self.is_signing = True
+        logger.info("signing", extra={"round": self.ledger.header.round})
+        while True:
+            # One fsync covers all the rounds that were cut without yielding to the loop.
+            self.store.sync()
+            self._synced_round = self.ledger.header.round
+            # Requests wait for the gateways, whose role sorts first.
+            for peer in sorted(self.peers.inbound.values(), key=lambda peer: peer.role):
+                self._send_shares(peer)
+            await self._round_event.wait()
+            self._round_event.clear()
+
+    async def _wait_until_current(self) -> None:
+        """Catch up with a threshold of signers and with the log, whatever the disk held."""
+        targets: dict[str, int] = {}
+
+        def has_reached_peers() -> bool:
+            names = {signer.name for signer in self.get_signers_after(self.signed_header)}
+            for name, (_, status) in self.peers.get_live_peers().items():
+                targets.setdefault(name, status.signed_round)
+            reached = {
+                name for name, target in targets.items() if target <= self.signed_header.round
+            }
+            return len((reached | {self.name}) & names) >= compute_threshold(len(names))
+
+        await self.wait_until(has_reached_peers)
+        header, end_position = self.ledger.header, None
+        while end_position is None:
+            with suppress(LogUnavailableError):
+                end_position = await self.log.get_end_position()
+        if end_position < header.log_position:
+            raise LogContradictionError(header)
+        await self.wait_until(lambda: self.ledger.position >= end_position)
+
+    def _handle_query(self, peer: InboundPeer, query: Query) -> None:
+        super()._handle_query(peer, query)
+        if isinstance(query, Poll):
+            self._send_shares(peer)
+
+    def _send_shares(self, peer: InboundPeer) -> None:
+        if peer.signed_round is None:
+            return
+        oldest_round = self.signed_header.round - RESENT_ROUND_COUNT
+        start = max(peer.last_shared_round, peer.signed_round, oldest_round)
+        stop = min(self._synced_round, peer.signed_round + SHARE_WINDOW_ROUND_COUNT)
+        for round_number in range(start + 1, stop + 1):
+            try:
+                frame = self._get_share_frame(round_number)
+            except ConfigError as error:
+                logger.error("cannot sign", extra={"error": error})
+                return
+            if frame is not None and not peer.send_frame(frame):
+                return
+            peer.last_shared_round = round_number
+
+    def _encode_share(self, round_number: int) -> bytes | None:
+        """Return None if the policy does not list this signer for `round_number`."""
+        tables = self.ledger.tables
+        previous = tables.rounds[round_number - 1].header
+        signers = {signer.name: signer for signer in self.get_signers_after(previous)}
+        if self.name not in signers:
+            return None
+        header = tables.rounds[round_number].header
+        rows = tables.entries.scan(range(previous.log_position + 1, header.log_position + 1))
+        proposal = Proposal(header, tuple(row.position for _, row in rows if not row.is_valid))
+        secret_share = self._get_secret_share(signers[self.name].share_key)
+        return encode_message(
+            Share(proposal, bls.sign_message(secret_share, header.compute_hash()))
+        )
+
+    def _get_secret_share(self, share_key: bytes) -> int:
+        if share_key not in self._secret_shares:
+            self._secret_shares = load_signer_keys(self._keys_path).index_shares()
+        if share_key not in self._secret_shares:
+            raise ConfigError(f"{self._keys_path} lacks the share that the policy lists")
+        return self._secret_shares[share_key]
+
+    async def _append_ticks(self) -> None:
+        offset_s = time.time() - time.monotonic()
+        while True:
+            now_s = time.monotonic()
+            offset_s = max(offset_s, self.ledger.time_ms / 1000 - now_s)
+            reading = ClockReading(
+                round=self.ledger.header.round, time_ms=int((now_s + offset_s) * 1000)
+            )
+            tick = sign_tick(
+                reading, network_id=self.ledger.network_id, clock_secret=self._clock_secret
+            )
+            await self.append_entry(tick)
+            await asyncio.sleep(TICK_INTERVAL_S * random.uniform(0.9, 1.1))
