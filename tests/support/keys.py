@@ -1,0 +1,95 @@
+"""Every secret of one network, derived from a seed, and the entries that they sign."""
+
+from random import Random
+from typing import NamedTuple
+
+from venire.protocol import authorization, bls, ed25519
+from venire.protocol.entries import ClockReading, Join
+from venire.protocol.policy import GatewaySpec, Genesis, Policy, SignerSpec
+from venire.protocol.threshold import compute_threshold
+
+START_TIME_MS = 1_800_000_000_000
+
+
+class NodeKeys(NamedTuple):
+    secret_key: int
+    public_key: bytes
+    join: Join
+    invite_secret: bytes
+
+
+class NetworkKeys:
+    def __init__(self, manifest, *, planned_size, seed=0, gateway_count=3, **policy_fields):
+        self.random = Random(f"keys-{seed}")
+        self.operator_secret = self.random.randbytes(32)
+        self.vault_secret = self.random.randbytes(32)
+        self.clock_secrets = [self.random.randbytes(32) for _ in range(5)]
+        coefficients = [self.generate_scalar() for _ in range(compute_threshold(5))]
+        self.beacon_secret = coefficients[0]
+        self.shares = [
+            sum(value * x**power for power, value in enumerate(coefficients)) % bls.GROUP_ORDER
+            for x in range(1, 6)
+        ]
+        signers = tuple(
+            SignerSpec(
+                f"signer-{index}",
+                f"signer-{index}.invalid:1",
+                ed25519.derive_public_key(self.clock_secrets[index]),
+                bls.derive_public_key(share),
+            )
+            for index, share in enumerate(self.shares)
+        )
+        names = [f"gateway-{index}" for index in range(gateway_count)]
+        gateways = tuple(
+            GatewaySpec(name, f"{name}.invalid:1", f"{name}.invalid:2") for name in names
+        )
+        fields = {"models": (manifest,), "signers": signers, "gateways": gateways, **policy_fields}
+        self.genesis = Genesis(
+            version=1,
+            beacon_key=bls.derive_public_key(self.beacon_secret),
+            operator_key=ed25519.derive_public_key(self.operator_secret),
+            policy=Policy(sequence=0, planned_size=planned_size, **fields),
+        )
+        self.network_id = self.genesis.compute_network_id()
+        self.model_id = manifest.compute_model_id()
+        self.nodes = {}
+
+    def generate_scalar(self):
+        return self.random.randrange(1, bls.GROUP_ORDER)
+
+    def create_node(self, *, expiry_ms=2**52, secret_key=None):
+        secret_key, invite_secret = secret_key or self.generate_scalar(), self.random.randbytes(32)
+        invite = authorization.sign_invite(
+            ed25519.derive_public_key(invite_secret),
+            expiry_ms=expiry_ms,
+            network_id=self.network_id,
+            operator_secret=self.operator_secret,
+        )
+        join = authorization.sign_join(
+            secret_key, invite, network_id=self.network_id, invite_secret=invite_secret
+        )
+        node = NodeKeys(secret_key, join.public_key, join, invite_secret)
+        self.nodes[node.public_key] = node
+        return node
+
+    def sign_tick(self, signer_index, *, round_number, time_ms):
+        return authorization.sign_tick(
+            ClockReading(round=round_number, time_ms=time_ms),
+            network_id=self.network_id,
+            clock_secret=self.clock_secrets[signer_index],
+        )
+
+    def sign_leave(self, node):
+        return authorization.sign_leave(node.secret_key, network_id=self.network_id)
+
+    def sign_revocation(self, node):
+        return authorization.sign_revocation(
+            node.join.invite.invite_key,
+            network_id=self.network_id,
+            operator_secret=self.operator_secret,
+        )
+
+    def sign_policy(self, policy):
+        return authorization.sign_policy(
+            policy, network_id=self.network_id, operator_secret=self.operator_secret
+        )

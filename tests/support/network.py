@@ -1,0 +1,208 @@
+"""A synchronous network without sockets: real keys, ledger, scheduler and engine.
+
+    network = InMemoryNetwork()
+    reply = network.infer("This Agreement is governed by the laws of Delaware.")
+    network.create_verifier().verify_reply(reply, tenant_id=TENANT_ID)
+
+Equal arguments give equal bytes. Another `seed` gives another network.
+"""
+
+from collections import deque
+from random import Random
+
+from tests.support.keys import NetworkKeys
+from tests.support.signed_log import SignedLog
+from venire.gateway.answers import AnswerReader
+from venire.gateway.scheduling import effects
+from venire.gateway.scheduling.config import SchedulingConfig
+from venire.gateway.scheduling.scheduler import Scheduler
+from venire.gateway.takeover import build_request
+from venire.gateway.vault import Vault
+from venire.node.engines import load_shipped_engine
+from venire.node.execution import run_task, sign_result
+from venire.protocol.entries import Accept, hash_payload
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.protocol.requests import compute_request_key
+from venire.protocol.verifier import Verifier
+
+TENANT_ID = bytes(range(16))
+_TIMER_INTERVAL_MS = 5
+_TICK_INTERVAL_MS = 200
+
+
+def build_accept(requests, vault, *, gateway="gateway-0"):
+    """Return the `Accept` entry of `requests` and its payload."""
+    payload = vault.encrypt_items([request.text for request in requests])
+    entry = Accept(
+        gateway=gateway,
+        model_id=requests[0].model_id,
+        request_keys=tuple(request.key for request in requests),
+        input_commitments=tuple(request.input_commitment for request in requests),
+        deadlines_ms=tuple(request.deadline_ms for request in requests),
+        payload_hash=hash_payload(payload),
+    )
+    return entry, payload
+
+
+class InMemoryNetwork:
+    def __init__(self, *, node_count=20, seed=0, engine=None, scheduling=None, **policy_fields):
+        self.engine = engine or load_shipped_engine()[1]
+        policy_fields.setdefault("planned_size", node_count)
+        self.keys = NetworkKeys(self.engine.model.manifest, seed=seed, **policy_fields)
+        self.genesis = self.keys.genesis
+        self.log = SignedLog(self.keys)
+        self.ledger = self.log.ledger
+        self.vault = Vault(self.keys.vault_secret, Random(seed).randbytes)
+        self.reader = AnswerReader(self.ledger, self.vault)
+        self.now_ms = 1_000
+        self.scheduler = Scheduler(
+            scheduling or SchedulingConfig(),
+            gateway_name="gateway-0",
+            network_id=self.keys.network_id,
+            epoch=self.ledger.membership.epoch,
+            vault=self.vault,
+            random=Random(seed),
+            now_ms=self.now_ms,
+        )
+        # By public key: `behaviour(node, task)` returns the replies of a node that is not honest.
+        self.behaviours = {}
+        # Every effect of the scheduler so far. `filter_effect` returns False to lose one.
+        self.effects = []
+        self.filter_effect = lambda effect: True
+        self._request_count = 0
+        self.log.round_listeners.append(self._handle_round)
+        self.nodes = []
+        self.add_nodes(node_count)
+
+    def add_nodes(self, node_count):
+        """Join nodes, which starts an epoch."""
+        nodes = self.log.add_nodes(node_count)
+        for node in nodes:
+            self.scheduler.set_node_models(
+                node.public_key, (self.keys.model_id,), now_ms=self.now_ms
+            )
+        self.nodes += nodes
+        return nodes
+
+    def remove_nodes(self, nodes):
+        """Make `nodes` leave, which starts an epoch."""
+        for node in list(nodes):
+            assert self.log.append_entry(self.keys.sign_leave(node))
+            self.nodes.remove(node)
+        self.log.advance_epoch()
+
+    def set_behaviour(self, nodes, behaviour):
+        """`behaviour` is, for example, `network.withhold_reply` or `network.forge_reply`."""
+        self.behaviours.update({node.public_key: behaviour for node in nodes})
+
+    def compute_reply(self, node, task, alter_outputs=bytes):
+        input_root, outputs = run_task(self.engine, task)
+        reply = sign_result(
+            task,
+            input_root=input_root,
+            outputs=alter_outputs(outputs),
+            network_id=self.keys.network_id,
+            secret_key=node.secret_key,
+        )
+        return [reply]
+
+    def withhold_reply(self, node, task):
+        return []
+
+    def forge_reply(self, node, task):
+        return self.compute_reply(node, task, lambda outputs: bytes([outputs[0] ^ 1]) + outputs[1:])
+
+    def create_request(self, text, request_id, *, tenant_id=TENANT_ID, deadline_ms=None):
+        key, time_ms = compute_request_key(tenant_id, request_id), self.ledger.time_ms
+        request = build_request(
+            key,
+            self.reader.commit_input(key, text.encode()),
+            model_id=self.keys.model_id,
+            deadline_ms=time_ms + (deadline_ms or DEFAULT_DEADLINE_MS),
+            time_ms=time_ms,
+        )
+        request.tenant_id = tenant_id
+        return request
+
+    def submit(self, text, request_id=None, *, is_scheduled=True, **options):
+        """Bind a request without running anything, and return its ID."""
+        self._request_count += 1
+        request_id = f"request-{self._request_count}" if request_id is None else request_id
+        request = self.create_request(text, request_id, **options)
+        assert self.log.append_entry(*build_accept([request], self.vault))
+        if is_scheduled:
+            self.scheduler.add_request(request, now_ms=self.now_ms)
+        return request_id
+
+    def get_reply(self, request_id, *, tenant_id=TENANT_ID):
+        key = compute_request_key(tenant_id, request_id)
+        state = self.ledger.requests.get_state(key)
+        stored = self.reader.read_input(key, state)
+        return self.reader.build_reply(state, stored, tenant_id=tenant_id, request_id=request_id)
+
+    def infer_many(self, texts, request_ids=None, *, tenant_id=TENANT_ID):
+        request_ids = [
+            self.submit(text, request_id, tenant_id=tenant_id)
+            for text, request_id in zip(texts, request_ids or [None] * len(texts), strict=True)
+        ]
+        self.run_until_idle()
+        return [self.get_reply(request_id, tenant_id=tenant_id) for request_id in request_ids]
+
+    def infer(self, text, request_id=None, *, tenant_id=TENANT_ID):
+        return self.infer_many([text], [request_id], tenant_id=tenant_id)[0]
+
+    def refuse(self, text, request_id=None, *, tenant_id=TENANT_ID):
+        """Return the refusal of a request that nobody executes."""
+        request_id = self.submit(
+            text, request_id, tenant_id=tenant_id, deadline_ms=100, is_scheduled=False
+        )
+        self.log.advance_time(101)
+        return self.get_reply(request_id, tenant_id=tenant_id)
+
+    def create_verifier(self):
+        return Verifier(self.genesis, self.ledger.tables.epochs.get)
+
+    def list_rounds(self):
+        numbers = range(1, self.ledger.header.round + 1)
+        return [self.ledger.tables.read_public_round(number) for number in numbers]
+
+    def list_epoch_records(self):
+        return [self.ledger.tables.epochs[number] for number in range(self.ledger.header.epoch + 1)]
+
+    def run_until_idle(self):
+        """Run until every scheduled request has an outcome, at its deadline at the latest."""
+        while self.scheduler.requests.keys() & self.ledger.tables.pending.rows.keys():
+            self.run_for(_TIMER_INTERVAL_MS)
+        if self.ledger.requests.outcome_leaves:
+            self.log.advance_time(_TICK_INTERVAL_MS)
+
+    def run_for(self, duration_ms):
+        for _ in range(0, duration_ms, _TIMER_INTERVAL_MS):
+            self.now_ms += _TIMER_INTERVAL_MS
+            if self.now_ms % _TICK_INTERVAL_MS == 0:
+                self.log.advance_time(_TICK_INTERVAL_MS)
+            self.scheduler.handle_timer(now_ms=self.now_ms)
+            queue = deque(self.scheduler.take_effects())
+            while queue:
+                self._perform_effect(queue.popleft())
+                queue += self.scheduler.take_effects()
+
+    def _handle_round(self, completed, signature):
+        epoch = self.ledger.membership.epoch
+        self.scheduler.handle_round(completed, signature, epoch, now_ms=self.now_ms)
+
+    def _perform_effect(self, effect):
+        self.effects.append(effect)
+        if not self.filter_effect(effect):
+            return
+        match effect:
+            case effects.SendTask():
+                for public_key in effect.public_keys:
+                    behaviour = self.behaviours.get(public_key, self.compute_reply)
+                    for reply in behaviour(self.keys.nodes[public_key], effect.task):
+                        self.scheduler.handle_reply(public_key, reply, now_ms=self.now_ms)
+            case effects.RunJob():
+                result = effect.function(*effect.arguments)
+                self.scheduler.handle_job_result(effect, result, now_ms=self.now_ms)
+            case effects.AppendEntry():
+                self.log.append_entry(effect.entry, effect.payload)
