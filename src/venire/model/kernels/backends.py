@@ -7,14 +7,15 @@ from collections.abc import Sequence
 from typing import ClassVar, Final
 
 from llvmlite import ir
-from numba.core.registry import cpu_target
 
+from venire.model.kernels.target import detect_target_features
 from venire.model.kernels.vectors import (
     INT8,
     INT16,
     INT32,
+    INT64,
     LANE_COUNT,
-    VECTOR,
+    WORD_SIZE_BYTES,
     VectorBuilder,
 )
 
@@ -41,6 +42,18 @@ class Backend(VectorBuilder):
         odd = self.shuffle_lanes(products, products, range(1, 2 * LANE_COUNT, 2))
         return self.builder.add(total, self.builder.add(even, odd))
 
+    def broadcast_row(self, row: ir.Value) -> list[ir.Value]:
+        """Return, for each accumulator of a tile, its words from the `tile_size` words at `row`."""
+        return [self.broadcast_word(row, column) for column in range(self.tile_size)]
+
+    def replicate_operand(self, activations: ir.Value) -> list[ir.Value]:
+        """Return, for each accumulator of a tile, the activations that it multiplies."""
+        return [activations] * self.tile_size
+
+    def collect_channels(self, totals: list[ir.Value]) -> list[ir.Value]:
+        """Convert the accumulators of a tile to one vector of tokens per output channel."""
+        return totals
+
     def pack_operands(
         self, vectors: Sequence[ir.Value], *, rectify: bool, interleave: bool
     ) -> ir.Value:
@@ -54,6 +67,9 @@ class Backend(VectorBuilder):
         if interleave:
             order.sort(key=lambda pair: pair[1])
         narrowed = self.narrow_vectors(vectors, rectify=rectify)
+        if not rectify:
+            zero_points = narrowed.type([self.zero_point] * narrowed.type.count)
+            narrowed = self.builder.add(narrowed, zero_points)
         indices = [self.locate_operand(index, lane) for index, lane in order]
         return self.cast_lanes(self.shuffle_lanes(narrowed, narrowed, indices), INT32)
 
@@ -82,30 +98,82 @@ class Avx2Backend(Backend):
         return self.builder.add(total, self.map_registers(multiply_pairs, 8, activations, weights))
 
 
-class ArmDotProductBackend(Backend):
-    name = "arm-dotprod"
-    required_features = ("dotprod",)
+class ByteDotProductBackend(Backend):
+    """The base of back ends with an instruction that accumulates four byte products per lane."""
+
     group_size = 4
-    tile_size = 4
+    intrinsic_name: ClassVar[str]
+    register_lane_count: ClassVar[int]
 
     def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
         def accumulate_register(part: ir.Value, left: ir.Value, right: ir.Value) -> ir.Value:
             operands = part, self.cast_lanes(left, INT8), self.cast_lanes(right, INT8)
-            return self.call_intrinsic("llvm.aarch64.neon.sdot.v4i32.v16i8", part.type, *operands)
+            return self.call_intrinsic(self.intrinsic_name, part.type, *operands)
 
-        return self.map_registers(accumulate_register, 4, total, activations, weights)
+        return self.map_registers(
+            accumulate_register, self.register_lane_count, total, activations, weights
+        )
 
 
-class Avx512VnniBackend(Backend):
+class ArmDotProductBackend(ByteDotProductBackend):
+    name = "arm-dotprod"
+    required_features = ("dotprod",)
+    tile_size = 4
+    intrinsic_name = "llvm.aarch64.neon.sdot.v4i32.v16i8"
+    register_lane_count = 4
+
+
+class AvxVnniBackend(ByteDotProductBackend):
+    """The 256-bit form of VNNI, for desktop CPUs without AVX-512."""
+
+    name = "avx-vnni"
+    required_features = ("avxvnni",)
+    tile_size = 4
+    zero_point = 128
+    intrinsic_name = "llvm.x86.avx512.vpdpbusd.256"
+    register_lane_count = 8
+
+
+class Avx512VnniBackend(ByteDotProductBackend):
+    """Shares each broadcast between two dot products, because broadcasts limit the throughput.
+
+    A 64-bit broadcast puts one channel's weights in the even lanes and the next channel's in the
+    odd lanes. Multiplying it by the tokens, and by the tokens with adjacent lanes swapped, covers
+    every combination of token and channel.
+    """
+
     name = "avx512-vnni"
     required_features = ("avx512vnni", "avx512bw")
-    group_size = 4
     tile_size = 16
     zero_point = 128
+    intrinsic_name = "llvm.x86.avx512.vpdpbusd.512"
+    register_lane_count = 16
 
-    def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
-        operands = total, self.cast_lanes(activations, INT8), self.cast_lanes(weights, INT8)
-        return self.call_intrinsic("llvm.x86.avx512.vpdpbusd.512", VECTOR, *operands)
+    def broadcast_row(self, row: ir.Value) -> list[ir.Value]:
+        vectors = []
+        for column in range(0, self.tile_size, 2):
+            pair = self.load_value(self.offset_pointer(row, column, WORD_SIZE_BYTES), INT64)
+            vectors += [self.cast_lanes(self.broadcast_value(pair), INT32)] * 2
+        return vectors
+
+    def replicate_operand(self, activations: ir.Value) -> list[ir.Value]:
+        swapped = self.shuffle_lanes(
+            activations, activations, (lane ^ 1 for lane in range(LANE_COUNT))
+        )
+        return [activations, swapped] * (self.tile_size // 2)
+
+    def collect_channels(self, totals: list[ir.Value]) -> list[ir.Value]:
+        masks = [
+            [
+                token if token % 2 == parity else LANE_COUNT + (token ^ 1)
+                for token in range(LANE_COUNT)
+            ]
+            for parity in range(2)
+        ]
+        pairs = zip(totals[::2], totals[1::2], strict=True)
+        return [
+            self.shuffle_lanes(direct, swapped, mask) for direct, swapped in pairs for mask in masks
+        ]
 
     def narrow_vectors(self, vectors: Sequence[ir.Value], *, rectify: bool) -> ir.Value:
         int16_type, int8_type = ir.VectorType(INT16, 32), ir.VectorType(INT8, 64)
@@ -114,7 +182,7 @@ class Avx512VnniBackend(Backend):
         packed = self.call_intrinsic("llvm.x86.avx512.packsswb.512", int8_type, low, high)
         if rectify:
             return self.call_intrinsic("llvm.smax.v64i8", int8_type, packed, int8_type(None))
-        return self.builder.add(packed, int8_type([self.zero_point] * 64))
+        return packed
 
     def locate_operand(self, vector_index: int, lane: int) -> int:
         # The pack instructions operate within each 128-bit block.
@@ -122,13 +190,12 @@ class Avx512VnniBackend(Backend):
 
 
 # In descending order of speed.
-BACKENDS: Final = (Avx512VnniBackend, Avx2Backend, ArmDotProductBackend, Backend)
+BACKENDS: Final = (Avx512VnniBackend, AvxVnniBackend, Avx2Backend, ArmDotProductBackend, Backend)
 
 
 def list_supported_backends() -> list[type[Backend]]:
     """Return the back ends that Numba's target CPU can run, fastest first."""
-    _triple, _cpu_name, features = cpu_target.target_context.codegen().magic_tuple()
-    enabled_features = {feature[1:] for feature in features.split(",") if feature.startswith("+")}
+    enabled_features = detect_target_features()
     return [
         backend for backend in BACKENDS if enabled_features.issuperset(backend.required_features)
     ]

@@ -121,18 +121,14 @@ class LayerEmitter:
     def multiply_tile(self, cursor: ir.Value, inputs: ir.Value, input_count: int) -> list[ir.Value]:
         """Return the accumulators of the next `tile_size` output channels."""
         backend, builder = self.backend, self.builder
-        bias = self.read_row(cursor, backend.tile_size)
-        totals = [
-            backend.allocate_variable(backend.broadcast_word(bias, column))
-            for column in range(backend.tile_size)
-        ]
+        biases = backend.broadcast_row(self.read_row(cursor, backend.tile_size))
+        totals = [backend.allocate_variable(bias) for bias in biases]
         with backend.emit_loop(input_count // backend.group_size) as group_index:
-            operands = backend.load_vector(inputs, group_index)
-            row = self.read_row(cursor, backend.tile_size)
-            for column, total in enumerate(totals):
-                weights = backend.broadcast_word(row, column)
-                builder.store(backend.accumulate_dot(builder.load(total), operands, weights), total)
-        return [builder.load(total) for total in totals]
+            operands = backend.replicate_operand(backend.load_vector(inputs, group_index))
+            weights = backend.broadcast_row(self.read_row(cursor, backend.tile_size))
+            for total, operand, weight in zip(totals, operands, weights, strict=True):
+                builder.store(backend.accumulate_dot(builder.load(total), operand, weight), total)
+        return backend.collect_channels([builder.load(total) for total in totals])
 
     def expand_channels(self, cursor: ir.Value) -> None:
         backend = self.backend

@@ -92,9 +92,11 @@ class VectorBuilder:
         word = self.load_value(self.offset_pointer(pointer, index, WORD_SIZE_BYTES), INT32)
         return self.broadcast_value(word)
 
-    def broadcast_value(self, word: ir.Value) -> ir.Value:
-        vector = self.builder.insert_element(VECTOR(None), word, INT32(0))
-        return self.builder.shuffle_vector(vector, vector, VECTOR(None))
+    def broadcast_value(self, value: ir.Value) -> ir.Value:
+        """Return a 512-bit vector that repeats the integer `value`."""
+        vector_type = ir.VectorType(value.type, 8 * VECTOR_SIZE_BYTES // value.type.width)
+        vector = self.builder.insert_element(vector_type(None), value, INT32(0))
+        return self.shuffle_lanes(vector, vector, [0] * vector_type.count)
 
     def prefetch_line(self, pointer: ir.Value) -> None:
         """Request a cache line. An invalid address is ignored by the CPU."""

@@ -1,0 +1,114 @@
+"""Time the engine's segments with hot and cold CPU caches, against the instruction roofline.
+
+Usage: python benchmarks/engine.py TEXTS.jsonl [--backend NAME]
+"""
+
+import argparse
+import itertools
+import statistics
+import time
+from pathlib import Path
+
+import numpy as np
+
+from venire.model.architecture import LAYERS_PER_SEGMENT, MACS_PER_LAYER
+from venire.model.datasets import TextRecord, read_records
+from venire.model.engine import Engine
+from venire.model.kernels.backends import list_supported_backends
+from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
+from venire.model.kernels.vectors import LANE_COUNT, VECTOR_SIZE_BYTES
+from venire.model.known_answers import check_known_answers
+from venire.model.weights import load_model
+
+BATCH_SIZES = (1, 8, 64)
+SEGMENT_INDICES = (0, 1, 5)
+ROOFLINE_ITERATION_COUNT = 10_000
+# Larger than the last-level cache, so that reading it evicts code, weights and TLB entries.
+EVICTION_SIZE_BYTES = 128 << 20
+
+
+def measure_median_us(function, create_arguments, repeat_count, eviction_buffer=None):
+    durations = []
+    for _ in range(repeat_count):
+        if eviction_buffer is not None:
+            eviction_buffer.max()
+        # A node has just received its input, so that alone is in the cache.
+        arguments = create_arguments()
+        start = time.perf_counter()
+        function(*arguments)
+        durations.append(time.perf_counter() - start)
+    return statistics.median(durations) * 1e6
+
+
+def measure_roofline_us(backend_type, repeat_count):
+    """Return the time of one segment's dot product instructions on register operands."""
+    tile_size = backend_type.tile_size
+
+    @define_intrinsic
+    def repeat_dot_products(builder, buffer):
+        backend = backend_type(builder)
+        vectors = [backend.load_vector(buffer, index) for index in range(tile_size)]
+        totals = [backend.allocate_variable(vector) for vector in vectors]
+        weights = [backend.broadcast_word(buffer, index % 8) for index in range(tile_size)]
+        with backend.emit_loop(ROOFLINE_ITERATION_COUNT) as iteration:
+            operands = backend.load_vector(buffer, builder.and_(iteration, iteration.type(1)))
+            for total, weight in zip(totals, weights, strict=True):
+                builder.store(backend.accumulate_dot(builder.load(total), operands, weight), total)
+        for index, total in enumerate(totals):
+            backend.store_vector(builder.load(total), buffer, index)
+
+    kernel = compile_kernel(lambda buffer: repeat_dot_products(buffer), OUTPUT_BUFFER)
+    duration_us = measure_median_us(
+        kernel, lambda: [bytearray(tile_size * VECTOR_SIZE_BYTES)], repeat_count
+    )
+    mac_count = ROOFLINE_ITERATION_COUNT * tile_size * LANE_COUNT * backend_type.group_size
+    return duration_us * LAYERS_PER_SEGMENT * MACS_PER_LAYER / mac_count
+
+
+def measure_segment_us(engine, texts, segment_index, batch_size, repeat_count, eviction_buffer):
+    def select_texts():
+        return [bytes(bytearray(text)) for text in itertools.islice(texts, batch_size)]
+
+    if segment_index == 0:
+        function, create_arguments = engine.run_first_segment, lambda: [select_texts()]
+    else:
+        activations = bytearray(engine.run_first_segment(select_texts()))
+        function, create_arguments = (
+            engine.run_later_segment,
+            lambda: [segment_index, bytes(activations)],
+        )
+    return measure_median_us(function, create_arguments, repeat_count, eviction_buffer) / batch_size
+
+
+def main():
+    backends = {backend.name: backend for backend in list_supported_backends()}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("texts_path", type=Path)
+    parser.add_argument("--backend", choices=backends, default=next(iter(backends)))
+    parser.add_argument("--repeat-count", type=int, default=101)
+    arguments = parser.parse_args()
+    texts = itertools.cycle(
+        [record.text.encode() for record in read_records(arguments.texts_path, TextRecord)]
+    )
+    start = time.perf_counter()
+    engine = Engine(load_model(), backends[arguments.backend])
+    check_known_answers(engine)
+    print(f"{arguments.backend}: load, compile and self-test {time.perf_counter() - start:.2f} s")
+    print(f"roofline {measure_roofline_us(engine.backend, arguments.repeat_count):.1f} us")
+    print(f"median us per request at batch sizes {BATCH_SIZES}")
+    for cache_state, buffer in (("hot", None), ("cold", np.ones(EVICTION_SIZE_BYTES, np.uint8))):
+        for segment_index in SEGMENT_INDICES:
+            durations = [
+                measure_segment_us(
+                    engine, texts, segment_index, size, arguments.repeat_count, buffer
+                )
+                for size in BATCH_SIZES
+            ]
+            print(
+                f"{cache_state:4} segment {segment_index}",
+                *(f"{value:7.1f}" for value in durations),
+            )
+
+
+if __name__ == "__main__":
+    main()
