@@ -102,8 +102,10 @@ class Membership:
         if time_ms < counters.next_epoch_time_ms:
             return
         counters.next_epoch_time_ms = time_ms + policy.epoch_duration_ms
-        if policy.planned_size != previous.policy.planned_size:
+        if policy.planned_size < previous.policy.planned_size:
             counters.peak_member_count = len(self.members)
+        if (policy.signers, policy.gateways) != (previous.policy.signers, previous.policy.gateways):
+            self._lift_bans()
         reference_size = max(policy.planned_size, counters.peak_member_count)
         keys = self._select_roster(time_ms, minimum_size=-(-reference_size // 2))
         if (
@@ -114,6 +116,11 @@ class Membership:
             counters.reference_size = reference_size
             self.epoch = Epoch(previous.number + 1, keys, policy)
             self._tables.epochs[self.epoch.number] = self.epoch.build_record(previous)
+
+    def _lift_bans(self) -> None:
+        """A ban has no proof, so none outlasts the replacement of a replica that could forge it."""
+        for public_key in [key for key, member in self.members.items() if member.is_banned]:
+            self._tables.members[public_key] = Member()
 
     def _select_roster(self, time_ms: int, *, minimum_size: int) -> set[bytes]:
         """Return the unsuspended members, and below `minimum_size` those that return soonest."""

@@ -15,6 +15,7 @@ from venire.protocol.evidence import resolve_statements
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import Policy
 from venire.protocol.requests import build_input_tree
+from venire.protocol.threshold import are_shares_of_key
 
 
 class SignatureCheck(NamedTuple):
@@ -64,6 +65,11 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
     pruned_round = policy.pruned_round
     if policy.sequence != latest.sequence + 1:
         return f"the policy has sequence={policy.sequence}, expected {latest.sequence + 1}"
+    share_keys = [signer.share_key for signer in policy.signers]
+    if policy.signers != latest.signers and not are_shares_of_key(
+        share_keys, ledger.genesis.beacon_key
+    ):
+        return "the signers' share keys, in this order, are not shares of the beacon key"
     if not latest.pruned_round <= pruned_round <= ledger.header.round:
         return f"{pruned_round=} must be between {latest.pruned_round} and {ledger.header.round}"
     position = ledger.tables.rounds[pruned_round].header.log_position

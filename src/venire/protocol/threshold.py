@@ -19,6 +19,23 @@ def compute_lagrange_coefficient(signer_index: int, signer_indices: Collection[i
     return numerator * pow(denominator, -1, bls.GROUP_ORDER) % bls.GROUP_ORDER
 
 
+def are_shares_of_key(share_keys: Sequence[bytes], public_key: bytes) -> bool:
+    """Return whether every threshold of `share_keys` interpolates to `public_key`."""
+    threshold = compute_threshold(len(share_keys))
+    # Consecutive windows share a threshold of points, counting zero, and so their polynomial.
+    windows = [range(start, start + threshold) for start in range(len(share_keys) - threshold + 1)]
+    try:
+        return all(
+            public_key
+            == bls.combine_keys(
+                (share_keys[index], compute_lagrange_coefficient(index, window)) for index in window
+            )
+            for window in windows
+        )
+    except InvalidPointError:
+        return False
+
+
 def combine_shares(shares: Mapping[int, bytes]) -> bytes:
     """Interpolate signature `shares`, keyed by signer index. The result is unverified."""
     return bls.combine_signatures(

@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 # A round that a peer has held for this long is fetched instead of awaited.
 _FETCH_DELAY_S: Final = 0.2
 _FETCH_TIMEOUT_S: Final = 5.0
+_SLOW_FETCH_S: Final = 0.5
 # Building a transfer blocks the sender's loop, so each peer gets a bounded rate of them.
 _TRANSFER_INTERVAL_S: Final = 0.05
 _SIGNATURES_PER_JOB: Final = 32
@@ -246,7 +247,10 @@ class Replica(ABC):
             # Successive transfers come from different peers, which spreads their cost.
             while ahead:
                 peer = random.choice(ahead)
-                if not await self._fetch_rounds(peer):
+                start_s = self._loop.time()
+                is_valid = await self._fetch_rounds(peer)
+                is_slow = self._loop.time() - start_s > _SLOW_FETCH_S and len(ahead) > 1
+                if is_slow or not is_valid:
                     ahead.remove(peer)
                 nearby_round = self.signed_header.round + RESENT_ROUND_COUNT // 4
                 ahead = [p for p in ahead if p.status and p.status.signed_round > nearby_round]
