@@ -1,0 +1,237 @@
+"""Builds replies from known secret keys, including replies that no honest signer would sign."""
+
+from functools import cache
+from hashlib import sha256
+from itertools import islice
+
+from msgspec.structs import replace
+
+from venire.protocol import bls, requests
+from venire.protocol.certificate import (
+    REFUSAL_REASON,
+    Certificate,
+    Inclusion,
+    Output,
+    RefusalReceipt,
+    Reply,
+)
+from venire.protocol.committee import encode_bitmap, rank_committee
+from venire.protocol.epochs import Epoch
+from venire.protocol.evidence import Draw, Evidence, compute_commitment_leaf
+from venire.protocol.header import Header
+from venire.protocol.manifest import ModelManifest, encode_logits
+from venire.protocol.merkle import MerkleTree
+from venire.protocol.policy import GatewaySpec, Genesis, Policy, SignerSpec
+from venire.protocol.quorum import compute_dishonest_count
+
+
+def derive_bytes(*labels):
+    return sha256(repr(labels).encode()).digest()
+
+
+def derive_secret_key(*labels):
+    return int.from_bytes(derive_bytes(*labels)) % bls.GROUP_ORDER
+
+
+def compute_share(signer_index):
+    terms = (derive_secret_key("beacon", power) * (signer_index + 1) ** power for power in range(3))
+    return sum(terms) % bls.GROUP_ORDER
+
+
+BEACON_SECRET = derive_secret_key("beacon", 0)
+MANIFEST = ModelManifest(
+    1, "vectors", derive_bytes("weights"), ("Audit", "Insurance", "Résiliation")
+)
+SECOND_MANIFEST = replace(MANIFEST, labels=("Renewal", "Warranty", "Exclusivity"))
+POLICY = Policy(
+    sequence=0,
+    models=(MANIFEST,),
+    planned_size=16,
+    signers=tuple(
+        SignerSpec(
+            f"signer-{index}",
+            f"signer-{index}.example:7000",
+            derive_bytes("clock", index),
+            bls.derive_public_key(compute_share(index)),
+        )
+        for index in range(5)
+    ),
+    gateways=(GatewaySpec("gateway-0", "gateway.example:7000", "gateway.example:7001"),),
+)
+GENESIS = Genesis(
+    version=1,
+    beacon_key=bls.derive_public_key(BEACON_SECRET),
+    operator_key=derive_bytes("operator"),
+    policy=POLICY,
+)
+NETWORK_ID = GENESIS.compute_network_id()
+TENANT_ID = derive_bytes("tenant")[:16]
+SALT = derive_bytes("salt")
+REQUEST_ID = "contract-7/clause-12"
+TEXT = "Licensee shall maintain insurance of at least €1,000,000 — 保险 📄."
+# A checkpoint with 16 nodes, then a new policy with 600 nodes, then two of them replaced.
+SMALL_EPOCH, LARGE_EPOCH = 256, 258
+SKIPPED_RANKS = ((), (0,), (3, 7), range(5, 15), range(0, 100, 2), (26,))
+
+
+@cache
+def get_node_secrets():
+    secret_keys = (derive_secret_key("node", index) for index in range(602))
+    return {bls.derive_public_key(secret_key): secret_key for secret_key in secret_keys}
+
+
+@cache
+def get_epochs():
+    keys = list(get_node_secrets())
+    policy = replace(POLICY, sequence=1, models=(SECOND_MANIFEST, MANIFEST))
+    epochs = (
+        Epoch(256, keys[:16], POLICY),
+        Epoch(257, keys[:600], policy),
+        Epoch(258, keys[2:], policy),
+    )
+    return {epoch.number: epoch for epoch in epochs}
+
+
+@cache
+def get_epoch_records():
+    epochs = get_epochs()
+    return {number: epoch.build_record(epochs.get(number - 1)) for number, epoch in epochs.items()}
+
+
+def sign_inclusion(leaf, root_name, epoch, header_fields):
+    """Return a signed header whose `root_name` covers `leaf` as the last of three leaves."""
+    tree = MerkleTree([derive_bytes("leaf", 0), derive_bytes("leaf", 1), leaf])
+    header = Header(
+        network_id=NETWORK_ID,
+        round=0,
+        previous_hash=derive_bytes("previous", root_name),
+        log_position=2**32 + 5,
+        log_hash=derive_bytes("log", root_name),
+        time_ms=1_800_000_000_000,
+        epoch=epoch.number,
+        roster_root=epoch.roster_root,
+        roster_size=len(epoch.roster),
+        dishonest_count=compute_dishonest_count(len(epoch.roster)),
+        policy_hash=epoch.policy_hash,
+        commitments_root=bytes(32),
+        outcomes_root=bytes(32),
+    )
+    header = replace(header, **{root_name: tree.root, **header_fields})
+    signature = bls.sign_message(BEACON_SECRET, header.compute_hash())
+    return Inclusion(header, signature, 2, tree.get_path(2))
+
+
+def sign_execution(evidence, segment_index, draw, public_keys):
+    secret_key = sum(get_node_secrets()[key] for key in public_keys) % bls.GROUP_ORDER
+    message = evidence.get_execution(segment_index).compute_message(NETWORK_ID, draw)
+    return bls.sign_message(secret_key, message)
+
+
+def issue_answer(
+    *,
+    request_id=REQUEST_ID,
+    text=TEXT,
+    logits=(-70_000, 250_000, 3),
+    batch_size=5,
+    leaf_index=3,
+    manifest=MANIFEST,
+    epoch_number=LARGE_EPOCH,
+    draw_fields=None,
+    outcome_fields=None,
+    ranks_by_segment=None,
+    select_ranking=rank_committee,
+    alter_evidence=lambda evidence: evidence,
+    compute_draw_leaf=compute_commitment_leaf,
+):
+    epoch = get_epochs()[epoch_number]
+    keys = [derive_bytes("key", index) for index in range(batch_size)]
+    keys[leaf_index] = key = requests.compute_request_key(TENANT_ID, request_id)
+    input_commitment = requests.compute_input_commitment(salt=SALT, text=text.encode())
+    input_tree = requests.build_input_tree(
+        request_keys=keys, input_commitments=[input_commitment] * batch_size
+    )
+    output_tree = requests.build_activation_tree(
+        keyed_salts=[key + SALT for key in keys], activations=encode_logits(logits) * batch_size
+    )
+    inner_roots = [derive_bytes("root", index, key) for index in range(5)]
+    evidence = Evidence(
+        nonce=derive_bytes("nonce"),
+        model_id=manifest.compute_model_id(),
+        roots=(input_tree.root, *inner_roots, output_tree.root),
+        workers=(4, 0, 15, 9, 4, 11),
+        worker_signatures=(),
+        bitmaps=(),
+        aggregates=(),
+    )
+    worker_signatures = tuple(
+        sign_execution(evidence, segment_index, None, [epoch.roster[worker_index]])
+        for segment_index, worker_index in enumerate(evidence.workers)
+    )
+    evidence = replace(evidence, worker_signatures=worker_signatures)
+    commitment = evidence.compute_commitment()
+    draw = sign_inclusion(
+        compute_draw_leaf(commitment),
+        "commitments_root",
+        epoch,
+        {"round": 9000, **(draw_fields or {})},
+    )
+    bitmaps, aggregates = [], []
+    for segment_index, skipped_ranks in enumerate(SKIPPED_RANKS):
+        rule = draw.header.get_quorum_rule()
+        ranks = (ranks_by_segment or {}).get(segment_index) or rule.find_quorum(
+            [r for r in range(rule.committee_size) if r not in skipped_ranks]
+        )
+        ranking = select_ranking(
+            randomness=draw.signature,
+            commitment=commitment,
+            segment_index=segment_index,
+            roster_size=len(epoch.roster),
+        )
+        members = enumerate(islice(ranking, max(ranks) + 1))
+        signer_keys = [epoch.roster[index] for rank, index in members if rank in ranks]
+        bitmaps.append(encode_bitmap(ranks))
+        aggregates.append(
+            sign_execution(evidence, segment_index, Draw(commitment, draw.signature), signer_keys)
+        )
+    evidence = alter_evidence(
+        replace(evidence, bitmaps=tuple(bitmaps), aggregates=tuple(aggregates))
+    )
+    leaf = requests.compute_certified_leaf(
+        request_key=key,
+        input_commitment=input_commitment,
+        evidence_hash=evidence.compute_hash(),
+        leaf_index=leaf_index,
+    )
+    certificate = Certificate(
+        version=1,
+        tenant_id=TENANT_ID,
+        salt=SALT,
+        outcome=sign_inclusion(
+            leaf, "outcomes_root", epoch, {"round": 9002, **(outcome_fields or {})}
+        ),
+        draw=draw,
+        evidence=evidence,
+        leaf_index=leaf_index,
+        input_path=input_tree.get_path(leaf_index),
+        output_path=output_tree.get_path(leaf_index),
+    )
+    output = Output(manifest.select_label(logits), logits)
+    return Reply(
+        request_id=request_id, status="certified", text=text, output=output, certificate=certificate
+    )
+
+
+def issue_refusal():
+    leaf = requests.compute_refused_leaf(
+        request_key=requests.compute_request_key(TENANT_ID, REQUEST_ID),
+        input_commitment=requests.compute_input_commitment(salt=SALT, text=TEXT.encode()),
+    )
+    outcome = sign_inclusion(leaf, "outcomes_root", get_epochs()[LARGE_EPOCH], {"round": 9002})
+    receipt = RefusalReceipt(version=1, tenant_id=TENANT_ID, salt=SALT, outcome=outcome)
+    return Reply(
+        request_id=REQUEST_ID,
+        status="refused",
+        text=TEXT,
+        certificate=receipt,
+        reason=REFUSAL_REASON,
+    )
