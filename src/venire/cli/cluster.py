@@ -1,0 +1,123 @@
+"""`venire cluster`."""
+
+import signal
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from venire.cluster.launcher import LocalCluster
+
+_add_directory = click.option(
+    "--dir",
+    "cluster",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    callback=lambda context, parameter, directory: LocalCluster(directory),
+    help="The cluster's directory.",
+)
+_add_node_count = click.option(
+    "--nodes", "node_count", required=True, type=click.IntRange(1, 100_000), help="Node processes."
+)
+_add_dishonest_share = click.option(
+    "--dishonest",
+    "dishonest_share",
+    type=click.FloatRange(0, 1),
+    default=0.0,
+    help="The share of these nodes that is dishonest.",
+)
+_add_strategy = click.option("--strategy", default="mixed", help="What dishonest nodes do.")
+_add_names = click.argument("names", nargs=-1, required=True, metavar="NAME...")
+
+
+@click.group()
+def command() -> None:
+    """Manage a network of real processes on this machine."""
+
+
+@command.command("up")
+@_add_directory
+@_add_node_count
+@click.option("--gateways", "gateway_count", type=click.IntRange(1, 25), default=3)
+@click.option("--signers", "signer_count", type=click.IntRange(1, 15), default=5)
+@click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
+@click.option(
+    "--log-members", "log_member_count", type=click.Choice([3, 5]), default=3, help="etcd members."
+)
+@_add_dishonest_share
+@_add_strategy
+@click.option(
+    "--dormant",
+    "is_dormant",
+    is_flag=True,
+    help="Dishonest nodes behave honestly until DIR/dishonest.switch exists.",
+)
+@click.option(
+    "--set",
+    "gateway_overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    help="Override a field of every gateway's configuration. Repeatable.",
+)
+@click.option("--detach", is_flag=True, help="Return once all nodes serve, and keep them running.")
+def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
+    """Create a network and run it until interrupted."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cluster.create(**options)
+    cluster.up()
+    click.echo(f"{options['node_count']} nodes serve {' '.join(cluster.gateway_urls)}")
+    click.echo(f"Client configuration: {cluster.config_path}")
+    if not detach:
+        try:
+            signal.pause()
+        except KeyboardInterrupt:
+            cluster.down()
+
+
+@command.command("status")
+@_add_directory
+@click.option("--json", "is_json", is_flag=True, help="Print JSON.")
+def print_status(cluster: LocalCluster, is_json: bool) -> None:
+    """List the processes."""
+    statuses = cluster.list_processes()
+    if is_json:
+        click.echo(msgspec.json.encode({"processes": statuses}, enc_hook=str))
+        return
+    click.echo(f"{'NAME':<14}{'ROLE':<10}{'PID':<10}STRATEGY")
+    for status in statuses:
+        line = f"{status.name:<14}{status.role:<10}{status.pid or 'dead':<10}"
+        click.echo((line + (status.strategy or "")).rstrip())
+
+
+@command.command("start")
+@_add_directory
+@_add_names
+def start_processes(cluster: LocalCluster, names: tuple[str, ...]) -> None:
+    """Restart dead processes, whatever is left in their data directories."""
+    cluster.start(*names)
+
+
+@command.command("add")
+@_add_directory
+@_add_node_count
+@_add_dishonest_share
+@_add_strategy
+def add_nodes(cluster: LocalCluster, **options: Any) -> None:
+    """Spawn new nodes and print their names."""
+    click.echo("\n".join(status.name for status in cluster.add_nodes(**options)))
+
+
+@command.command("remove")
+@_add_directory
+@_add_names
+def remove_processes(cluster: LocalCluster, names: tuple[str, ...]) -> None:
+    """Make nodes leave the network for good. Other roles are only stopped."""
+    cluster.remove(*names)
+
+
+@command.command("down")
+@_add_directory
+def stop_cluster(cluster: LocalCluster) -> None:
+    """Stop every process. Keys and data are kept."""
+    cluster.down()

@@ -1,0 +1,61 @@
+"""A cluster's block of loopback ports.
+
+Its fork server holds the first port, which keeps other clusters out of the whole block. Blocks lie
+below the ephemeral range, so no outgoing connection takes the port of a stopped process.
+"""
+
+import random
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Final
+
+from venire.cluster.layout import ClusterError
+
+HOST: Final = "127.0.0.1"
+_BLOCK_SIZE: Final = 128
+_BLOCK_COUNT: Final = 100
+# Offsets within the block, by process index.
+_OFFSETS: Final = {
+    "log-client": range(1, 6),
+    "log-peer": range(6, 11),
+    "signer-peer": range(11, 31),
+    "signer-monitoring": range(31, 51),
+    "gateway-api": range(51, 76),
+    "gateway-peer": range(76, 101),
+    "gateway-node": range(101, 126),
+}
+_EPHEMERAL_RANGE_PATH: Final = Path("/proc/sys/net/ipv4/ip_local_port_range")
+_DEFAULT_FIRST_EPHEMERAL_PORT: Final = 32768
+
+
+def format_address(first_port: int, purpose: str, process_index: int) -> str:
+    offsets = _OFFSETS[purpose]
+    if process_index >= len(offsets):
+        raise ClusterError(f"a local cluster has only {len(offsets)} {purpose} ports")
+    return f"{HOST}:{first_port + offsets[process_index]}"
+
+
+def bind_port(port: int) -> socket.socket:
+    return socket.create_server((HOST, port))
+
+
+def iterate_blocks() -> Iterator[int]:
+    """Yield the first port of each block outside the ephemeral range, in random order."""
+    low, high = _DEFAULT_FIRST_EPHEMERAL_PORT, 65535
+    if _EPHEMERAL_RANGE_PATH.exists():
+        low, high = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
+    starts = range(2048, 65536, _BLOCK_SIZE)
+    blocks = [port for port in starts if port + _BLOCK_SIZE <= low][-_BLOCK_COUNT:]
+    blocks = blocks or [port for port in starts if port > high]
+    yield from random.SystemRandom().sample(blocks, len(blocks))
+
+
+def is_block_unused(first_port: int) -> bool:
+    """Return whether every port after `first_port` can be bound."""
+    try:
+        for port in range(first_port + 1, first_port + _BLOCK_SIZE):
+            bind_port(port).close()
+    except OSError:
+        return False
+    return True

@@ -1,0 +1,173 @@
+"""Creates the keys and configuration files of a local network, with the deployment code."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from venire.cluster.layout import ClusterError, Layout, ProcessSpec
+from venire.cluster.ports import HOST, format_address
+from venire.cluster.settings import NetworkSettings
+from venire.config import load_config, write_config
+from venire.deploy.ceremony import Ceremony
+from venire.deploy.dkg import Transcript
+from venire.deploy.operator import OperatorDirectory
+from venire.gateway.config import GatewayConfig
+from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
+from venire.model.weights import load_model
+from venire.protocol.policy import GatewaySpec, Genesis, Policy
+from venire.signer.config import SignerConfig
+from venire.transport.authority import issue_tls_files
+from venire.transport.tls import TlsFiles
+
+
+class Provisioner:
+    def __init__(self, layout: Layout, settings: NetworkSettings) -> None:
+        self._layout = layout
+        self._settings = settings
+        self._operator = OperatorDirectory(layout.operator_directory)
+
+    def create_genesis(self) -> Genesis:
+        settings = self._settings
+        self._operator.create_keys()
+        transcript = self._run_ceremony()
+        policy = Policy(
+            sequence=0,
+            models=(load_model().manifest,),
+            planned_size=settings.planned_size,
+            epoch_duration_ms=settings.epoch_duration_ms,
+            signers=transcript.signers,
+            gateways=tuple(map(self.build_gateway_spec, range(settings.gateway_count))),
+        )
+        return self._operator.create_genesis(transcript.beacon_key, policy)
+
+    def configure_roles(self) -> list[ProcessSpec]:
+        settings = self._settings
+        return [
+            *map(self._configure_log_member, self._list_log_peers()),
+            *map(self.configure_signer, range(settings.signer_count)),
+            *map(self.configure_gateway, range(settings.gateway_count)),
+        ]
+
+    def get_address(self, purpose: str, index: int) -> str:
+        return format_address(self._settings.first_port, purpose, index)
+
+    def get_gateway_url(self, index: int) -> str:
+        return f"http://{self.get_address('gateway-api', index)}"
+
+    def build_gateway_spec(self, index: int) -> GatewaySpec:
+        return GatewaySpec(
+            f"gateway-{index}",
+            peer_address=self.get_address("gateway-peer", index),
+            node_address=self.get_address("gateway-node", index),
+        )
+
+    def configure_gateway(self, index: int) -> ProcessSpec:
+        spec = self.build_gateway_spec(index)
+        config = GatewayConfig(
+            **self._build_replica_fields("gateway", index),
+            api_listen_address=self.get_address("gateway-api", index),
+            node_listen_address=spec.node_address,
+            tenants_path=self._layout.tenants_path,
+            secret_path=self._operator.gateway_secret_path,
+            model_directory=self._layout.model_directory,
+            relay_count=self._compute_child_count(),
+        )
+        self._layout.model_directory.mkdir(exist_ok=True)
+        self._write_config(config, self._settings.gateway_overrides)
+        return ProcessSpec(name=config.name, role="gateway")
+
+    def configure_signer(self, index: int) -> ProcessSpec:
+        config = SignerConfig(
+            **self._build_replica_fields("signer", index),
+            keys_path=self._layout.get_signer_keys_path(f"signer-{index}"),
+            monitoring_address=self.get_address("signer-monitoring", index),
+        )
+        self._write_config(config, self._settings.signer_overrides)
+        return ProcessSpec(name=config.name, role="signer")
+
+    def _configure_log_member(self, peer: LogPeer) -> ProcessSpec:
+        config = LogMemberConfig(
+            backend=self._settings.log_backend,
+            name=peer.name,
+            listen_address=peer.client_address,
+            data_directory=self._layout.get_data_directory(peer.name),
+            state_directory=self._layout.get_key_directory(peer.name) / "state",
+            tls=self._issue_tls_files("log", peer.name),
+            members=self._list_log_peers(),
+        )
+        write_config(self._layout.get_config_path(peer.name), config)
+        return ProcessSpec(name=peer.name, role="log")
+
+    def _write_config(self, config: GatewayConfig | SignerConfig, overrides: Sequence[str]) -> None:
+        path = self._layout.get_config_path(config.name)
+        write_config(path, config)
+        if overrides:
+            write_config(path, load_config(type(config), path, overrides))
+
+    def _list_log_peers(self) -> tuple[LogPeer, ...]:
+        return tuple(
+            LogPeer(
+                f"log-{index}",
+                client_address=self.get_address("log-client", index),
+                peer_address=self.get_address("log-peer", index),
+            )
+            for index in range(self._settings.log_member_count)
+        )
+
+    def _build_replica_fields(self, role: str, index: int) -> dict[str, Any]:
+        name = f"{role}-{index}"
+        addresses = tuple(peer.client_address for peer in self._list_log_peers())
+        return {
+            "name": name,
+            "genesis_path": self._layout.genesis_path,
+            "data_directory": self._layout.get_data_directory(name),
+            "tls": self._issue_tls_files(role, name),
+            "log": LogClientConfig(self._settings.log_backend, addresses),
+            "peer_listen_address": self.get_address(f"{role}-peer", index),
+            "verifier_count": self._compute_child_count(),
+        }
+
+    def _compute_child_count(self) -> int:
+        """Return a replica's number of relays or verifiers: one per 8 cores and per 100 nodes."""
+        core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count()
+        return max(1, min(3, (core_count or 1) // 8, self._settings.planned_size // 100))
+
+    def _issue_tls_files(self, role: str, name: str) -> TlsFiles:
+        authority = self._operator.read_keys().authority
+        directory = self._layout.get_key_directory(name)
+        return issue_tls_files(authority, directory, role=role, name=name, hosts=[HOST])
+
+    def _run_ceremony(self) -> Transcript:
+        indices = range(self._settings.signer_count)
+        ceremony = Ceremony(self._layout.ceremony_directory)
+        self._run_signer_steps(
+            ["announce", f"--name=signer-{index}", "--peer-address", address]
+            for index in indices
+            for address in [self.get_address("signer-peer", index)]
+        )
+        plan_hash = ceremony.write_plan().compute_hash().hex()
+        self._run_signer_steps(["deal", "--plan-hash", plan_hash] for _ in indices)
+        self._run_signer_steps(["confirm"] for _ in indices)
+        return ceremony.read_confirmed_transcript()
+
+    def _run_signer_steps(self, arguments_by_signer: Iterable[list[str]]) -> None:
+        """Run one `venire admin dkg` process per signer, so that none sees two shares."""
+        processes = [
+            subprocess.Popen(
+                [
+                    *(sys.executable, "-m", "venire", "admin", "dkg", *arguments),
+                    f"--ceremony={self._layout.ceremony_directory}",
+                    f"--keys={self._layout.get_signer_keys_path(f'signer-{index}')}",
+                ],
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+            for index, arguments in enumerate(arguments_by_signer)
+        ]
+        messages = [process.communicate()[1] for process in processes]
+        for index, process in enumerate(processes):
+            if process.returncode:
+                raise ClusterError(f"key generation failed for signer-{index}: {messages[index]}")

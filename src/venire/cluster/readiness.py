@@ -1,0 +1,59 @@
+"""Waits until a cluster serves, and explains why it does not."""
+
+import json
+import time
+import urllib.request
+from collections.abc import Sequence
+from http.client import HTTPException
+from typing import Final
+
+from venire.cluster.layout import ClusterError, Layout
+from venire.cluster.processes import ProcessTable
+from venire.node.status import read_status
+
+_POLL_INTERVAL_S: Final = 0.1
+_STATUS_TIMEOUT_S: Final = 5.0
+
+
+def wait_until_serving(
+    layout: Layout,
+    processes: ProcessTable,
+    gateway_urls: Sequence[str],
+    names: Sequence[str],
+    timeout_s: float,
+) -> None:
+    deadline_s = time.monotonic() + timeout_s
+    node_count = sum(processes.get_spec(name).role == "node" for name in names)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def is_active_node(name: str) -> bool:
+        pid = processes.get_pid(name)
+        if pid is None:
+            raise ClusterError(f"{name} exited; {layout.format_log_tail(name)}")
+        report = read_status(layout.get_data_directory(name))
+        return report is not None and (report.pid, report.status) == (pid, "active")
+
+    def find_gateway_error(url: str) -> str | None:
+        try:
+            with opener.open(f"{url}/v1/status", timeout=_STATUS_TIMEOUT_S) as response:
+                status = json.load(response)
+        except (OSError, HTTPException) as error:
+            return f"{url} does not respond: {error}"
+        if not status["is_ready"] and node_count:
+            return f"{url} is not ready"
+        if status["serving_node_count"] < node_count:
+            return f"{url} has {status['serving_node_count']} serving nodes, expected {node_count}"
+        return None
+
+    while True:
+        names = [name for name in names if not is_active_node(name)]
+        waiting_nodes = [name for name in names if processes.get_spec(name).role == "node"]
+        cause = next(filter(None, map(find_gateway_error, gateway_urls)), None)
+        if cause is None and not waiting_nodes:
+            return
+        if time.monotonic() > deadline_s:
+            cause = cause or f"{len(waiting_nodes)} nodes are not in the roster"
+            first_by_role = {processes.get_spec(name).role: name for name in reversed(names)}
+            tails = "\n".join(map(layout.format_log_tail, first_by_role.values()))
+            raise ClusterError(f"not serving after {timeout_s:.0f} s: {cause}\n{tails}")
+        time.sleep(_POLL_INTERVAL_S)

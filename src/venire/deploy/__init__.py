@@ -1,0 +1,1 @@
+"""Key ceremonies, certificates, invites and policy changes of a deployed network."""

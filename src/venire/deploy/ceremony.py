@@ -1,0 +1,166 @@
+"""The steps of a key ceremony, which exchange public files through a directory."""
+
+from itertools import dropwhile
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import replace
+
+from venire.deploy import dkg, sharing
+from venire.deploy.storage import DeploymentError, read_json, write_json
+from venire.protocol import bls, ed25519
+from venire.protocol.encoding import Hash, Record
+from venire.protocol.policy import Policy, SignerSpec
+from venire.signer.config import SignerKeys, load_signer_keys
+
+
+class _DecryptionKeyFile(Record, frozen=True):
+    version: Literal[1]
+    decryption_key: Hash
+
+
+class Ceremony:
+    """Every step can be repeated after an interruption. Secrets stay beside `keys_path`."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._plan_path = directory / "plan.json"
+
+    def announce_signer(self, keys_path: Path, *, name: str, peer_address: str) -> dkg.Participant:
+        """Create the signer's keys if they are absent, and publish their public halves."""
+        if not keys_path.exists():
+            write_json(keys_path, SignerKeys(version=1, clock_secret=ed25519.generate_secret_key()))
+        clock_secret = load_signer_keys(keys_path).clock_secret
+        clock_key = ed25519.derive_public_key(clock_secret)
+        path = self._get_message_path("announcement", name)
+        if path.exists():
+            previous = read_json(path, dkg.Announcement).participant
+            if (previous.clock_key, previous.peer_address) != (clock_key, peer_address):
+                raise DeploymentError(f"{path} already announces another key or address")
+            return previous
+        if self._plan_path.exists():
+            raise DeploymentError(f"{self._plan_path} exists; a new ceremony needs a new directory")
+        decryption_key = sharing.generate_decryption_key()
+        participant = dkg.Participant(
+            name=name,
+            peer_address=peer_address,
+            clock_key=clock_key,
+            encryption_key=sharing.derive_encryption_key(decryption_key),
+        )
+        key_file = _DecryptionKeyFile(1, decryption_key)
+        write_json(_get_decryption_key_path(keys_path, participant), key_file)
+        signature = ed25519.sign_message(clock_secret, participant.compute_hash())
+        announcement = dkg.Announcement(version=1, participant=participant, signature=signature)
+        write_json(path, announcement, is_public=True)
+        return participant
+
+    def write_plan(self, resharing: dkg.Resharing | None = None) -> dkg.Plan:
+        """Fix the new signer set as everyone who has announced."""
+        paths = sorted(self._directory.glob("announcement-*.json"))
+        if not 1 <= len(paths) <= 15:
+            raise DeploymentError(
+                f"{self._directory} holds {len(paths)} announcements, expected 1 to 15"
+            )
+        announcements = tuple(read_json(path, dkg.Announcement) for path in paths)
+        plan = dkg.Plan(version=1, announcements=announcements, resharing=resharing)
+        dkg.check_plan(plan)
+        if self._plan_path.exists() and self.read_plan() != plan:
+            raise DeploymentError(f"{self._plan_path} already holds a different plan")
+        write_json(self._plan_path, plan, is_public=True)
+        return plan
+
+    def read_plan(self) -> dkg.Plan:
+        plan = read_json(self._plan_path, dkg.Plan)
+        dkg.check_plan(plan)
+        return plan
+
+    def deal_shares(self, keys_path: Path, *, plan_hash: str) -> None:
+        """Publish this signer's dealing.
+
+        The recipients of a resharing jointly receive the key, so `plan_hash` must come from an
+        agreement among the signers' owners and not from the directory.
+        """
+        plan, keys = self.read_plan(), load_signer_keys(keys_path)
+        if plan.compute_hash().hex() != plan_hash:
+            raise DeploymentError(f"{self._plan_path} does not have the agreed {plan_hash=}")
+        dealers = {dealer.clock_key: dealer for dealer in plan.list_dealers()}
+        dealer = dealers.get(ed25519.derive_public_key(keys.clock_secret))
+        if dealer is None:
+            raise DeploymentError(f"{keys_path} belongs to no dealer of this plan")
+        path = self._get_message_path("dealing", dealer.name)
+        if path.exists():
+            return
+        secret: int | None = bls.generate_secret_key()
+        if isinstance(dealer, SignerSpec):
+            secret = keys.index_shares().get(dealer.share_key)
+        if secret is None:
+            raise DeploymentError(f"{keys_path} lacks the share that this plan reshares")
+        dealing = dkg.create_dealing(plan, dealer.name, secret, keys.clock_secret)
+        write_json(path, dealing, is_public=True)
+
+    def confirm_transcript(self, keys_path: Path) -> dkg.Transcript:
+        """Check every dealing, store the new share after any old one, and sign the transcript."""
+        plan, keys = self.read_plan(), load_signer_keys(keys_path)
+        participants = plan.list_participants()
+        indices = {participant.clock_key: index for index, participant in enumerate(participants)}
+        index = indices.get(ed25519.derive_public_key(keys.clock_secret))
+        if index is None:
+            raise DeploymentError(f"{keys_path} belongs to no participant of this plan")
+        dealings = self._read_dealings(plan)
+        transcript = dkg.build_transcript(plan, dealings)
+        key_path = _get_decryption_key_path(keys_path, participants[index])
+        share = keys.index_shares().get(transcript.signers[index].share_key)
+        if share is None:
+            decryption_key = read_json(key_path, _DecryptionKeyFile).decryption_key
+            share = dkg.compute_share(plan, dealings, index, decryption_key)
+            write_json(keys_path, replace(keys, shares=(*keys.shares, share.to_bytes(32))))
+        key_path.unlink(missing_ok=True)
+        confirmation = dkg.Confirmation(
+            version=1,
+            signature=ed25519.sign_message(keys.clock_secret, transcript.digest),
+            share_signature=bls.sign_message(share, transcript.digest),
+        )
+        path = self._get_message_path("confirmation", participants[index].name)
+        write_json(path, confirmation, is_public=True)
+        return transcript
+
+    def read_confirmed_transcript(self) -> dkg.Transcript:
+        """Return the result, once every participant has confirmed the same transcript."""
+        plan = self.read_plan()
+        transcript = dkg.build_transcript(plan, self._read_dealings(plan))
+        for spec in transcript.signers:
+            message = read_json(self._get_message_path("confirmation", spec.name), dkg.Confirmation)
+            if not (
+                ed25519.verify_signature(spec.clock_key, transcript.digest, message.signature)
+                and bls.verify_signature(spec.share_key, transcript.digest, message.share_signature)
+            ):
+                raise DeploymentError(
+                    f"{spec.name} did not confirm transcript {transcript.digest.hex()}"
+                )
+        return transcript
+
+    def delete_old_shares(self, keys_path: Path, policy_in_force: Policy) -> int:
+        """Delete the shares that this ceremony replaced, and return their number."""
+        signers, keys = self.read_confirmed_transcript().signers, load_signer_keys(keys_path)
+        if policy_in_force.signers != signers:
+            raise DeploymentError("the policy in force does not list the shares of this ceremony")
+        share_keys = {spec.share_key for spec in signers}
+        # Shares are stored oldest first, so a later ceremony's share is kept too.
+        kept = list(dropwhile(lambda item: item[0] not in share_keys, keys.index_shares().items()))
+        resharing = self.read_plan().resharing
+        known_keys = {spec.clock_key for spec in signers + (resharing.signers if resharing else ())}
+        if ed25519.derive_public_key(keys.clock_secret) not in known_keys:
+            raise DeploymentError(f"{keys_path} belongs to no old or new signer of this ceremony")
+        write_json(keys_path, replace(keys, shares=tuple(share.to_bytes(32) for _, share in kept)))
+        return len(keys.shares) - len(kept)
+
+    def _read_dealings(self, plan: dkg.Plan) -> list[dkg.Dealing]:
+        paths = [self._get_message_path("dealing", dealer.name) for dealer in plan.list_dealers()]
+        return [read_json(path, dkg.Dealing) for path in paths]
+
+    def _get_message_path(self, kind: str, name: str) -> Path:
+        return self._directory / f"{kind}-{name}.json"
+
+
+def _get_decryption_key_path(keys_path: Path, participant: dkg.Participant) -> Path:
+    return keys_path.with_name(f"ceremony-{participant.encryption_key[:8].hex()}.json")

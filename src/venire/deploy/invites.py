@@ -1,0 +1,35 @@
+"""Issues single-use invites."""
+
+import time
+
+from venire.deploy.operator import OperatorDirectory
+from venire.protocol import ed25519
+from venire.protocol.authorization import sign_invite
+from venire.protocol.invitation import Invitation, encode_invitation
+from venire.protocol.policy import Policy
+
+
+def issue_invites(
+    operator: OperatorDirectory, policy: Policy, *, count: int, validity_s: float
+) -> list[str]:
+    """Return invite strings that direct their holders to the gateways of `policy`."""
+    keys, network_id = operator.read_keys(), operator.read_genesis().compute_network_id()
+    expiry_ms = int((time.time() + validity_s) * 1000)
+    invites = []
+    for _ in range(count):
+        invite_secret = ed25519.generate_secret_key()
+        invite = sign_invite(
+            ed25519.derive_public_key(invite_secret),
+            expiry_ms=expiry_ms,
+            network_id=network_id,
+            operator_secret=keys.operator_secret,
+        )
+        invitation = Invitation(
+            network_id=network_id,
+            ca_pem=keys.authority.certificate_pem,
+            gateways={spec.name: spec.node_address for spec in policy.gateways},
+            invite=invite,
+            invite_secret=invite_secret,
+        )
+        invites.append(encode_invitation(invitation))
+    return invites

@@ -1,0 +1,66 @@
+"""The operator's directory: its signing key, its certificate authority and the genesis file."""
+
+import secrets
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from venire.deploy.storage import DeploymentError, read_json, write_json
+from venire.files import write_file_atomically
+from venire.gateway.vault import SECRET_SIZE_BYTES
+from venire.protocol import ed25519
+from venire.protocol.encoding import Record
+from venire.protocol.policy import Genesis, Policy
+from venire.transport.authority import Authority, create_authority
+
+
+class OperatorKeys(Record, frozen=True, kw_only=True):
+    version: Literal[1]
+    operator_secret: ed25519.Key
+    authority: Authority
+
+
+def check_policy(policy: Policy) -> None:
+    """Apply the constraints that replicas apply when they decode `policy`."""
+    try:
+        msgspec.json.decode(msgspec.json.encode(policy), type=Policy)
+    except msgspec.ValidationError as error:
+        raise DeploymentError(f"invalid policy: {error}") from error
+
+
+class OperatorDirectory:
+    def __init__(self, directory: Path) -> None:
+        self._keys_path = directory / "operator-keys.json"
+        self.ca_path = directory / "ca.pem"
+        self.gateway_secret_path = directory / "gateway.secret"
+        self.genesis_path = directory / "genesis.json"
+
+    def create_keys(self) -> None:
+        if self._keys_path.exists() or self.genesis_path.exists():
+            raise DeploymentError(f"{self._keys_path.parent} is already initialized")
+        keys = OperatorKeys(
+            version=1, operator_secret=ed25519.generate_secret_key(), authority=create_authority()
+        )
+        self._keys_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file_atomically(self.ca_path, keys.authority.certificate_pem.encode(), mode=0o644)
+        if not self.gateway_secret_path.exists():
+            write_file_atomically(self.gateway_secret_path, secrets.token_bytes(SECRET_SIZE_BYTES))
+        write_json(self._keys_path, keys)
+
+    def read_keys(self) -> OperatorKeys:
+        return read_json(self._keys_path, OperatorKeys)
+
+    def create_genesis(self, beacon_key: bytes, policy: Policy) -> Genesis:
+        check_policy(policy)
+        operator_key = ed25519.derive_public_key(self.read_keys().operator_secret)
+        genesis = Genesis(
+            version=1, beacon_key=beacon_key, operator_key=operator_key, policy=policy
+        )
+        if self.genesis_path.exists() and self.read_genesis() != genesis:
+            raise DeploymentError(f"{self.genesis_path} already defines another network")
+        write_json(self.genesis_path, genesis, is_public=True)
+        return genesis
+
+    def read_genesis(self) -> Genesis:
+        return read_json(self.genesis_path, Genesis)

@@ -1,0 +1,35 @@
+"""Real clusters on loopback."""
+
+import pytest
+
+from venire.cluster.launcher import LocalCluster
+
+
+def create_running_cluster(directory, node_count, **options):
+    cluster = LocalCluster(directory)
+    cluster.create(node_count, **{"epoch_duration_ms": 400, **options})
+    cluster.up()
+    return cluster
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """10 honest nodes, 3 gateways and 5 signers. A test must leave all of them serving."""
+    cluster = create_running_cluster(tmp_path_factory.mktemp("shared-cluster"), 10)
+    yield cluster
+    cluster.down()
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Start a cluster for one test. The arguments are those of `LocalCluster.create`."""
+    clusters = []
+
+    def start(node_count=10, **options):
+        directory = tmp_path_factory.mktemp("cluster")
+        clusters.append(create_running_cluster(directory, node_count, **options))
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.down()
