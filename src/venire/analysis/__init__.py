@@ -1,0 +1,1 @@
+"""Offline analysis: planning a pool, and auditing a public log."""
