@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from venire.gateway.api.drain import run_with_drain
 from venire.gateway.api.server import serve_api
 from venire.gateway.config import GatewayConfig
 from venire.gateway.gateway import Gateway
@@ -24,6 +25,6 @@ def run_gateway(config: GatewayConfig) -> None:
 
     async def serve() -> None:
         gateway = Gateway(config, pools, relay_sockets)
-        await gateway.run(serve_api(gateway))
+        await run_with_drain(gateway, gateway.run(serve_api(gateway)))
 
     run_service(serve(), name=config.name)

@@ -1,0 +1,42 @@
+"""`venire export`."""
+
+from pathlib import Path
+
+import click
+
+from venire.cli._client_options import add_gateway_options
+
+
+@click.command()
+@add_gateway_options
+@click.option(
+    "--output",
+    "output_directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Directory to create, or an earlier export to bring up to date.",
+)
+@click.option("--epochs-only", is_flag=True, help="Skip the rounds, which only an audit needs.")
+def command(
+    gateway_urls: tuple[str, ...], ca_path: Path | None, output_directory: Path, epochs_only: bool
+) -> None:
+    """Download the public beacon log and node keys, covering every reply so far.
+
+    No API key is needed.
+    """
+    import asyncio
+
+    from venire.client.export import export_public_log
+
+    manifest = asyncio.run(
+        export_public_log(
+            gateway_urls, output_directory, include_rounds=not epochs_only, ca_path=ca_path
+        )
+    )
+    click.echo(f"{output_directory} holds {manifest.round} rounds and {manifest.epoch + 1} epochs.")
+    if not manifest.is_current:
+        click.echo(
+            "Warning: this export may be stale, because the gateway cannot reach the log or "
+            "enough signers. If a recent reply lacks its epoch, export again.",
+            err=True,
+        )

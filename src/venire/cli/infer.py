@@ -1,0 +1,42 @@
+"""`venire infer`."""
+
+import sys
+from pathlib import Path
+
+import click
+
+from venire.cli._client_options import add_client_options
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
+
+
+@click.command()
+@click.argument("text")
+@add_client_options
+@click.option("--request-id", help="Idempotency key. Random by default.")
+@click.option("--deadline-ms", type=click.IntRange(1, MAX_DEADLINE_MS), default=DEFAULT_DEADLINE_MS)
+def command(
+    text: str,
+    gateway_urls: tuple[str, ...],
+    ca_path: Path | None,
+    api_key: str,
+    genesis_path: Path,
+    request_id: str | None,
+    deadline_ms: int,
+) -> None:
+    """Submit TEXT, or standard input if TEXT is -, and print the verified reply as JSON.
+
+    The exit status is 0 only for a certified answer.
+    """
+    import msgspec
+
+    from venire.client import Client
+
+    if text == "-":
+        data = sys.stdin.buffer.read(2 * MAX_TEXT_SIZE_BYTES)
+        text = data.decode("utf-8-sig", errors="surrogateescape")
+    with Client(gateway_urls, api_key, genesis_path, ca_path=ca_path) as client:
+        reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms)
+    click.echo(msgspec.json.encode(reply))
+    if reply.output is None:
+        raise click.ClickException(f"refused: {reply.reason}; retry under a new request ID")
+    click.echo(f"Certificate verified. Label: {reply.output.label}", err=True)

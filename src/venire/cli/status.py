@@ -1,0 +1,59 @@
+"""`venire status`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+import msgspec
+
+from venire.cli._client_options import add_gateway_options
+from venire.client.status import fetch_statuses
+from venire.protocol.api import GatewayStatus
+
+
+@click.command()
+@add_gateway_options
+@click.option("--json", "is_json", is_flag=True, help="Print each gateway's status by URL.")
+def command(gateway_urls: tuple[str, ...], ca_path: Path | None, is_json: bool) -> None:
+    """Show the network and each gateway. The exit status is 0 only if all gateways are ready."""
+    results = asyncio.run(fetch_statuses(gateway_urls, ca_path=ca_path))
+    statuses = [result for result in results.values() if isinstance(result, GatewayStatus)]
+    if is_json:
+        click.echo(msgspec.json.encode(results, enc_hook=lambda error: {"error": str(error)}))
+    else:
+        if statuses:
+            click.echo(_format_network(max(statuses, key=lambda status: status.round)))
+        for url, result in results.items():
+            if isinstance(result, GatewayStatus):
+                click.echo(_format_gateway(url, result))
+            else:
+                click.echo(f"unreachable  {result}")
+    if sum(status.is_ready for status in statuses) < len(results):
+        raise SystemExit(1)
+
+
+def _format_network(status: GatewayStatus) -> str:
+    quorum = f"at least {status.quorum_size} signers" if status.quorum_size else "too few nodes"
+    return (
+        f"network   {status.network_id.hex()}\n"
+        f"beacon    round {status.round}, epoch {status.epoch}\n"
+        f"nodes     {status.roster_size} in the roster, {status.member_count} members, "
+        f"{status.eviction_count} evicted\n"
+        f"quorum    {quorum}, assuming {status.dishonest_count} dishonest nodes\n"
+        f"requests  {status.certified_count} certified, {status.refused_count} refused, "
+        f"{status.pending_count} pending\n"
+        f"risk      {status.risk_budget_share:.1e} of one year's budget used since genesis\n"
+    )
+
+
+def _format_gateway(url: str, status: GatewayStatus) -> str:
+    parts = [
+        "ready" if status.is_ready else f"not ready ({status.readiness_error})",
+        f"{status.serving_node_count} nodes",
+    ]
+    if request_count := status.counters.requests:
+        mean_ms = status.stage_durations["total"].sum_ms / request_count
+        parts.append(f"{request_count} requests at a mean of {mean_ms:.0f} ms")
+    if status.unreachable_peers:
+        parts.append(f"cannot reach {' '.join(status.unreachable_peers)}")
+    return f"{status.name}  {url}  {', '.join(parts)}"

@@ -1,0 +1,184 @@
+"""The asyncio client."""
+
+import secrets
+from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import Final, Self
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from venire.client.bulk import ChunkSubmitter, split_submissions
+from venire.client.config import ClientConfigError, load_client_config
+from venire.client.endpoint import Endpoint, create_session, parse_gateway_url
+from venire.client.errors import UnavailableError
+from venire.client.failover import GatewayPool
+from venire.client.verification import OnlineVerifier
+from venire.protocol import api
+from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
+from venire.protocol.certificate import Reply
+from venire.protocol.epochs import EpochRecord
+from venire.protocol.errors import VerificationError
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.protocol.policy import decode_genesis
+from venire.runtime import run_together
+
+DEFAULT_RETRY_TIMEOUT_S: Final = 10.0
+# Bulk calls of up to 256 requests each.
+DEFAULT_CONCURRENCY: Final = 12
+DEFAULT_RESUBMISSION_COUNT: Final = 2
+_EPOCH_FETCH_TIMEOUT_S: Final = 60.0
+
+
+class AsyncClient:
+    """Submits requests and returns only outcomes whose certificates verify."""
+
+    def __init__(
+        self,
+        gateway_urls: Sequence[str],
+        api_key: str,
+        genesis_path: Path | str,
+        *,
+        ca_path: Path | None = None,
+        retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S,
+    ) -> None:
+        """A call keeps retrying for `retry_timeout_s` beyond its deadline or wait time."""
+        if isinstance(gateway_urls, str) or not gateway_urls:
+            raise ClientConfigError("gateway_urls must be a list of at least one URL")
+        self.gateway_urls = [parse_gateway_url(url) for url in gateway_urls]
+        self.tenant_id = api.parse_tenant_id(api_key)
+        self.genesis = decode_genesis(Path(genesis_path).read_bytes())
+        self._api_key = api_key
+        self._ca_path = ca_path
+        self._retry_timeout_s = retry_timeout_s
+
+    @classmethod
+    def from_config(cls, config_path: Path | str) -> Self:
+        config = load_client_config(Path(config_path))
+        return cls(config.gateway_urls, config.api_key, config.genesis_path, ca_path=config.ca_path)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._pool.close()
+        await self._session.close()
+
+    async def infer(
+        self, text: str, *, request_id: str | None = None, deadline_ms: int | None = None
+    ) -> Reply:
+        """Return the verified outcome of `text`, whose status is "certified" or "refused"."""
+        request_id = _generate_request_id() if request_id is None else request_id
+        submission = Submission(request_id, text, deadline_ms)
+        submission.check_limits()
+        body = msgspec.json.encode(submission)
+
+        async def submit_request(endpoint: Endpoint) -> Reply:
+            reply = await endpoint.fetch_value("/v1/requests", Reply, body)
+            await self._check_outcome(endpoint, reply, submission)
+            return reply
+
+        timeout_s = (deadline_ms or DEFAULT_DEADLINE_MS) / 1000 + self._retry_timeout_s
+        return await self._pool.call_with_failover(submit_request, timeout_s=timeout_s)
+
+    async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
+        """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
+        api.check_request_id(request_id)
+        encoded_id = quote(request_id, safe="").replace(".", "%2E")
+        path = f"/v1/requests/{encoded_id}?wait_ms={wait_ms}"
+
+        async def read_request(endpoint: Endpoint) -> Reply:
+            reply = await endpoint.fetch_value(path, Reply)
+            if reply != Reply(request_id=request_id, status="pending", text=reply.text):
+                await self._check_outcome(endpoint, reply, Submission(request_id, reply.text))
+            return reply
+
+        timeout_s = wait_ms / 1000 + self._retry_timeout_s
+        return await self._pool.call_with_failover(read_request, timeout_s=timeout_s)
+
+    async def infer_many(
+        self,
+        texts: Iterable[str],
+        *,
+        request_ids: Iterable[str] | None = None,
+        deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
+        concurrency: int = DEFAULT_CONCURRENCY,
+        max_resubmission_count: int = DEFAULT_RESUBMISSION_COUNT,
+        handle_reply: Callable[[int, Reply], None] | None = None,
+    ) -> list[Reply]:
+        """Return the verified outcome of each text, in the order of `texts`.
+
+        A refused request is submitted again under `derive_request_id`, at most
+        `max_resubmission_count` times. `handle_reply` receives each index and final outcome as
+        it arrives. Calling again with the same `request_ids` repeats no finished work.
+        """
+        if isinstance(texts, str) or concurrency < 1:
+            raise ValueError("texts must be an iterable of strings, and concurrency at least 1")
+        identifiers = iter(_generate_request_id, None) if request_ids is None else request_ids
+        pairs = zip(texts, identifiers, strict=request_ids is not None)
+        submissions = (Submission(request_id, text, deadline_ms) for text, request_id in pairs)
+        # Every request is checked against the limits before any is sent.
+        chunks = iter(list(split_submissions(submissions)))
+        replies: dict[int, Reply] = {}
+
+        def store_reply(index: int, reply: Reply) -> None:
+            replies[index] = reply
+            if handle_reply:
+                handle_reply(index, reply)
+
+        async def submit_chunks() -> None:
+            for chunk in chunks:
+                await ChunkSubmitter(
+                    pool=self._pool,
+                    check_reply=self._check_outcome,
+                    handle_reply=store_reply,
+                    pending=chunk,
+                    max_resubmission_count=max_resubmission_count,
+                    deadline_s=deadline_ms / 1000,
+                    retry_timeout_s=self._retry_timeout_s,
+                ).run()
+
+        await run_together(*(submit_chunks() for _ in range(concurrency)))
+        return [replies[index] for index in range(len(replies))]
+
+    async def fetch_epoch_records(self, replies: Sequence[Reply]) -> list[EpochRecord]:
+        """Return the part of the public log with which `replies` verify offline."""
+
+        async def collect_records(endpoint: Endpoint) -> list[EpochRecord]:
+            verifier = OnlineVerifier(endpoint, self.genesis, self.tenant_id)
+            return await verifier.collect_records(replies)
+
+        timeout_s = _EPOCH_FETCH_TIMEOUT_S + self._retry_timeout_s
+        return await self._pool.call_with_failover(collect_records, timeout_s=timeout_s)
+
+    # aiohttp needs a running loop, which the constructor's caller may not have.
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        return create_session(api_key=self._api_key, ca_path=self._ca_path)
+
+    @cached_property
+    def _pool(self) -> GatewayPool:
+        return GatewayPool([Endpoint(self._session, url) for url in self.gateway_urls])
+
+    @cached_property
+    def _verifiers(self) -> dict[Endpoint, OnlineVerifier]:
+        return {
+            endpoint: OnlineVerifier(endpoint, self.genesis, self.tenant_id)
+            for endpoint in self._pool.endpoints
+        }
+
+    async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> None:
+        if (reply.request_id, reply.text) != (expected.request_id, expected.text):
+            raise VerificationError(f"{endpoint.url} replied for another request ID or text")
+        if reply.status == "pending":
+            raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
+        await self._verifiers[endpoint].verify_reply(reply)
+
+
+def _generate_request_id() -> str:
+    return secrets.token_hex(16)

@@ -1,0 +1,112 @@
+"""HTTP calls to one gateway, with bounded responses and typed errors."""
+
+import ssl
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Final, TypeVar
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from venire.client.errors import GatewayError, UnavailableError, build_status_error
+from venire.protocol.api import Problem
+
+Value = TypeVar("Value")
+
+# The largest JSON document is a checkpoint epoch, at 131 bytes per node.
+_MAX_DOCUMENT_SIZE_BYTES: Final = 64 * 1024 * 1024
+
+
+def create_session(
+    *, api_key: str | None = None, ca_path: Path | None = None, read_timeout_s: float | None = None
+) -> aiohttp.ClientSession:
+    """`ca_path` replaces the system's trusted certificate authorities."""
+    context = ssl.create_default_context(cafile=ca_path) if ca_path else True
+    headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, ssl=context),
+        headers=headers | ({"Authorization": f"Bearer {api_key}"} if api_key else {}),
+        timeout=aiohttp.ClientTimeout(sock_connect=5.0, sock_read=read_timeout_s),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        auto_decompress=False,
+    )
+
+
+def parse_gateway_url(url: str) -> str:
+    try:
+        parsed = URL(url)
+    except ValueError:
+        parsed = URL()
+    if parsed.scheme not in ("http", "https") or not parsed.host or parsed.user:
+        raise GatewayError(f"gateway URL {url!r} must have the form https://host:port")
+    return str(parsed).rstrip("/")
+
+
+class Endpoint:
+    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+        self._session = session
+        self.url = parse_gateway_url(url)
+
+    async def fetch_value(
+        self, path: str, value_type: type[Value], body: bytes | None = None
+    ) -> Value:
+        """GET the percent-encoded `path`, or POST `body` to it."""
+        async with self._open_response(path, body) as response:
+            return self.decode_value(await self._read_body(response), value_type)
+
+    async def stream_lines(
+        self, path: str, body: bytes | None = None
+    ) -> AsyncGenerator[bytes, None]:
+        async with self._open_response(path, body) as response:
+            partial_line = b""
+            async for chunk in response.content.iter_any():
+                *lines, partial_line = (partial_line + chunk).split(b"\n")
+                self._check_size(len(partial_line))
+                for line in lines:
+                    yield line
+
+    def decode_value(self, data: bytes, value_type: type[Value]) -> Value:
+        try:
+            return msgspec.json.decode(data, type=value_type)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise UnavailableError(f"{self.url} sent a malformed response: {error}") from error
+
+    @asynccontextmanager
+    async def _open_response(
+        self, path: str, body: bytes | None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        method, url = "GET" if body is None else "POST", URL(self.url + path, encoded=True)
+        try:
+            async with self._session.request(
+                method, url, data=body, allow_redirects=False
+            ) as response:
+                if response.status >= 300:
+                    raise await self._read_error(response)
+                yield response
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise UnavailableError(f"{self.url} did not respond: {error}") from error
+
+    async def _read_error(self, response: aiohttp.ClientResponse) -> GatewayError:
+        prefix = f"{self.url} returned HTTP {response.status}"
+        if response.content_type != "application/problem+json":
+            # A proxy's own 404 or 409 says nothing about the request.
+            return UnavailableError(f"{prefix} without a problem document", response.status)
+        problem = self.decode_value(await self._read_body(response), Problem)
+        retry_after = response.headers.get("Retry-After", "")
+        retry_after_s = min(float(retry_after), 60.0) if retry_after.isdecimal() else 1.0
+        return build_status_error(response.status, f"{prefix}: {problem.detail}", retry_after_s)
+
+    async def _read_body(self, response: aiohttp.ClientResponse) -> bytes:
+        chunks = []
+        async for chunk in response.content.iter_any():
+            self._check_size(response.content.total_bytes)
+            chunks.append(chunk)
+        return b"".join(chunks)
+
+    def _check_size(self, size_bytes: int) -> None:
+        if size_bytes > _MAX_DOCUMENT_SIZE_BYTES:
+            raise UnavailableError(
+                f"{self.url} sent a document of more than {_MAX_DOCUMENT_SIZE_BYTES} bytes"
+            )

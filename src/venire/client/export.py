@@ -1,0 +1,136 @@
+"""Downloads the public log into a directory, or brings an earlier export up to date."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import aclosing
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from venire.client import public_log
+from venire.client.endpoint import Endpoint, create_session
+from venire.client.errors import GatewayError, UnavailableError
+from venire.client.failover import cancel_tasks, compute_backoff_s
+from venire.client.public_log import EPOCHS, ROUNDS, LogManifest, PublicLogError, Series
+from venire.files import write_file_atomically
+from venire.protocol.api import LogHead
+from venire.runtime import run_together
+
+# Longer than the barrier timeout, after which a gateway reports a possibly stale head.
+_READ_TIMEOUT_S: Final = 8.0
+_DOWNLOADS_PER_GATEWAY: Final = 2
+_ATTEMPTS_PER_GATEWAY: Final = 4
+_FILE_MODE: Final = 0o644
+
+
+async def export_public_log(
+    urls: str | Sequence[str],
+    output_directory: Path,
+    *,
+    include_rounds: bool = True,
+    ca_path: Path | None = None,
+) -> LogManifest:
+    """Export from one gateway, or from several in parallel. Check `is_current` of the result.
+
+    Verifying replies needs only the epoch records; an audit also needs the rounds.
+    """
+    manifest_path = output_directory / public_log.MANIFEST_NAME
+    previous = public_log.read_manifest(output_directory) if manifest_path.exists() else None
+    if previous is None and any((output_directory / s.name).exists() for s in (EPOCHS, ROUNDS)):
+        raise PublicLogError(f"{output_directory} has records but no {manifest_path.name}")
+
+    def write_manifest(manifest: LogManifest) -> LogManifest:
+        write_file_atomically(manifest_path, msgspec.json.encode(manifest) + b"\n", mode=_FILE_MODE)
+        return manifest
+
+    async with create_session(ca_path=ca_path, read_timeout_s=_READ_TIMEOUT_S) as session:
+        endpoints = [Endpoint(session, url) for url in ([urls] if isinstance(urls, str) else urls)]
+        head = await _fetch_head(endpoints)
+        # An interrupted first export must already name the network of its pages.
+        previous = previous or write_manifest(
+            LogManifest(version=1, network_id=head.network_id, round=0, epoch=0, is_current=False)
+        )
+        if previous.network_id != head.network_id:
+            raise PublicLogError(
+                f"{output_directory} holds the log of network {previous.network_id.hex()}, "
+                f"but the gateway serves network {head.network_id.hex()}"
+            )
+        last_round = head.round if include_rounds else 0
+        await _export_series(endpoints, output_directory, EPOCHS, head.epoch, previous.epoch)
+        await _export_series(endpoints, output_directory, ROUNDS, last_round, previous.round)
+    return write_manifest(
+        msgspec.structs.replace(
+            previous,
+            round=max(previous.round, last_round),
+            epoch=max(previous.epoch, head.epoch),
+            is_current=head.is_current,
+        )
+    )
+
+
+async def _fetch_head(endpoints: list[Endpoint]) -> LogHead:
+    """Return the first current head, or else the most recent one."""
+    tasks = [asyncio.create_task(e.fetch_value("/v1/log/head", LogHead)) for e in endpoints]
+    stale_heads, errors = [], []
+    try:
+        for completion in asyncio.as_completed(tasks):
+            try:
+                head = await completion
+            except GatewayError as error:
+                errors.append(str(error))
+                continue
+            if head.is_current:
+                return head
+            stale_heads.append(head)
+    finally:
+        await cancel_tasks(*tasks)
+    if not stale_heads:
+        raise UnavailableError("; ".join(errors))
+    return max(stale_heads, key=lambda head: head.round)
+
+
+async def _export_series(
+    endpoints: list[Endpoint],
+    output_directory: Path,
+    series: Series[Any],
+    last_number: int,
+    last_exported_number: int,
+) -> None:
+    pages = series.iterate_pages(last_number)
+
+    async def export_pages(endpoint_index: int) -> None:
+        for numbers in pages:
+            path = series.get_page_path(output_directory, numbers.start)
+            if numbers[-1] <= last_exported_number and path.exists():
+                continue
+            lines = public_log.read_page(path)
+            failure_count = 0
+            while len(lines) < len(numbers):
+                endpoint = endpoints[endpoint_index % len(endpoints)]
+                try:
+                    lines += await _fetch_lines(endpoint, series, numbers[len(lines) :])
+                except (UnavailableError, PublicLogError) as error:
+                    failure_count += 1
+                    if failure_count == _ATTEMPTS_PER_GATEWAY * len(endpoints):
+                        raise
+                    endpoint_index += 1
+                    await asyncio.sleep(compute_backoff_s(error, failure_count))
+            content = b"\n".join([*lines, b""])
+            await asyncio.to_thread(write_file_atomically, path, content, mode=_FILE_MODE)
+
+    await run_together(*map(export_pages, range(_DOWNLOADS_PER_GATEWAY * len(endpoints))))
+
+
+async def _fetch_lines(endpoint: Endpoint, series: Series[Any], numbers: range) -> list[bytes]:
+    path = f"/v1/log/{series.name}?first={numbers.start}&count={len(numbers)}"
+    lines: list[bytes] = []
+    async with aclosing(endpoint.stream_lines(path)) as stream:
+        async for line in stream:
+            if len(lines) == len(numbers):
+                break
+            series.decode_record(line, numbers[len(lines)], endpoint.url)
+            lines.append(line)
+    if len(lines) < len(numbers):
+        raise UnavailableError(f"{endpoint.url} has no {series.name} from {numbers[len(lines)]}")
+    return lines

@@ -1,0 +1,56 @@
+"""Reads saved replies: JSON Lines, a JSON array, or concatenated and indented JSON objects."""
+
+import json
+import re
+from collections.abc import Iterator
+from typing import Final, TextIO
+
+import msgspec
+
+from venire.protocol.certificate import Reply
+from venire.protocol.errors import VerificationError
+
+# Longer than a reply whose text is all escapes, however it is indented.
+_MAX_REPLY_LENGTH: Final = 1024 * 1024
+_SEPARATORS: Final = re.compile(r"[\s,\[\]\ufeff]*")
+
+
+def iterate_documents(file: TextIO) -> Iterator[tuple[int, object]]:
+    """Yield the line number and the JSON value of each reply, in constant memory."""
+    decoder = json.JSONDecoder(object_pairs_hook=_build_object)
+    buffer, offset, line_number, has_more = "", 0, 1, True
+    while has_more or offset < len(buffer):
+        try:
+            if has_more and len(buffer) - offset < _MAX_REPLY_LENGTH:
+                chunk = file.read(_MAX_REPLY_LENGTH)
+                buffer, offset, has_more = buffer[offset:] + chunk, 0, bool(chunk)
+                continue
+            if (separators := _SEPARATORS.match(buffer, offset)) and separators.end() > offset:
+                end = separators.end()
+            else:
+                document, end = decoder.raw_decode(buffer, offset)
+                yield line_number, document
+        except UnicodeError:
+            raise VerificationError("the file is not UTF-8; save it with that encoding") from None
+        except (ValueError, RecursionError) as error:
+            cause = error.msg if isinstance(error, json.JSONDecodeError) else error
+            raise VerificationError(f"line {line_number}: malformed JSON: {cause}") from error
+        line_number += buffer.count("\n", offset, end)
+        offset = end
+
+
+def convert_reply(document: object) -> Reply:
+    try:
+        reply = msgspec.convert(document, Reply)
+        (reply.request_id + reply.text).encode()  # `json` lets unpaired surrogates through.
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise VerificationError(f"malformed reply: {error}") from error
+    return reply
+
+
+def _build_object(members: list[tuple[str, object]]) -> dict[str, object]:
+    """Reject a repeated name, of which another program might read the unverified value."""
+    result = dict(members)
+    if len(result) != len(members):
+        raise ValueError("an object has two members with the same name")
+    return result

@@ -1,0 +1,80 @@
+"""Verifies a gateway's replies with epoch records fetched from that same gateway.
+
+Each gateway has its own records and caches, so false records fail only their sender's replies.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import aclosing, suppress
+from typing import Final
+
+from venire.client.endpoint import Endpoint
+from venire.client.errors import UnavailableError
+from venire.protocol.certificate import Certificate, Reply
+from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord
+from venire.protocol.errors import MissingEpochError, VerificationError
+from venire.protocol.policy import Genesis
+from venire.protocol.verifier import Verifier
+
+_MAX_RECORD_COUNT: Final = 4 * CHECKPOINT_INTERVAL
+
+
+class OnlineVerifier:
+    def __init__(self, endpoint: Endpoint, genesis: Genesis, tenant_id: bytes) -> None:
+        self._endpoint = endpoint
+        self._genesis = genesis
+        self._tenant_id = tenant_id
+        self._fetch_lock = asyncio.Lock()
+        self._discard_records()
+
+    async def verify_reply(self, reply: Reply) -> None:
+        try:
+            with suppress(MissingEpochError):
+                return self._verifier.verify_reply(reply, tenant_id=self._tenant_id)
+            # The epoch number comes from a header whose signature has been verified.
+            assert isinstance(reply.certificate, Certificate)
+            verifier = await self._fetch_records(reply.certificate.draw.header.epoch)
+            return verifier.verify_reply(reply, tenant_id=self._tenant_id)
+        except VerificationError as error:
+            self._discard_records()
+            raise VerificationError(
+                f"the reply of {self._endpoint.url} does not verify: {error}"
+            ) from error
+
+    async def collect_records(self, replies: Iterable[Reply]) -> list[EpochRecord]:
+        """Return the records that `replies` need, having verified one reply of each epoch."""
+        samples = {
+            reply.certificate.draw.header.epoch: reply
+            for reply in replies
+            if isinstance(reply.certificate, Certificate)
+        }
+        records: dict[int, EpochRecord] = {}
+        for epoch in sorted(samples, reverse=True):
+            await self.verify_reply(samples[epoch])
+            records |= self._records
+        return [records[number] for number in sorted(records)]
+
+    def _discard_records(self) -> None:
+        self._records: dict[int, EpochRecord] = {}
+        self._verifier = Verifier(self._genesis, self._records.get)
+
+    async def _fetch_records(self, epoch: int) -> Verifier:
+        """Return a verifier that holds the records from the last checkpoint up to `epoch`."""
+        async with self._fetch_lock:
+            if len(self._records) > _MAX_RECORD_COUNT:
+                self._discard_records()
+            records, verifier = self._records, self._verifier
+            numbers = range(epoch - epoch % CHECKPOINT_INTERVAL, epoch + 1)
+            number = next((number for number in numbers if number not in records), None)
+            if number is None:
+                return verifier
+            path = f"/v1/log/epochs?first={number}&count={epoch + 1 - number}"
+            async with aclosing(self._endpoint.stream_lines(path)) as lines:
+                async for line in lines:
+                    if number > epoch:
+                        break
+                    records[number] = self._endpoint.decode_value(line, EpochRecord)
+                    number += 1
+            if number <= epoch:
+                raise UnavailableError(f"{self._endpoint.url} has no record of epoch {number}")
+            return verifier

@@ -1,0 +1,87 @@
+"""What a route handler receives, and how it decodes input and encodes output."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing
+from typing import Final, NamedTuple, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from venire.gateway.api.authentication import Account
+from venire.gateway.api.budgets import CpuBudget
+from venire.protocol.api import InvalidRequestError
+
+Body = TypeVar("Body")
+
+JSON_TYPE: Final = "application/json"
+NDJSON_TYPE: Final = "application/x-ndjson"
+
+_WRITE_TIMEOUT_S: Final = 30.0
+# A decoder's message can quote a field name of any length.
+_MAX_DETAIL_LENGTH: Final = 200
+_ENCODER: Final = msgspec.json.Encoder()
+
+
+class Call(NamedTuple):
+    request: web.BaseRequest
+    account: Account
+    cpu_budget: CpuBudget
+    path_arguments: tuple[str, ...]  # Still percent-encoded.
+    body: bytes
+
+    def parse_integer(self, name: str, *, default: int, minimum: int = 0, maximum: int) -> int:
+        """Return the query parameter `name`."""
+        text = self.request.query.get(name)
+        if text is None:
+            return default
+        if text.isdecimal() and len(text) < 20 and minimum <= int(text) <= maximum:
+            return int(text)
+        raise InvalidRequestError(f"{name} must be an integer between {minimum} and {maximum}")
+
+
+class Route(NamedTuple):
+    """A route and its description, from which the OpenAPI document is generated."""
+
+    method: str
+    path: str
+    handle_call: Callable[[Call], Awaitable[web.StreamResponse]]
+    summary: str
+    is_public: bool = False
+    body_type: object = None
+    max_body_size_bytes: int = 0
+    # Held while a call is in progress, apart from its body. The default covers a TLS connection.
+    memory_bytes: int = 64 * 1024
+    response_type: object = str
+    content_type: str = JSON_TYPE
+    # Integer query parameters, as (name, description).
+    parameters: tuple[tuple[str, str], ...] = ()
+    statuses: tuple[int, ...] = (200,)
+
+
+def decode_body(decoder: msgspec.json.Decoder[Body], body: bytes) -> Body:
+    try:
+        return decoder.decode(body.removeprefix(b"\xef\xbb\xbf"))
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InvalidRequestError(f"invalid JSON body: {error}"[:_MAX_DETAIL_LENGTH]) from None
+
+
+def encode_line(value: object) -> bytes:
+    return _ENCODER.encode_lines((value,))
+
+
+def build_json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(status=status, body=encode_line(value), content_type=JSON_TYPE)
+
+
+async def stream_lines(call: Call, chunks: AsyncGenerator[bytes, None]) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": NDJSON_TYPE})
+    async with aclosing(chunks):
+        await response.prepare(call.request)
+        async for chunk in chunks:
+            try:
+                async with asyncio.timeout(_WRITE_TIMEOUT_S):
+                    await response.write(chunk)
+            except TimeoutError:
+                raise ConnectionAbortedError("the client stopped reading") from None
+    return response

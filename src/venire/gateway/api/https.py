@@ -1,0 +1,34 @@
+"""The TLS context of the client API, whose certificate can be replaced while it serves."""
+
+import logging
+import ssl
+
+from venire.gateway.config import HttpsFiles
+from venire.transport.tls import TlsError
+
+logger = logging.getLogger(__name__)
+
+
+class HttpsContext:
+    def __init__(self, files: HttpsFiles) -> None:
+        self._paths = (files.certificate_path, files.key_path)
+        self._contents = [path.read_bytes() for path in self._paths]
+        self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        self._load_certificate(self.context)
+
+    def reload_certificate(self) -> None:
+        try:
+            if (contents := [path.read_bytes() for path in self._paths]) != self._contents:
+                self._contents = contents
+                # A failed load leaves a context without a key, so a scratch context goes first.
+                self._load_certificate(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+                self._load_certificate(self.context)
+                logger.info("loaded HTTPS certificate")
+        except (OSError, TlsError) as error:
+            logger.warning("keeping the previous HTTPS certificate", extra={"error": error})
+
+    def _load_certificate(self, context: ssl.SSLContext) -> None:
+        try:
+            context.load_cert_chain(*self._paths)
+        except OSError as error:
+            raise TlsError(f"cannot load HTTPS certificate {self._paths[0]}: {error}") from error

@@ -1,0 +1,52 @@
+"""A gateway's own Prometheus metrics, derived from its status."""
+
+from collections.abc import Callable, Iterator
+from itertools import accumulate
+
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
+from prometheus_client.registry import Collector
+
+from venire.protocol.api import GatewayStatus
+
+
+class StatusCollector(Collector):
+    def __init__(self, build_status: Callable[[], GatewayStatus]) -> None:
+        self._build_status = build_status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._build_status()
+        for name, description, value in (
+            ("gateway_ready", "1 if the gateway admits requests", status.is_ready),
+            ("gateway_serving_nodes", "Connected roster members", status.serving_node_count),
+            ("risk_budget_share", "Capture probability so far over 1e-6", status.risk_budget_share),
+        ):
+            yield GaugeMetricFamily(f"venire_{name}", description, value)
+        counters = status.counters
+        for name, description, count in (
+            ("batches", "Batches that this gateway settled", counters.batches),
+            ("commits", "Commits of those batches", counters.commits),
+            ("requests", "Requests in those batches", counters.requests),
+            ("segments", "Segments of those batches", counters.segments),
+            ("asked_checkers", "Checkers asked to run those segments", counters.asked),
+            ("signers", "Checkers in the quorums of those segments", counters.signers),
+        ):
+            yield CounterMetricFamily(f"venire_gateway_{name}", description, count)
+        responses = CounterMetricFamily(
+            "venire_gateway_responses", "HTTP responses and rejected bulk items", labels=["status"]
+        )
+        for http_status, count in status.response_counts.items():
+            responses.add_metric([str(http_status)], count)
+        yield responses
+        durations = HistogramMetricFamily(
+            "venire_gateway_stage_duration_seconds", "Time per request and stage", labels=["stage"]
+        )
+        for stage, histogram in status.stage_durations.items():
+            bounds = [*(str(bound_ms / 1000) for bound_ms in histogram.bounds_ms), "+Inf"]
+            buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
+            durations.add_metric([stage], buckets, histogram.sum_ms / 1000)
+        yield durations

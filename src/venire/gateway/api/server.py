@@ -1,0 +1,86 @@
+"""Assembles the client API and serves it."""
+
+import asyncio
+import ipaddress
+from typing import Final
+
+from venire.config import ConfigError
+from venire.gateway.api.authentication import Authenticator
+from venire.gateway.api.connections import HttpServer
+from venire.gateway.api.https import HttpsContext
+from venire.gateway.api.inference import InferenceRoutes
+from venire.gateway.api.monitoring import MonitoringRoutes
+from venire.gateway.api.operator_entries import OperatorRoutes
+from venire.gateway.api.public_log import PublicLogRoutes
+from venire.gateway.api.router import Router
+from venire.gateway.api.statistics import Statistics
+from venire.gateway.gateway import Gateway
+from venire.runtime import run_together
+from venire.transport.dialing import parse_address
+
+_MAINTENANCE_INTERVAL_S: Final = 0.5
+_HANDSHAKE_TIMEOUT_S: Final = 10.0
+# Lets responses that are being written finish. `run_with_drain` has waited for their outcomes.
+_SHUTDOWN_TIMEOUT_S: Final = 1.0
+
+
+async def serve_api(gateway: Gateway) -> None:
+    config, statistics = gateway.config, Statistics(gateway)
+    authenticator = Authenticator(config.tenants_path)
+    https = HttpsContext(config.https) if config.https else None
+    public_log = PublicLogRoutes(gateway.follower)
+    routes = [
+        *InferenceRoutes(gateway.requests, statistics.response_counts).list_routes(),
+        *public_log.list_routes(),
+        *OperatorRoutes(gateway.follower).list_routes(),
+        *MonitoringRoutes(gateway, statistics).list_routes(),
+    ]
+    router = Router(
+        routes,
+        authenticator,
+        statistics.response_counts,
+        is_busy=lambda: bool(gateway.dispatcher.scheduler.requests),
+    )
+    server = HttpServer(router.handle_request)
+
+    async def maintain_server() -> None:
+        while True:
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            server.close_idle_connections()
+            authenticator.reload_accounts()
+            if https:
+                https.reload_certificate()
+
+    listener = await start_listener(server, config.api_listen_address, https)
+    try:
+        await run_together(maintain_server(), public_log.run_barriers())
+    finally:
+        listener.close()
+        server.pre_shutdown()
+        await server.shutdown(_SHUTDOWN_TIMEOUT_S)
+
+
+async def start_listener(
+    server: HttpServer, address: str, https: HttpsContext | None
+) -> asyncio.Server:
+    host, port = parse_address(address)
+    if https is None and not _is_loopback(host):
+        raise ConfigError(
+            f"api_listen_address={address!r} is not a loopback address, so API keys and texts "
+            "need TLS: set https.certificate_path and https.key_path"
+        )
+    return await asyncio.get_running_loop().create_server(
+        server,
+        host,
+        port,
+        backlog=4096,
+        ssl=https.context if https else None,
+        ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S if https else None,
+    )
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,165 @@
+"""The bodies and limits of a gateway's HTTP API, apart from `Reply`."""
+
+import re
+from typing import Annotated, Final
+
+from msgspec import Meta, Struct
+
+from venire.errors import VenireError
+from venire.protocol.encoding import Hash, Uint
+from venire.protocol.entries import LoggedEntry
+from venire.protocol.limits import MAX_DEADLINE_MS, MAX_REQUEST_ID_SIZE_BYTES, MAX_TEXT_SIZE_BYTES
+from venire.protocol.policy import Policy
+
+MAX_BULK_REQUEST_COUNT: Final = 1_000
+# Decoding a body of this size blocks a gateway's loop for about 2 ms.
+MAX_BULK_BODY_SIZE_BYTES: Final = 4 * 1024 * 1024
+# Long enough to put a request in the scheduler's bulk lane.
+DEFAULT_BULK_DEADLINE_MS: Final = 600_000
+# Records per response of the public log.
+MAX_LOG_PAGE_SIZE: Final = 1_024
+
+
+class InvalidRequestError(VenireError):
+    """A request is outside the API's limits, so it was not submitted."""
+
+
+class InvalidApiKeyError(VenireError):
+    """A string does not have the form of an API key."""
+
+
+class Submission(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    request_id: str
+    text: str
+    deadline_ms: int | None = None
+
+    def check_limits(self) -> None:
+        check_request_id(self.request_id)
+        _check_size("text", self.text, MAX_TEXT_SIZE_BYTES)
+        if self.deadline_ms is not None and not 1 <= self.deadline_ms <= MAX_DEADLINE_MS:
+            raise InvalidRequestError(f"deadline_ms must be between 1 and {MAX_DEADLINE_MS}")
+
+
+class BulkSubmission(Struct, frozen=True, forbid_unknown_fields=True):
+    requests: Annotated[list[Submission], Meta(min_length=1, max_length=MAX_BULK_REQUEST_COUNT)]
+
+
+class Problem(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """An RFC 9457 error. In a bulk response, `index` and `request_id` identify its item."""
+
+    type: str
+    title: str
+    status: int
+    detail: str
+    index: int | None = None
+    request_id: str | None = None
+    # Equal to `detail`, for Open Inference Protocol clients.
+    error: str | None = None
+
+
+class LogHead(Struct, frozen=True, kw_only=True):
+    """The end of the public log. If `is_current`, it covers every reply of every gateway."""
+
+    network_id: Hash
+    round: Uint
+    epoch: Uint
+    is_current: bool
+
+
+class Policies(Struct, frozen=True, kw_only=True):
+    """`latest` is in force from the next epoch, and a change must follow its sequence."""
+
+    latest: Policy
+    in_force: Policy
+
+
+class EvictionProof(Struct, frozen=True, kw_only=True):
+    """An `Evict` entry and the `Settle` entry whose quorum contradicts it."""
+
+    index: Uint
+    eviction: LoggedEntry
+    settlement: LoggedEntry
+
+
+class DurationHistogram(Struct, kw_only=True):
+    """`counts[i]` is the number of requests in `(bounds_ms[i - 1], bounds_ms[i]]`.
+
+    The last count has no upper bound.
+    """
+
+    bounds_ms: tuple[float, ...]
+    counts: list[int]
+    sum_ms: float = 0.0
+
+
+class BatchCounters(Struct, kw_only=True):
+    """Totals over the batches that one gateway process has settled."""
+
+    batches: int = 0
+    commits: int = 0
+    requests: int = 0
+    segments: int = 0
+    asked: int = 0
+    signers: int = 0
+
+
+class GatewayStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    is_ready: bool
+    readiness_error: str | None
+    # The network, as of this gateway's latest round.
+    network_id: Hash
+    round: int
+    time_ms: int
+    epoch: int
+    roster_size: int
+    member_count: int
+    dishonest_count: int
+    # Signers required when no committee member is skipped, or None if the roster is too small.
+    quorum_size: int | None
+    eviction_count: int
+    pending_count: int
+    certified_count: int
+    refused_count: int
+    commit_count: int
+    # The capture probability of all committees drawn since genesis, divided by 1e-6.
+    risk_budget_share: float
+    # This gateway.
+    live_peers: list[str]
+    unreachable_peers: list[str]
+    # Connected roster members that run the model of new requests, and by model ID in hex.
+    serving_node_count: int
+    model_node_counts: dict[str, int]
+    counters: BatchCounters
+    # By stage, and "total" for the sum of the stages.
+    stage_durations: dict[str, DurationHistogram]
+    # By HTTP status. Each rejected item of a bulk call also counts.
+    response_counts: dict[int, int]
+
+
+def check_request_id(request_id: str) -> None:
+    if not request_id:
+        raise InvalidRequestError("request_id must not be empty")
+    _check_size("request_id", request_id, MAX_REQUEST_ID_SIZE_BYTES)
+
+
+def format_api_key(tenant_id: bytes, secret: bytes) -> str:
+    return f"venire_{tenant_id.hex()}_{secret.hex()}"
+
+
+def parse_tenant_id(api_key: str) -> bytes:
+    match = re.fullmatch(r"venire_([0-9a-f]{32})_[0-9a-f]+", api_key)
+    if match is None:
+        raise InvalidApiKeyError("the API key must have the form venire_<tenant ID>_<secret>")
+    return bytes.fromhex(match[1])
+
+
+def _check_size(field_name: str, value: str, max_size_bytes: int) -> None:
+    try:
+        size_bytes = len(value.encode())
+    except UnicodeEncodeError:
+        raise InvalidRequestError(f"{field_name} contains an unpaired surrogate") from None
+    if size_bytes > max_size_bytes:
+        raise InvalidRequestError(
+            f"{field_name} has {size_bytes} bytes of UTF-8, expected at most {max_size_bytes}"
+        )
