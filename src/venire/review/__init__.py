@@ -1,0 +1,1 @@
+"""Review of whole contracts: clauses, certified categories, reports and evidence bundles."""

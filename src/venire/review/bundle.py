@@ -1,0 +1,135 @@
+"""The evidence bundle and its verification, as docs/bundle.md specifies them."""
+
+from collections.abc import Callable, Sequence
+from itertools import zip_longest
+from pathlib import Path
+from typing import Annotated, Final, Literal
+
+import msgspec
+from msgspec import Meta
+
+from venire.protocol.certificate import Certificate, Reply
+from venire.protocol.encoding import Hash, Record, hash_fields
+from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord
+from venire.protocol.errors import MissingEpochError, VerificationError
+from venire.protocol.policy import Genesis
+from venire.protocol.verifier import Verifier
+from venire.review.document import DocumentIdentity, hash_file, read_document
+from venire.review.errors import BundleError
+from venire.review.limits import MAX_BUNDLE_SIZE_BYTES, MAX_CLAUSE_COUNT
+
+BUNDLE_FORMAT: Final = "venire-review"
+
+
+class Bundle(Record, frozen=True, kw_only=True):
+    format: Literal["venire-review"]
+    version: Literal[1]
+    document: DocumentIdentity
+    nonce: Hash
+    replies: Annotated[tuple[Reply, ...], Meta(min_length=1, max_length=MAX_CLAUSE_COUNT)]
+    epochs: tuple[EpochRecord, ...]
+
+    def __post_init__(self) -> None:
+        if len({record.epoch for record in self.epochs}) != len(self.epochs):
+            raise ValueError("two records in `epochs` have the same epoch")
+
+    def list_clauses(self) -> list[str]:
+        return [reply.text for reply in self.replies]
+
+    def list_certificates(self) -> list[Certificate]:
+        proofs = (reply.certificate for reply in self.replies)
+        return [proof for proof in proofs if isinstance(proof, Certificate)]
+
+    def compute_review_id(self) -> bytes:
+        return compute_review_id(self.nonce, self.document, self.list_clauses())
+
+
+def compute_review_id(nonce: bytes, document: DocumentIdentity, clauses: Sequence[str]) -> bytes:
+    return hash_fields("review", nonce, document.name, document.sha256, document.encoding, *clauses)
+
+
+def format_request_id(review_id: bytes, clause_index: int) -> str:
+    """Return the ID of a clause's first request, which is a prefix of every resubmission's ID."""
+    return f"review:{review_id.hex()}:{clause_index}:"
+
+
+def build_bundle(
+    document: DocumentIdentity,
+    nonce: bytes,
+    replies: Sequence[Reply],
+    get_epoch_record: Callable[[int], EpochRecord | None],
+) -> Bundle:
+    """Return a bundle of `replies` and the epoch records that their verification needs."""
+    bundle = Bundle(
+        format=BUNDLE_FORMAT,
+        version=1,
+        document=document,
+        nonce=nonce,
+        replies=tuple(replies),
+        epochs=(),
+    )
+    epoch_numbers: set[int] = set()
+    for epoch in {certificate.draw.header.epoch for certificate in bundle.list_certificates()}:
+        epoch_numbers.update(range(epoch - epoch % CHECKPOINT_INTERVAL, epoch + 1))
+    records = filter(None, map(get_epoch_record, sorted(epoch_numbers)))
+    return msgspec.structs.replace(bundle, epochs=tuple(records))
+
+
+def read_bundle(path: Path) -> Bundle:
+    """Decode the file at `path`. The result is unverified."""
+    with path.open("rb") as file:
+        content = file.read(MAX_BUNDLE_SIZE_BYTES + 1)
+    if len(content) > MAX_BUNDLE_SIZE_BYTES:
+        raise BundleError("format", f"{path} is larger than {MAX_BUNDLE_SIZE_BYTES=}")
+    try:
+        return msgspec.json.decode(content.decode("utf-8-sig"), type=Bundle)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise BundleError("format", f"{path} is not a version 1 review bundle: {error}") from error
+
+
+def verify_bundle(bundle: Bundle, genesis: Genesis, *, tenant_id: bytes | None = None) -> None:
+    """Raise BundleError unless the network of `genesis` certified exactly these clauses."""
+    review_id = bundle.compute_review_id()
+    for index, reply in enumerate(bundle.replies):
+        if not reply.request_id.startswith(format_request_id(review_id, index)):
+            raise BundleError(
+                "binding",
+                f"the request ID of clause {index + 1} does not match the bundle's content: a "
+                "clause was dropped, added, moved or changed, or the document or nonce differs",
+            )
+    for number, reply in enumerate(bundle.replies, start=1):
+        if reply.status != "certified":
+            raise BundleError(
+                "status", f"clause {number} has status={reply.status!r}, expected 'certified'"
+            )
+    verifier = Verifier(genesis, {record.epoch: record for record in bundle.epochs}.get)
+    if tenant_id is None and (first_proof := bundle.replies[0].certificate):
+        tenant_id = first_proof.tenant_id
+    for number, reply in enumerate(bundle.replies, start=1):
+        try:
+            verifier.verify_reply(reply, tenant_id=tenant_id)
+        except MissingEpochError as error:
+            message = f"clause {number}: the bundle has no record of epoch {error.epoch}"
+            raise BundleError("reply", message) from error
+        except VerificationError as error:
+            raise BundleError("reply", f"clause {number}: {error}") from error
+
+
+def verify_document(bundle: Bundle, document_path: Path) -> None:
+    """Raise BundleError unless the file has the bundle's hash and splits into its clauses."""
+    file_hash = hash_file(document_path)
+    if file_hash != bundle.document.sha256:
+        raise BundleError(
+            "document",
+            f"{document_path} is not the reviewed file: its SHA-256 is {file_hash.hex()}, "
+            f"expected {bundle.document.sha256.hex()}",
+        )
+    expected = read_document(document_path, encoding=bundle.document.encoding).clauses
+    pairs = zip_longest(bundle.list_clauses(), expected)
+    for number, (bundle_clause, document_clause) in enumerate(pairs, start=1):
+        if bundle_clause != document_clause:
+            raise BundleError(
+                "document",
+                f"the bundle names {document_path} but holds other clauses: clause {number} is "
+                f"{bundle_clause!r:.200} in the bundle and {document_clause!r:.200} in the file",
+            )

@@ -1,0 +1,20 @@
+"""Errors of contract review."""
+
+from typing import Literal, TypeAlias
+
+from venire.errors import VenireError
+from venire.protocol.errors import VerificationError
+
+VerificationStep: TypeAlias = Literal["format", "binding", "status", "reply", "document"]
+
+
+class DocumentError(VenireError):
+    """A file cannot be split into clauses."""
+
+
+class BundleError(VerificationError):
+    """A bundle fails the verification step `step` of docs/bundle.md."""
+
+    def __init__(self, step: VerificationStep, message: str) -> None:
+        super().__init__(message)
+        self.step = step

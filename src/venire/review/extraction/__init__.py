@@ -1,0 +1,1 @@
+"""Extraction of paragraphs from text, Word and PDF files."""

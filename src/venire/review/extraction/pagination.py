@@ -1,0 +1,102 @@
+"""Detection of page breaks, and removal of page numbers and running headers and footers."""
+
+import re
+from collections import Counter
+from typing import Final, TypeAlias
+
+from venire.review.structure import parse_section_number
+
+Page: TypeAlias = list[str]
+# A line's text, or the text around a number and that number's offset from the page index.
+_LineKey: TypeAlias = str | tuple[str, int, str]
+
+# A form feed, the marker of SEC filings, or the four or more blank lines that converters leave.
+_PAGE_BREAK: Final = re.compile(r"\f|^<PAGE>(?: +\d+)?$|\n{5,}", re.MULTILINE)
+_PAGE_NUMBER_PATTERN: Final = (
+    r"(?:[-\u2013\u2014\[] ?)?(?:page +)?(\d{1,4})"
+    r"(?:(?: of | ?/ ?)\d{1,4})?(?: ?[-\u2013\u2014\]])?"
+)
+_PAGE_NUMBER: Final = re.compile(_PAGE_NUMBER_PATTERN, re.IGNORECASE)
+_ISOLATED_PAGE_NUMBER: Final = re.compile(
+    rf"(?<=\n\n) *{_PAGE_NUMBER_PATTERN}(?=\n\n|\n?\f|\n?\Z)", re.IGNORECASE
+)
+_NUMBER: Final = re.compile(r"(?<![\d.,])\d{1,4}(?![\d.,])")
+# Consecutive numbers that are closer than this are content, such as the cells of a table.
+_MIN_PAGE_CHARACTER_COUNT: Final = 300
+# A header or a footer has at most this many lines, each of at most this length.
+_MAX_RUNNING_LINE_COUNT: Final = 3
+_MAX_RUNNING_LINE_LENGTH: Final = 300
+# A few schedules may end with the same provision, so a sentence must be on more pages.
+_MIN_SENTENCE_REPEAT_COUNT: Final = 5
+
+
+def split_pages(text: str) -> list[Page]:
+    """Split `text` at page breaks, and at isolated numbers that count pages."""
+    text = "\n".join(line.rstrip(" \t\xa0") for line in re.split(r"\r{0,2}\n|\r", text))
+    page_number_offsets = _find_page_numbers(text)
+    text = _ISOLATED_PAGE_NUMBER.sub(
+        lambda match: "\f" if match.start() in page_number_offsets else match[0], text
+    )
+    return [page.splitlines() for page in _PAGE_BREAK.split(text) if page.strip()]
+
+
+def remove_running_lines(pages: list[Page]) -> list[Page]:
+    """Strip blank lines, and lines that most pages repeat, from each page's top and bottom."""
+    # The first pass strips footers and the second headers. Each reverses the lines.
+    for _ in range(2):
+        pages = _strip_leading_lines([page[::-1] for page in pages])
+    return pages
+
+
+def _find_page_numbers(text: str) -> set[int]:
+    """Return the offsets of isolated numbers that are consecutive and a page apart."""
+    matches = list(_ISOLATED_PAGE_NUMBER.finditer(text))
+    text_end = len(text.rstrip())
+    offsets: set[int] = set()
+    for index, first in enumerate(matches):
+        # Page n cannot end before n pages of text, which excludes years and most quantities.
+        if first.start() < int(first[1]) * _MIN_PAGE_CHARACTER_COUNT:
+            continue
+        # One isolated number that is content may lie between two page numbers.
+        for second in matches[index + 1 : index + 3]:
+            page_text = text[first.end() : second.start()].strip()
+            min_length = 1 if second.end() == text_end else _MIN_PAGE_CHARACTER_COUNT
+            if int(second[1]) == int(first[1]) + 1 and len(page_text) >= min_length:
+                offsets |= {first.start(), second.start()}
+    return offsets
+
+
+def _strip_leading_lines(pages: list[Page]) -> list[Page]:
+    page_counts: Counter[_LineKey] = Counter()
+    for page_index, page in enumerate(pages):
+        lines = [line for line in page if line.strip()][:_MAX_RUNNING_LINE_COUNT]
+        page_counts.update({key for line in lines for key in _list_line_keys(line, page_index)})
+
+    def is_body_line(line: str, page_index: int) -> bool:
+        match = _PAGE_NUMBER.fullmatch(line.strip())
+        if not line.strip() or (match and int(match[1]) == page_index + 1):
+            return False
+        repeat_count = _MIN_SENTENCE_REPEAT_COUNT if line.rstrip().endswith(".") else 2
+        min_page_count = max(repeat_count, len(pages) // 2 + 1)
+        return all(page_counts[key] < min_page_count for key in _list_line_keys(line, page_index))
+
+    stripped_pages = []
+    for page_index, page in enumerate(pages):
+        indices = (index for index, line in enumerate(page) if is_body_line(line, page_index))
+        stripped_pages.append(page[next(indices, len(page)) :])
+    return stripped_pages
+
+
+def _list_line_keys(line: str, page_index: int) -> list[_LineKey]:
+    """Return keys of which two lines share one if they differ only in their page numbers."""
+    text = " ".join(line.split())
+    if len(text) > _MAX_RUNNING_LINE_LENGTH:
+        return []
+    keys: list[_LineKey] = [text]
+    # A document may start "Schedule 1" on one page, "Schedule 2" on the next, and so on.
+    if parse_section_number(text) is None:
+        keys += [
+            (text[: match.start()], int(match[0]) - page_index, text[match.end() :])
+            for match in _NUMBER.finditer(text)
+        ]
+    return keys

@@ -1,0 +1,24 @@
+"""Paragraphs of a plain text file."""
+
+import webencodings
+
+from venire.review.errors import DocumentError
+from venire.review.extraction.pagination import remove_running_lines, split_pages
+from venire.review.extraction.wrapping import unwrap_lines
+from venire.review.limits import check_character_count
+
+
+def extract_text_paragraphs(content: bytes, encoding: str) -> list[str]:
+    try:
+        text, _ = webencodings.decode(content, encoding, errors="strict")
+    except LookupError as error:
+        raise DocumentError(f"{encoding=} is not a known encoding") from error
+    except UnicodeDecodeError as error:
+        raise DocumentError(
+            f"byte {error.start} is not valid {error.encoding}: name the file's encoding, "
+            "for example with --encoding windows-1252"
+        ) from error
+    if "\0" in text:
+        raise DocumentError("the file has NUL characters: it is binary, or needs --encoding utf-16")
+    check_character_count(len(text))
+    return unwrap_lines(remove_running_lines(split_pages(text)))

@@ -1,0 +1,39 @@
+"""The CSV form of a review."""
+
+import csv
+import io
+import re
+from collections.abc import Iterable
+from typing import Final
+
+from venire.review.findings import Finding
+
+_COLUMNS: Final = ("clause", "section", "category", "closest_category", "confidence", "text")
+# A position where a formula could start. Excel splits lines at semicolons in many locales.
+_FORMULA_START: Final = re.compile(r'(?:^\s*|;)(?="*[-=+@\uff0d\uff1d\uff0b\uff20])')
+
+
+def escape_cell(text: str) -> str:
+    """Insert an apostrophe wherever a spreadsheet would read `text` as a formula or a number."""
+    text = _FORMULA_START.sub(r"\g<0>'", text)
+    is_numeric = text and not text.startswith("'") and not any(map(str.isalpha, text))
+    return f"'{text}" if is_numeric else text
+
+
+def render_csv(findings: Iterable[Finding]) -> bytes:
+    buffer = io.StringIO()
+    writer = csv.writer(buffer, quoting=csv.QUOTE_NONNUMERIC)
+    writer.writerow(_COLUMNS)
+    writer.writerows(
+        (
+            finding.clause_number,
+            escape_cell(finding.section),
+            escape_cell(finding.category or "no category"),
+            escape_cell(finding.closest_label),
+            round(finding.confidence, 4),
+            escape_cell(finding.text),
+        )
+        for finding in findings
+    )
+    # Without a byte order mark, Excel decodes the file in the system's code page.
+    return buffer.getvalue().encode("utf-8-sig")

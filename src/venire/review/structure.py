@@ -1,0 +1,50 @@
+"""Recognition of section numbers, headings, table rows and notices from their text alone."""
+
+import re
+from typing import Final
+
+CELL_SEPARATOR: Final = " | "
+# Lowercase in a title, and never the last word of one.
+FUNCTION_WORD: Final = re.compile(
+    r"a|(?i:an|and|any|as|at|by|for|from|in|not|of|on|or|the|this|to|under|upon|with|without)"
+)
+_DIVISION_PATTERN: Final = (
+    r"(?i:article|section|clause|part|schedule|exhibit|annex|appendix|attachment)"
+    r" (?:\d{1,3}(?:\.\d{1,3})*|[IVXL]{1,7}|[A-Z](?:-\d{1,2})?)"
+)
+_DECIMAL_PATTERN: Final = r"\d{1,3}(?:\.\d{1,3})+|\d{1,3}(?=\.)"
+# The capital distinguishes "Section 3 Fees" from the reference in "Section 3 survives".
+_SECTION_NUMBER: Final = re.compile(
+    rf"({_DIVISION_PATTERN}|{_DECIMAL_PATTERN})[.:]?"
+    r"(?:$| (?:[-\u2013\u2014|] |\(\w\) )?[\"\u201c\u2018'\[]?[A-Z])"
+)
+_UNREAD_PAGE_NOTICE: Final = re.compile(r"\[Page (\d+) is an image and was not reviewed\.\]")
+MAX_HEADING_WORD_COUNT: Final = 12
+# Distinguishes a short sentence in capitals from a heading.
+_VERB: Final = re.compile(r"\b(?:shall|will|may|must|is|are|waives?|disclaims?)\b", re.IGNORECASE)
+
+
+def parse_section_number(text: str) -> str | None:
+    """Return the number that starts `text`, such as "3.4" or "Exhibit A"."""
+    match = _SECTION_NUMBER.match(text)
+    return match[1] if match else None
+
+
+def is_heading(text: str) -> bool:
+    """Return whether `text` is a short phrase in title case or capitals."""
+    words = text.split(maxsplit=MAX_HEADING_WORD_COUNT)
+    return (
+        len(words) <= MAX_HEADING_WORD_COUNT
+        and CELL_SEPARATOR not in text
+        and not _VERB.search(text)
+        and all(not word[0].islower() or FUNCTION_WORD.fullmatch(word) for word in words)
+    )
+
+
+def format_unread_page_notice(page_number: int) -> str:
+    """Return the clause that stands for a scanned page, so that the bundle records the gap."""
+    return f"[Page {page_number} is an image and was not reviewed.]"
+
+
+def find_unread_pages(text: str) -> list[str]:
+    return _UNREAD_PAGE_NOTICE.findall(text)

@@ -1,0 +1,152 @@
+"""Bundles certified by the in-memory network.
+
+`python -m tests.review.bundles` regenerates the test vectors.
+"""
+
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from tests.support.network import InMemoryNetwork
+from venire.review.bundle import build_bundle, compute_review_id, format_request_id
+from venire.review.document import read_document
+
+VECTOR_DIRECTORY = Path(__file__).parents[1] / "vectors" / "bundles"
+NONCE = bytes(range(32))
+
+
+def certify_document(network, document):
+    review_id = compute_review_id(NONCE, document.identity, document.clauses)
+    request_ids = [format_request_id(review_id, index) for index in range(len(document.clauses))]
+    replies = network.infer_many(document.clauses, request_ids)
+    return build_bundle(document.identity, NONCE, replies, network.ledger.tables.epochs.get)
+
+
+def build_operation(name, path, value):
+    return {"op": name, "path": path, "value": msgspec.to_builtins(value)}
+
+
+def set_value(path, value):
+    return [build_operation("replace", path, value)]
+
+
+def add_value(path, value):
+    return [build_operation("add", path, value)]
+
+
+def remove_value(path):
+    return [{"op": "remove", "path": path}]
+
+
+def transfer_value(name, source_path, path):
+    return [{"op": name, "from": source_path, "path": path}]
+
+
+def rewrite_request_ids(bundle, **changes):
+    """Return the patch that makes every request ID consistent with the changed bundle."""
+    changed = replace(bundle, **changes)
+    review_id = changed.compute_review_id()
+    return [
+        build_operation(
+            "replace", f"/replies/{index}/request_id", format_request_id(review_id, index)
+        )
+        for index in range(len(changed.replies))
+    ]
+
+
+def list_cases(network, other_network, bundle):
+    """Yield the name, the first failing step and the patch of each case."""
+    first, second, third, last = bundle.replies
+    document, epoch_path = bundle.document, f"/epochs/{len(bundle.epochs) - 1}"
+    yield "unchanged", None, []
+    retry = network.infer(last.text, last.request_id + "retry")
+    yield "resubmitted clause", None, set_value("/replies/3", retry)
+    yield "reordered epoch records", None, transfer_value("move", "/epochs/0", "/epochs/-")
+
+    yield "unknown version", "format", set_value("/version", 2)
+    yield "missing format", "format", remove_value("/format")
+    yield "embedded genesis", "format", add_value("/genesis", network.genesis)
+    yield "no replies", "format", set_value("/replies", [])
+    yield "short nonce", "format", set_value("/nonce", bytes(31))
+    yield "duplicate epoch record", "format", transfer_value("copy", "/epochs/0", "/epochs/-")
+
+    edits = {
+        "dropped first clause": (remove_value("/replies/0"), {"replies": (second, third, last)}),
+        "dropped last clause": (remove_value("/replies/3"), {"replies": (first, second, third)}),
+        "added clause": (
+            transfer_value("copy", "/replies/1", "/replies/-"),
+            {"replies": (*bundle.replies, second)},
+        ),
+        "reordered clauses": (
+            transfer_value("move", "/replies/2", "/replies/1"),
+            {"replies": (first, third, second, last)},
+        ),
+        "edited text": (
+            set_value("/replies/0/text", "LEASE"),
+            {"replies": (replace(first, text="LEASE"), second, third, last)},
+        ),
+        "other nonce": (set_value("/nonce", bytes(32)), {"nonce": bytes(32)}),
+    }
+    # The substitute has a real certificate under a request ID with the expected prefix.
+    substitute = network.infer("3. The laws of Texas apply.", last.request_id + "substitute")
+    edits["swapped clause"] = (
+        set_value("/replies/3", substitute),
+        {"replies": (first, second, third, substitute)},
+    )
+    for field, value in (("name", "lease.txt"), ("sha256", bytes(32)), ("encoding", "latin1")):
+        edits[f"other document {field}"] = (
+            set_value(f"/document/{field}", value),
+            {"document": replace(document, **{field: value})},
+        )
+    for name, (patch, changes) in edits.items():
+        yield name, "binding", patch
+        yield f"{name}, IDs rewritten", "reply", patch + rewrite_request_ids(bundle, **changes)
+    longer_index = network.infer(last.text, last.request_id.removesuffix(":") + "0:")
+    yield "index 30 at index 3", "binding", set_value("/replies/3", longer_index)
+
+    refusal = network.refuse(last.text, last.request_id + "refused")
+    yield "valid refusal", "status", set_value("/replies/3", refusal)
+
+    other_tenant = network.infer(last.text, last.request_id, tenant_id=bytes(16))
+    yield "clause of another tenant", "reply", set_value("/replies/3", other_tenant)
+    yield "edited label", "reply", set_value("/replies/3/output/label", "insurance")
+    logit = last.output.logits[0] + 1
+    yield "edited logit", "reply", set_value("/replies/3/output/logits/0", logit)
+    yield "missing certificate", "reply", remove_value("/replies/0/certificate")
+    yield "missing epoch record", "reply", remove_value(epoch_path)
+    other_key = other_network.nodes[0].public_key
+    yield "edited roster", "reply", set_value(f"{epoch_path}/added_keys/0", other_key)
+    yield "edited policy", "reply", set_value("/epochs/0/policy/planned_size", 2)
+
+
+def write_vectors():
+    network, other_network = InMemoryNetwork(), InMemoryNetwork(seed=1)
+    network.remove_nodes(network.nodes[:1])
+    network.add_nodes(2)
+    bundle = certify_document(network, read_document(VECTOR_DIRECTORY / "contract.txt"))
+    cases = [
+        {"name": name, "genesis": "genesis.json", "failed_step": step, "patch": patch}
+        for name, step, patch in list_cases(network, other_network, bundle)
+    ]
+    cases.append(
+        {
+            "name": "other network",
+            "genesis": "other-genesis.json",
+            "failed_step": "reply",
+            "patch": [],
+        }
+    )
+    files = {
+        "genesis.json": network.genesis,
+        "other-genesis.json": other_network.genesis,
+        "bundle.json": bundle,
+        "cases.json": {"review_id": bundle.compute_review_id().hex(), "cases": cases},
+    }
+    for name, value in files.items():
+        content = msgspec.json.format(msgspec.json.encode(value), indent=1)
+        (VECTOR_DIRECTORY / name).write_bytes(content + b"\n")
+
+
+if __name__ == "__main__":
+    write_vectors()

@@ -1,0 +1,78 @@
+"""A sample contract, and builders of the files that hold it."""
+
+import textwrap
+
+import docx
+from docx.opc.constants import CONTENT_TYPE, RELATIONSHIP_TYPE
+from docx.opc.packuri import PackURI
+from docx.opc.part import Part
+from docx.oxml.ns import nsdecls
+from docx.oxml.parser import parse_xml
+
+from venire.review.document import read_document
+
+# One list of expected clauses for each paragraph.
+_CONTRACT = [
+    ["SERVICES AGREEMENT"],
+    [
+        "This Agreement is made between Müller & Co. GmbH (the “Supplier”) and Example Foods, Inc. "
+        "(the “Buyer”), a U.S. corporation with its office at 12 Main St. in Dover."
+    ],
+    ["ARTICLE I"],
+    ["TERM AND PAYMENT"],
+    ["1.1 Term of the Agreement"],
+    [
+        "This Agreement starts at 9:00 a.m. Eastern Time on Jan. 5, 2026 and expires three years "
+        "later.",
+        "It renews for successive one-year terms unless a party objects under Section 2.",
+    ],
+    [
+        "1.2 Fees.",
+        "The Buyer shall pay $1,250.50 for each pallet (i.e. forty cases) within 30 days of the "
+        "invoice, by transfer to the account that the Supplier names in Exhibit A.",
+        "Late payments bear interest at 1.5% a month.",
+    ],
+    ["2. General Terms"],
+    [
+        "(a) The Supplier grants the Buyer a non-exclusive, royalty-free, non-transferable license "
+        "to use its trade marks in pre- and post-sale advertising."
+    ],
+    [
+        "(b) IN NO EVENT SHALL EITHER PARTY BE LIABLE FOR INDIRECT, INCIDENTAL OR CONSEQUENTIAL "
+        "DAMAGES, EVEN IF IT HAS BEEN ADVISED OF THE POSSIBILITY OF SUCH DAMAGES."
+    ],
+    ["(c) This Agreement shall be governed by the laws of the State of Delaware."],
+]
+PARAGRAPHS = [" ".join(clauses) for clauses in _CONTRACT]
+CLAUSES = [clause for clauses in _CONTRACT for clause in clauses]
+TEXT = "\n\n".join(PARAGRAPHS) + "\n"
+
+
+def wrap_text(width):
+    return "\n\n".join(textwrap.fill(paragraph, width) for paragraph in PARAGRAPHS)
+
+
+def read_clauses(path, content, **options):
+    path.write_bytes(content.encode() if isinstance(content, str) else content)
+    return read_document(path, **options).clauses
+
+
+def wrap_xml(tag, content):
+    compatibility = 'xmlns:mc="http://schemas.openxmlformats.org/markup-compatibility/2006"'
+    return f"<{tag} {nsdecls('w')} {compatibility}>{content}</{tag}>"
+
+
+def read_word_clauses(directory, body, *, numbering="", styles="", footnotes=""):
+    """Save a .docx with these WordprocessingML fragments and return its clauses."""
+    document = docx.Document()
+    document.element.body[:] = parse_xml(wrap_xml("w:body", body))
+    document.part.numbering_part.element[:] = parse_xml(wrap_xml("w:numbering", numbering))
+    document.styles.element.extend(parse_xml(wrap_xml("w:styles", styles)))
+    footnotes_part = Part(
+        PackURI("/word/footnotes.xml"),
+        CONTENT_TYPE.WML_FOOTNOTES,
+        wrap_xml("w:footnotes", footnotes).encode(),
+    )
+    document.part.relate_to(footnotes_part, RELATIONSHIP_TYPE.FOOTNOTES)
+    document.save(directory / "contract.docx")
+    return read_document(directory / "contract.docx").clauses

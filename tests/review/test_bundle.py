@@ -1,0 +1,75 @@
+import base64
+import hashlib
+import json
+
+import jsonpatch
+import pytest
+
+from tests.review.bundles import VECTOR_DIRECTORY, certify_document
+from tests.support.network import InMemoryNetwork
+from venire.protocol.policy import decode_genesis
+from venire.review.bundle import read_bundle, verify_bundle, verify_document
+from venire.review.document import read_document
+from venire.review.errors import BundleError
+
+BUNDLE_PATH = VECTOR_DIRECTORY / "bundle.json"
+CONTRACT_PATH = VECTOR_DIRECTORY / "contract.txt"
+VECTORS = json.loads((VECTOR_DIRECTORY / "cases.json").read_bytes())
+
+
+def find_failed_step(bundle_path, genesis_name="genesis.json", **options):
+    genesis = decode_genesis((VECTOR_DIRECTORY / genesis_name).read_bytes())
+    try:
+        verify_bundle(read_bundle(bundle_path), genesis, **options)
+    except BundleError as error:
+        return error.step
+    return None
+
+
+@pytest.mark.parametrize("case", VECTORS["cases"], ids=lambda case: case["name"])
+def test_vector_fails_at_expected_step(case, tmp_path):
+    patched = jsonpatch.apply_patch(json.loads(BUNDLE_PATH.read_bytes()), case["patch"])
+    (tmp_path / "bundle.json").write_text(json.dumps(patched), encoding="utf-8-sig")
+    assert find_failed_step(tmp_path / "bundle.json", case["genesis"]) == case["failed_step"]
+
+
+def test_review_id_follows_specification():
+    bundle = json.loads(BUNDLE_PATH.read_bytes())
+    fields = [
+        b"venire/1/review",
+        base64.b64decode(bundle["nonce"]),
+        b"contract.txt",
+        hashlib.sha256(CONTRACT_PATH.read_bytes()).digest(),
+        b"utf-8",
+        *(reply["text"].encode() for reply in bundle["replies"]),
+    ]
+    digest = hashlib.sha256(b"".join(len(field).to_bytes(4) + field for field in fields))
+    assert digest.hexdigest() == VECTORS["review_id"]
+    assert bundle["replies"][2]["request_id"] == f"review:{digest.hexdigest()}:2:"
+
+
+@pytest.mark.parametrize("content", [b"", b"\xff", b"[]", b'{"replies":' + b"[" * 100_000], ids=len)
+def test_malformed_file_fails_format_step(content, tmp_path):
+    (tmp_path / "bundle.json").write_bytes(content)
+    assert find_failed_step(tmp_path / "bundle.json") == "format"
+
+
+def test_pinned_tenant_must_match():
+    assert find_failed_step(BUNDLE_PATH, tenant_id=bytes(16)) == "reply"
+
+
+def test_document_check_accepts_renamed_file_and_rejects_changed_bytes(tmp_path):
+    bundle, copy_path = read_bundle(BUNDLE_PATH), tmp_path / "copy.txt"
+    copy_path.write_bytes(CONTRACT_PATH.read_bytes())
+    verify_document(bundle, copy_path)
+    copy_path.write_bytes(CONTRACT_PATH.read_bytes() + b"\n")
+    with pytest.raises(BundleError, match="is not the reviewed file"):
+        verify_document(bundle, copy_path)
+
+
+def test_document_check_detects_new_review_that_omits_clause():
+    network, document = InMemoryNetwork(), read_document(CONTRACT_PATH)
+    bundle = certify_document(network, document._replace(clauses=document.clauses[:-1]))
+    verify_bundle(bundle, network.genesis)
+    with pytest.raises(BundleError, match="holds other clauses: clause 4"):
+        verify_document(bundle, CONTRACT_PATH)

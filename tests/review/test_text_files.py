@@ -1,0 +1,87 @@
+import pytest
+
+from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT, read_clauses, wrap_text
+from venire.review.errors import DocumentError
+from venire.review.limits import MAX_CHARACTER_COUNT, MAX_CLAUSE_COUNT
+
+VARIANTS = {
+    "plain": TEXT,
+    "bom_crlf": TEXT.replace("\n", "\r\n").encode("utf-8-sig"),
+    "carriage_returns": wrap_text(72).replace("\n", "\r"),
+    "utf_16": TEXT.encode("utf-16"),
+    "no_blank_lines": "\n".join(PARAGRAPHS),
+    "many_blank_lines": TEXT.replace("\n", " \n\n\n"),
+    "wrapped_without_blank_lines": wrap_text(80).replace("\n\n", "\n"),
+    "indented": wrap_text(60).replace("\n", "\n\t  "),
+}
+
+
+@pytest.mark.parametrize("name", VARIANTS)
+def test_saved_form_does_not_change_clauses(name, tmp_path):
+    assert read_clauses(tmp_path / "a.TXT", VARIANTS[name]) == CLAUSES
+
+
+def test_wrap_width_does_not_change_clauses(tmp_path):
+    for width in range(40, 133):
+        assert read_clauses(tmp_path / "a.txt", wrap_text(width)) == CLAUSES, f"{width=}"
+
+
+@pytest.mark.parametrize(
+    "page_template",
+    [
+        "{body}\n\f",
+        "Services Agreement (Confidential)\n\n{body}\n\nInitials: ____   Page {number} of 9\n\f",
+        "{body}\n\n      - {number} -\n<PAGE>\n",
+        "{body}\n\n        {number}\n\n",
+    ],
+)
+def test_pagination_does_not_change_clauses(page_template, tmp_path):
+    lines = wrap_text(50).split("\n")
+    for page_length in range(14, 30):
+        text = "".join(
+            page_template.format(body="\n".join(lines[start : start + page_length]), number=number)
+            for number, start in enumerate(range(0, len(lines), page_length), start=1)
+        )
+        assert read_clauses(tmp_path / "a.txt", text) == CLAUSES, f"{page_length=}"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{TEXT}\nQuantity\n\n1\n\n2\n\n3\n\nEnd.",
+        f"Year\n\n2025\n\n{TEXT}\n2026\n\nEnd.",
+        "Schedule 1\n\nApples.\n\fSchedule 2\n\nPears.\n\fSchedule 3\n\nPlums.",
+        "The fee in dollars is\n500\n\fand the deposit in dollars is\n90\n",
+        "Schedule A\nThe Buyer pays.\nApples.\n\fSchedule B\nThe Buyer pays.\nPears.",
+        "Schedule A\nThe Buyer shall pay.\n\fSchedule B\nThe Buyer shall pay.",
+    ],
+    ids=["table_cells", "years", "schedules", "amounts", "repeated_body", "repeated_last_sentence"],
+)
+def test_content_that_resembles_pagination_is_kept(text, tmp_path):
+    assert " ".join(read_clauses(tmp_path / "a.txt", text)).split() == text.split()
+
+
+def test_named_encoding_is_used(tmp_path):
+    content = TEXT.encode("cp1252")
+    assert read_clauses(tmp_path / "a.txt", content, encoding="windows-1252") == CLAUSES
+    with pytest.raises(DocumentError, match="not a known encoding"):
+        read_clauses(tmp_path / "a.txt", content, encoding="ansi")
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("a.txt", TEXT.encode("cp1252"), "--encoding windows-1252"),
+        ("a.txt", "Fees".encode("utf-16-le"), "NUL"),
+        ("a.txt", "\ufeff \r\n", "no text"),
+        ("a.txt", "Fees apply. " * (MAX_CLAUSE_COUNT + 1), "MAX_CLAUSE_COUNT"),
+        ("a.txt", "x" * (MAX_CHARACTER_COUNT + 1), "MAX_CHARACTER_COUNT"),
+        ("a.doc", TEXT, "'.doc' is unsupported"),
+        ("a.docx", TEXT, "not a .docx"),
+        ("a.pdf", TEXT, "not a PDF"),
+    ],
+    ids=lambda value: value if len(value) < 30 else "content",
+)
+def test_unusable_file_is_rejected_with_cause(name, content, message, tmp_path):
+    with pytest.raises(DocumentError, match=message):
+        read_clauses(tmp_path / name, content)
