@@ -21,7 +21,7 @@ def run_gateway(config: GatewayConfig) -> None:
     tune_garbage_collector()
     pools = VerifierPools(config)
     serve_relay = partial(run_relay, config, network_id, shipped_model_id)
-    relay_sockets = [fork_child(serve_relay) for _ in range(config.relay_count)]
+    relay_sockets = [fork_child(serve_relay, name="relay") for _ in range(config.relay_count)]
 
     async def serve() -> None:
         gateway = Gateway(config, pools, relay_sockets)

@@ -106,7 +106,7 @@ class Registrar:
     def _build_directory(self) -> messages.Directory:
         policy = self._epoch.policy
         gateways = {spec.name: spec.node_address for spec in policy.gateways}
-        return messages.Directory(policy.sequence, tuple(self._epoch.manifests), gateways)
+        return messages.Directory(tuple(self._epoch.manifests), gateways)
 
     def _handle_round(self, completed: CompletedRound) -> None:
         previous, self._epoch = self._epoch, self._ledger.membership.epoch
@@ -115,7 +115,7 @@ class Registrar:
         if self._epoch.policy != previous.policy:
             deliver_message(self._build_directory(), self.links.values())
         previous_keys, self._roster_keys = self._roster_keys, set(self._epoch.roster)
-        for public_key in (previous_keys - self._roster_keys).union(self._unsettled):
+        for public_key in sorted((previous_keys - self._roster_keys).union(self._unsettled)):
             if link := self.links.get(public_key):
                 self._update_link(link)
 

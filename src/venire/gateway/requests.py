@@ -46,7 +46,7 @@ class RequestService:
         self._reader = AnswerReader(follower.ledger, vault)
         self._acceptor = Acceptor(follower, vault, tasks, self._handle_accept_failure)
         self._takeover = Takeover(follower.name, follower.ledger, self._reader, self._scheduler)
-        self._waiters: dict[bytes, set[asyncio.Future[None]]] = {}
+        self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
         self._serving_peers: dict[str, Status] = {}
         # Set before a shutdown: admitted requests finish, and new ones go to other gateways.
         self.is_draining = False
@@ -169,14 +169,14 @@ class RequestService:
 
     async def _wait_for_change(self, key: bytes, timeout_s: float) -> None:
         waiter: asyncio.Future[None] = self._loop.create_future()
-        waiters = self._waiters.setdefault(key, set())
-        waiters.add(waiter)
+        waiters = self._waiters.setdefault(key, {})
+        waiters[waiter] = None
         timer = self._loop.call_later(timeout_s, _wake_waiter, waiter)
         try:
             await waiter
         finally:
             timer.cancel()
-            waiters.remove(waiter)
+            del waiters[waiter]
             if not waiters:
                 del self._waiters[key]
 

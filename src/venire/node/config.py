@@ -10,7 +10,7 @@ from venire.config import ConfigError
 from venire.files import write_file_atomically
 from venire.protocol import bls
 from venire.protocol.authorization import sign_join
-from venire.protocol.encoding import Hash, Name, Record, Uint
+from venire.protocol.encoding import Hash, Name, Record
 from venire.protocol.entries import Join
 from venire.protocol.invitation import decode_invitation
 
@@ -32,9 +32,8 @@ class Identity(Record, frozen=True, kw_only=True):
     ca_pem: str
     secret_key: Hash
     join: Join
-    # The latest known gateways, and the policy that listed them.
+    # Node addresses by gateway name.
     gateways: dict[Name, str]
-    policy_sequence: Uint = 0
 
 
 def save_identity(path: Path, identity: Identity) -> None:

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import random
-import signal
 import time
 from dataclasses import dataclass, field
 from typing import Final
@@ -17,6 +16,7 @@ from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.engines import EngineSet
 from venire.node.execution import run_task, sign_result
 from venire.node.session import Session
+from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave
@@ -26,10 +26,6 @@ from venire.transport.tls import create_anonymous_client_context, format_identit
 
 logger = logging.getLogger(__name__)
 
-# Leaves the network for good. SIGTERM only stops the process, which may start again later.
-LEAVE_SIGNAL: Final = signal.SIGUSR1
-# Writes the status file now.
-STATUS_SIGNAL: Final = signal.SIGUSR2
 _STATUS_INTERVAL_S: Final = 120.0
 # The CPU limit is an average over this time.
 _CPU_WINDOW_S: Final = 2.0
@@ -61,7 +57,7 @@ class Node:
         )
         self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
-        self._sessions: set[Session] = set()
+        self._sessions: dict[Session, messages.Directory] = {}
         self._download: _Download | None = None
         self._is_leaving = False
         self._cpu_debt_until_s = 0.0
@@ -110,7 +106,7 @@ class Node:
                 self.handle_standing(message)
 
     def handle_close(self, session: Session) -> None:
-        self._sessions.discard(session)
+        self._sessions.pop(session, None)
         if self._download and self._download.session is session:
             self._download = None
             self._start_download()
@@ -171,29 +167,30 @@ class Node:
             self._finished.set_exception(error)
 
     def _handle_directory(self, session: Session, directory: messages.Directory) -> None:
-        self._sessions.add(session)
-        session.model_ids = directory.model_ids
-        if directory.policy_sequence > self.identity.policy_sequence:
-            is_changed = directory.gateways != self.identity.gateways
-            self.identity = replace(
-                self.identity,
-                gateways=directory.gateways,
-                policy_sequence=directory.policy_sequence,
-            )
-            if is_changed:
-                self._update_dialers()
-                save_identity(self._config.identity_path, self.identity)
+        self._sessions[session] = directory
+        # Any gateway can add addresses to dial, but only a majority changes the stored list.
+        lists = [directory.gateways for directory in self._sessions.values()]
+        names = {other.gateway_name for other in self._sessions} & self.identity.gateways.keys()
+        if (
+            directory.gateways != self.identity.gateways
+            and lists.count(directory.gateways) == len(lists)
+            and 2 * len(names) > len(self.identity.gateways)
+        ):
+            self.identity = replace(self.identity, gateways=directory.gateways)
+            save_identity(self._config.identity_path, self.identity)
+        self._update_dialers()
         self._start_download()
         self._announce_models(session)
         if self._is_leaving:
             self.leave_network()
 
     def _announce_models(self, session: Session) -> None:
-        session.send_message(messages.Ready(tuple(self.engines.keys() & session.model_ids)))
+        model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
+        session.send_message(messages.Ready(tuple(model_ids)))
 
     def _start_download(self) -> None:
-        for session in self._sessions:
-            for model_id in session.model_ids:
+        for session, directory in self._sessions.items():
+            for model_id in directory.model_ids:
                 if self._download is None and not self._engine_set.load_cached_model(model_id):
                     self._download = _Download(session, model_id)
                     session.send_message(messages.FetchModel(model_id, 0))
@@ -221,10 +218,12 @@ class Node:
             self._announce_models(other_session)
 
     def _update_dialers(self) -> None:
-        targets = self.identity.gateways.items()
-        for target in self._dialers.keys() - targets:
+        targets = set(self.identity.gateways.items())
+        for directory in self._sessions.values():
+            targets.update(directory.gateways.items())
+        for target in sorted(self._dialers.keys() - targets):
             self._dialers.pop(target).cancel()
-        for target in targets - self._dialers.keys():
+        for target in sorted(targets - self._dialers.keys()):
             self._dialers[target] = asyncio.create_task(self._dial_gateway(*target))
 
     async def _dial_gateway(self, name: str, address: str) -> None:

@@ -27,7 +27,6 @@ class Session(MessageConnection[GatewayMessage]):
             max_buffer_size_bytes=8 * MAX_MESSAGE_SIZE_BYTES,
         )
         self.gateway_name = gateway_name
-        self.model_ids: tuple[bytes, ...] = ()
         self._handler = handler
         self._clock_offset_ms = float("inf")
         self._sample_time_ms = 0.0

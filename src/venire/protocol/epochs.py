@@ -5,8 +5,10 @@ from typing import Final
 
 from venire.protocol import bls
 from venire.protocol.encoding import Record, Uint, hash_fields
-from venire.protocol.errors import MissingEpochError
+from venire.protocol.errors import MissingEpochError, VerificationError
+from venire.protocol.header import Header
 from venire.protocol.policy import Policy
+from venire.protocol.quorum import compute_dishonest_count
 
 # The record of an epoch whose number is a multiple of this lists the whole roster and the
 # policy, which bounds the records needed to rebuild any epoch.
@@ -43,7 +45,7 @@ class Epoch:
 
 
 class EpochHistory:
-    """Rebuilds epochs on demand. The caller compares each with a signed header before use."""
+    """Rebuilds epochs on demand. Untrusted records must be read through `get_pinned_epoch`."""
 
     def __init__(self, load_record: Callable[[int], EpochRecord | None]) -> None:
         self._load_record = load_record
@@ -56,6 +58,23 @@ class EpochHistory:
             if len(self._epochs) > _CACHED_EPOCH_COUNT:
                 del self._epochs[next(iter(self._epochs))]
         return self._epochs[number]
+
+    def get_pinned_epoch(self, header: Header) -> Epoch:
+        epoch = self.get_epoch(header.epoch)
+        if (epoch.roster_root, len(epoch.roster)) != (header.roster_root, header.roster_size):
+            raise VerificationError(
+                f"the public log's roster of epoch {header.epoch} is not the signed roster"
+            )
+        if epoch.policy_hash != header.policy_hash:
+            raise VerificationError(
+                f"the public log's policy of epoch {header.epoch} is not the signed policy"
+            )
+        if header.dishonest_count < compute_dishonest_count(header.roster_size):
+            raise VerificationError(
+                f"dishonest_count={header.dishonest_count} is below a fifth of "
+                f"roster_size={header.roster_size}"
+            )
+        return epoch
 
     def _build_epoch(self, number: int) -> Epoch:
         numbers = range(number - number % CHECKPOINT_INTERVAL, number + 1)

@@ -46,9 +46,8 @@ class Hello(Message, frozen=True):
 
 
 class Directory(Message, frozen=True):
-    policy_sequence: Uint
-    model_ids: tuple[Hash, ...]
-    gateways: dict[Name, str]
+    model_ids: Annotated[tuple[Hash, ...], Meta(max_length=8)]
+    gateways: Annotated[dict[Name, str], Meta(max_length=64)]
 
 
 class FetchModel(Message, frozen=True):

@@ -13,14 +13,13 @@ from venire.protocol.certificate import (
     RefusalReceipt,
     Reply,
 )
-from venire.protocol.epochs import Epoch, EpochHistory, EpochRecord
+from venire.protocol.epochs import EpochHistory, EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence, compute_commitment_leaf, resolve_statements
 from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest, encode_logits
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.policy import Genesis
-from venire.protocol.quorum import compute_dishonest_count
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
@@ -126,23 +125,6 @@ class Verifier:
                 "(its round, log position, time, roster, policy and roots)"
             )
 
-    def _get_pinned_epoch(self, header: Header) -> Epoch:
-        epoch = self._epochs.get_epoch(header.epoch)
-        if (epoch.roster_root, len(epoch.roster)) != (header.roster_root, header.roster_size):
-            raise VerificationError(
-                f"the public log's roster of epoch {header.epoch} is not the signed roster"
-            )
-        if epoch.policy_hash != header.policy_hash:
-            raise VerificationError(
-                f"the public log's policy of epoch {header.epoch} is not the signed policy"
-            )
-        if header.dishonest_count < compute_dishonest_count(header.roster_size):
-            raise VerificationError(
-                f"dishonest_count={header.dishonest_count} is below a fifth of "
-                f"roster_size={header.roster_size}"
-            )
-        return epoch
-
     def _verify_evidence(self, evidence: Evidence, draw: Inclusion) -> tuple[ModelManifest, bytes]:
         self._verify_header_once(draw.header, draw.signature)
         leaf = compute_commitment_leaf(evidence.compute_commitment())
@@ -153,7 +135,7 @@ class Verifier:
                 f"round {draw.header.round} has no commitment to this nonce, model, segment roots "
                 "and worker signatures: the draw path does not reach commitments_root"
             )
-        epoch = self._get_pinned_epoch(draw.header)
+        epoch = self._epochs.get_pinned_epoch(draw.header)
         statements = resolve_statements(evidence, draw, epoch)
         for description, group in (
             ("the worker signature does not match the worker", statements.workers),

@@ -152,9 +152,9 @@ class PeerMesh:
             for (role, name), address in addresses.items()
             if name != self._config.name
         }
-        for target in self._dialers.keys() - targets:
+        for target in sorted(self._dialers.keys() - targets):
             self._dialers.pop(target).cancel()
-        for target in targets - self._dialers.keys():
+        for target in sorted(targets - self._dialers.keys()):
             self._dialers[target] = asyncio.create_task(self._dial_peer(*target))
 
     async def _dial_peer(self, role: str, name: str, address: str) -> None:

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any, Final, TypeAlias, TypeVar
 
 from venire.errors import VenireError
@@ -26,7 +27,7 @@ class ChildExitedError(VenireError):
     """A child process ended, so its parent stops and leaves the restart to its supervisor."""
 
 
-def fork_child(serve: Callable[[socket.socket], None]) -> socket.socket:
+def fork_child(serve: Callable[[socket.socket], None], *, name: str) -> socket.socket:
     """Run `serve` in a child, which must return when its socket closes. Return the other end.
 
     Call this before any thread or event loop exists.
@@ -41,6 +42,8 @@ def fork_child(serve: Callable[[socket.socket], None]) -> socket.socket:
         parent_socket.close()
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        with suppress(OSError):  # Only Linux has this file.
+            Path("/proc/self/comm").write_text(name)
         serve(child_socket)
     except Exception:
         traceback.print_exc()
@@ -77,7 +80,7 @@ class ProcessPool:
     """Runs pure functions. `concurrent.futures` would add two threads that contend for the GIL."""
 
     def __init__(self, process_count: int) -> None:
-        self._sockets = [fork_child(_serve_jobs) for _ in range(process_count)]
+        self._sockets = [fork_child(_serve_jobs, name="verifier") for _ in range(process_count)]
         self._children: list[_Child] = []
         self._jobs: deque[_Job] = deque()
 

@@ -100,6 +100,7 @@ class Inquiry(ABC):
         self.asked.update(ask_times_ms)
         self._awaited.update(ask_times_ms)
         self.expiry_ms = context.now_ms + TASK_TTL_MS + _REPLY_GRACE_MS
+        context.open_tasks.pop(self.task.task_id, None)  # Keeps the tasks in order of expiry.
         context.open_tasks[self.task.task_id] = context.timed_tasks[self.task.task_id] = self
         task = replace(self.task, sent_ms=context.now_ms)
         context.effects.append(SendTask(task, [node.public_key for node in nodes]))
@@ -116,5 +117,6 @@ class Inquiry(ABC):
             if node.connect_time_ms <= ask_time_ms:
                 node.record_failure(now_ms)
                 node.is_overdue = True
+                node.probe_time_ms = now_ms + TASK_TTL_MS
             overdue_count += 1
         return overdue_count

@@ -45,7 +45,7 @@ class NodeRecord:
 
     def claim_probe(self, now_ms: float) -> bool:
         """Return whether this unreliable node is due a task on which nothing depends."""
-        if self.is_overdue or now_ms < self.probe_time_ms:
+        if now_ms < self.probe_time_ms:
             return False
         self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_STRIKE_MS * self.strike_count
         return True
@@ -97,13 +97,14 @@ class NodePool:
 
     def set_models(self, public_key: bytes, model_ids: Collection[bytes], now_ms: float) -> None:
         record = self.get_record(public_key, now_ms)
+        if record.model_ids and not model_ids:
+            record.record_failure(now_ms)
+        elif model_ids and not record.model_ids:
+            record.connect_time_ms = now_ms
+            record.is_overdue = False
+            if record.strike_count < _MAX_STRIKE_COUNT:
+                record.failing_since_ms = None
         record.model_ids = model_ids
-        record.connect_time_ms = now_ms
-        record.is_overdue = False
-        if not model_ids:
-            record.failing_since_ms = record.failing_since_ms or now_ms
-        elif record.strike_count < _MAX_STRIKE_COUNT:
-            record.failing_since_ms = None
 
     def add_workers(self, records: Iterable[NodeRecord]) -> None:
         self._workers.extend(records)
