@@ -1,0 +1,311 @@
+"""`venire bench`."""
+
+import signal
+import sys
+from collections.abc import Callable
+from dataclasses import fields
+from functools import reduce
+from pathlib import Path
+from threading import Event
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import click
+import msgspec
+from click.core import ParameterSource
+
+from venire.cluster.bench.scenarios import SCENARIO_DEFAULTS, Workload
+from venire.cluster.bench.schedule import Schedule
+from venire.cluster.dishonest import STRATEGY_NAMES
+
+if TYPE_CHECKING:
+    from venire.cluster.bench.faults import FaultConfig
+    from venire.cluster.bench.report import Report
+
+_Decorator: TypeAlias = Callable[[Callable[..., None]], Callable[..., None]]
+
+_DIRECTORY = click.Path(file_okay=False, path_type=Path)
+_EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+def _combine_options(*options: _Decorator) -> _Decorator:
+    return lambda callback: reduce(lambda result, add: add(result), reversed(options), callback)
+
+
+_add_schedule_options = _combine_options(
+    click.option("--scenario", type=click.Choice(SCENARIO_DEFAULTS), default="steady"),
+    click.option(
+        "--rate",
+        "rates_per_minute",
+        multiple=True,
+        type=click.FloatRange(1, 10_000_000),
+        help="Requests per minute. Repeat it to run several rates in turn.",
+    ),
+    click.option(
+        "--duration", "duration_s", type=click.FloatRange(1, 3600), help="Seconds per timed phase."
+    ),
+    click.option(
+        "--warm-up",
+        "warm_up_s",
+        type=click.FloatRange(0, 3600),
+        default=Workload.warm_up_s,
+        help="Untimed seconds before each rate.",
+    ),
+)
+_add_load_options = _combine_options(
+    click.option(
+        "--texts",
+        "texts_path",
+        type=_EXISTING_FILE,
+        show_default="generated clauses",
+        help='JSON Lines with a "text" member.',
+    ),
+    click.option(
+        "--bulk-size",
+        "bulk_request_count",
+        type=click.IntRange(1, 1_000_000),
+        default=Workload.bulk_request_count,
+        help="Clauses in the bulk scenario.",
+    ),
+    click.option(
+        "--processes",
+        "process_count",
+        type=click.IntRange(1, 256),
+        show_default="from the rate",
+        help="Load generator processes.",
+    ),
+)
+_add_fault_options = _combine_options(
+    click.option(
+        "--paused",
+        "paused_share",
+        type=click.FloatRange(0, 1),
+        show_default="0.05",
+        help="The share of nodes that is paused at any moment.",
+    ),
+    click.option(
+        "--churn",
+        "churn_per_minute",
+        type=click.FloatRange(0, 100_000),
+        show_default="5% of the nodes",
+        help="Joins plus leaves per minute.",
+    ),
+)
+_add_report_options = _combine_options(
+    click.option("--json", "is_json", is_flag=True, help="Print JSON, with null for infinity."),
+    click.option("--timeline", "include_timeline", is_flag=True, help="Print a row per second."),
+)
+_add_part_options = _combine_options(
+    click.option(
+        "--start-at",
+        "start_time_s",
+        required=True,
+        type=float,
+        help="The Unix time at which all machines start the warm-up.",
+    ),
+    click.option(
+        "--output",
+        "output_directory",
+        required=True,
+        type=_DIRECTORY,
+        help="This machine's results.",
+    ),
+)
+_add_client_config = click.option(
+    "--config",
+    "config_path",
+    required=True,
+    type=_EXISTING_FILE,
+    help="The client configuration, such as cluster.json.",
+)
+
+
+@click.group(invoke_without_command=True)
+@_add_schedule_options
+@_add_load_options
+@_add_fault_options
+@click.option(
+    "--dir",
+    "cluster_directory",
+    type=_EXISTING_DIRECTORY,
+    help="Use this running cluster instead of starting one.",
+)
+@click.option("--nodes", "node_count", type=click.IntRange(2, 100_000), default=200)
+@click.option("--gateways", "gateway_count", type=click.IntRange(1, 25), default=3)
+@click.option("--signers", "signer_count", type=click.IntRange(1, 15), default=5)
+@click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="etcd")
+@click.option(
+    "--dishonest",
+    "dishonest_share",
+    type=click.FloatRange(0, 1),
+    show_default="0.2",
+    help="The share of nodes that is dishonest.",
+)
+@click.option("--strategy", type=click.Choice(STRATEGY_NAMES), default="mixed")
+@click.option(
+    "--set",
+    "gateway_overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    help="Override a gateway setting.",
+)
+@click.option(
+    "--set-signer",
+    "signer_overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    help="Override a signer setting.",
+)
+@click.option(
+    "--output",
+    "output_directory",
+    type=_DIRECTORY,
+    help="Keep the results and the started cluster's files here.",
+)
+@_add_report_options
+def command(
+    cluster_directory: Path | None,
+    output_directory: Path | None,
+    is_json: bool,
+    include_timeline: bool,
+    **options: Any,
+) -> None:
+    """Start a cluster, offer open-loop load under the fault mix, and check every answer.
+
+    The exit status is 1 if a reply is wrong, the gateways' logs differ, or an honest node is
+    evicted or banned. The subcommands run the same parts on separate machines.
+
+    \b
+    Scenario  Rate    Seconds
+    steady    30,000  60       Poisson arrivals at each --rate in turn.
+    idle      120     30       Lone requests. Faults are off by default.
+    failover  30,000  60       A gateway, a signer and the log leader are killed.
+    bulk      6,000   30       One bulk submission beside the interactive rate.
+    overload  30,000  3 x 20   The rate, ten times the rate, and the rate again.
+    """
+    if sys.platform != "linux":
+        raise click.ClickException("the benchmark needs Linux")
+    # An interruption resumes paused nodes and stops a started cluster.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, signal.default_int_handler)
+    context = click.get_current_context()
+    if context.invoked_subcommand:
+        _reject_options(context.params, "cannot precede a subcommand")
+        return
+    from venire.cluster.bench.local import run_benchmark
+
+    workload = _pop_workload(options)
+    faults = _pop_fault_config(options, workload)
+    if cluster_directory:
+        _reject_options(options, "configures a new cluster, so it cannot be used with --dir")
+    if options["dishonest_share"] is None:
+        options["dishonest_share"] = 0.0 if workload.scenario == "idle" else 0.2
+    report = run_benchmark(
+        workload,
+        faults,
+        cluster_directory=cluster_directory,
+        cluster_options=options,
+        output_directory=output_directory,
+    )
+    _print_report(report, is_json=is_json, include_timeline=include_timeline)
+
+
+@command.command("load")
+@_add_client_config
+@_add_part_options
+@_add_schedule_options
+@_add_load_options
+def offer_load(
+    config_path: Path, start_time_s: float, output_directory: Path, **options: Any
+) -> None:
+    """Offer load to a running network. --rate is this machine's share."""
+    from venire.client.config import load_client_config
+    from venire.cluster.bench.load import run_load
+    from venire.cluster.bench.texts import load_texts
+
+    workload = _pop_workload(options)
+    load_texts(workload.texts_path)
+    schedule = _build_schedule(workload, start_time_s)
+    run_load(load_client_config(config_path), workload, schedule, output_directory, Event())
+
+
+@command.command("faults")
+@click.option("--dir", "cluster_directory", required=True, type=_EXISTING_DIRECTORY)
+@_add_part_options
+@_add_schedule_options
+@_add_fault_options
+def inject_faults(
+    cluster_directory: Path, start_time_s: float, output_directory: Path, **options: Any
+) -> None:
+    """Apply the fault mix to this machine's nodes, and measure its processes."""
+    from venire.cluster.bench.host import HostRun
+    from venire.cluster.launcher import LocalCluster
+
+    workload = _pop_workload(options)
+    faults = _pop_fault_config(options, workload)
+    schedule = _build_schedule(workload, start_time_s)
+    host_run = HostRun(LocalCluster(cluster_directory), faults, scenario=workload.scenario)
+    host_run.run(schedule, output_directory, Event())
+
+
+@command.command("check")
+@_add_client_config
+@click.argument("directory", type=_EXISTING_DIRECTORY)
+def check_directory(config_path: Path, directory: Path) -> None:
+    """Check one machine's results against the running network's log."""
+    from venire.client.config import load_client_config
+    from venire.cluster.bench.check import check_results
+
+    if violations := check_results(load_client_config(config_path), directory).violations:
+        raise click.ClickException("\n".join(violations))
+
+
+@command.command("report")
+@click.argument("directories", nargs=-1, required=True, type=_EXISTING_DIRECTORY)
+@_add_report_options
+def report_directories(directories: tuple[Path, ...], **options: bool) -> None:
+    """Merge the checked results of all machines."""
+    from venire.cluster.bench.report import build_report
+
+    _print_report(build_report(list(dict.fromkeys(map(Path.resolve, directories)))), **options)
+
+
+def _reject_options(options: dict[str, Any], reason: str) -> None:
+    context = click.get_current_context()
+    for parameter in context.command.params:
+        name = parameter.name or ""
+        if name in options and context.get_parameter_source(name) is ParameterSource.COMMANDLINE:
+            raise click.UsageError(f"{parameter.opts[0]} {reason}")
+
+
+def _pop_workload(options: dict[str, Any]) -> Workload:
+    names = options.keys() & {field.name for field in fields(Workload)}
+    return Workload(**{name: options.pop(name) for name in names})
+
+
+def _pop_fault_config(options: dict[str, Any], workload: Workload) -> "FaultConfig":
+    from venire.cluster.bench.faults import FaultConfig
+
+    values = {field.name: options.pop(field.name) for field in fields(FaultConfig)}
+    if workload.scenario == "idle":
+        values = {name: value or 0.0 for name, value in values.items()}
+    return FaultConfig(**{name: value for name, value in values.items() if value is not None})
+
+
+def _build_schedule(workload: Workload, start_time_s: float) -> Schedule:
+    schedule = Schedule(start_time_s=start_time_s, phases=workload.build_phases())
+    if (offset_s := schedule.measure_offset()) > 0:
+        raise click.UsageError(f"--start-at was {offset_s:.1f} s ago")
+    return schedule
+
+
+def _print_report(report: "Report", *, is_json: bool, include_timeline: bool) -> None:
+    from venire.cluster.bench.rendering import render_report
+
+    if is_json:
+        click.echo(msgspec.json.encode(report))
+    else:
+        click.echo(render_report(report, include_timeline=include_timeline))
+    if report.violations:
+        raise SystemExit(1)

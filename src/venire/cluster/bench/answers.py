@@ -1,0 +1,53 @@
+"""Checks stored replies: each verifies offline, matches its request and has the right output."""
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from venire.model.interface import BaseEngine
+from venire.protocol.certificate import Reply, decode_reply
+from venire.protocol.errors import VerificationError
+from venire.protocol.verifier import Verifier
+
+
+@dataclass
+class AnswerFindings:
+    counts: Counter[str] = field(default_factory=Counter)
+    violations: list[str] = field(default_factory=list)
+    last_round: int = 0
+
+
+class AnswerChecker:
+    def __init__(self, verifier: Verifier, engine: BaseEngine, tenant_id: bytes) -> None:
+        self._verifier = verifier
+        self._engine = engine
+        self._tenant_id = tenant_id
+
+    def check_replies(self, items: Iterable[tuple[str, str, bytes]]) -> AnswerFindings:
+        findings = AnswerFindings()
+        for request_id, text, body in items:
+            try:
+                reply = self._verify_reply(request_id, text, body)
+            except VerificationError as error:
+                findings.counts["wrong_replies"] += 1
+                findings.violations.append(f"{request_id=}: {error}")
+                continue
+            assert reply.certificate is not None
+            findings.last_round = max(findings.last_round, reply.certificate.outcome.header.round)
+            if reply.output is None:
+                findings.counts["verified_refusals"] += 1
+            else:
+                findings.counts["verified_answers"] += 1
+                findings.counts["certificate_bytes"] += len(msgspec.json.encode(reply.certificate))
+        return findings
+
+    def _verify_reply(self, request_id: str, text: str, body: bytes) -> Reply:
+        reply = decode_reply(body)
+        if (reply.request_id, reply.text) != (request_id, text):
+            raise VerificationError("the reply is for another request ID or text")
+        self._verifier.verify_reply(reply, tenant_id=self._tenant_id)
+        if reply.output and [reply.output.logits] != self._engine.run_model([text.encode()]):
+            raise VerificationError("the certified logits differ from the locally computed ones")
+        return reply

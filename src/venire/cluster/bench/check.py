@@ -1,0 +1,97 @@
+"""Runs every check on one results directory, in parallel, against freshly exported logs."""
+
+import asyncio
+import os
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
+from pathlib import Path
+from typing import Final
+
+from venire.client.config import ClientConfig
+from venire.client.errors import GatewayError
+from venire.client.export import export_public_log
+from venire.client.public_log import create_epoch_loader, iterate_rounds, load_verifier
+from venire.cluster.bench import results
+from venire.cluster.bench.answers import AnswerChecker, AnswerFindings
+from venire.cluster.bench.concurrency import PROCESS_CONTEXT
+from venire.cluster.bench.public_log import (
+    LogSummary,
+    check_log_agreement,
+    check_sanctions,
+    summarise_log,
+)
+from venire.cluster.bench.results import BenchError, CheckResult, NodeCensus
+from venire.protocol.api import parse_tenant_id
+
+_MAX_LISTED_REPLY_VIOLATION_COUNT: Final = 100
+# Starting a process costs about as much as checking this many seconds of replies.
+_REPLY_DIRECTORIES_PER_PROCESS: Final = 4
+
+
+def _export_log(client: ClientConfig, url: str, log_directory: Path) -> LogSummary:
+    manifest = asyncio.run(export_public_log(url, log_directory, ca_path=client.ca_path))
+    epochs = map(create_epoch_loader(log_directory), range(manifest.epoch + 1))
+    return summarise_log(iterate_rounds(log_directory), filter(None, epochs))
+
+
+@cache
+def _load_checker(log_directory: Path, genesis_path: Path, tenant_id: bytes) -> AnswerChecker:
+    from venire.node.engines import load_shipped_engine
+
+    verifier = load_verifier(log_directory, genesis_path)
+    return AnswerChecker(verifier, load_shipped_engine()[1], tenant_id)
+
+
+def _check_replies(
+    client: ClientConfig, log_directory: Path, reply_directory: Path
+) -> AnswerFindings:
+    checker = _load_checker(log_directory, client.genesis_path, parse_tenant_id(client.api_key))
+    files = results.iterate_results([reply_directory], results.Replies)
+    return checker.check_replies(item for replies in files for item in replies.items)
+
+
+def check_results(client: ClientConfig, directory: Path) -> CheckResult:
+    """Check the replies and the nodes that `directory` describes, and save the result there."""
+    reply_directories = results.list_reply_directories(directory)
+    log_directories = {
+        url: directory / "logs" / str(index) for index, url in enumerate(client.gateway_urls)
+    }
+    process_count = min(
+        len(os.sched_getaffinity(0)), 1 + len(reply_directories) // _REPLY_DIRECTORIES_PER_PROCESS
+    )
+    with ProcessPoolExecutor(process_count, PROCESS_CONTEXT) as executor:
+        exports = {
+            url: executor.submit(_export_log, client, url, log_directory)
+            for url, log_directory in log_directories.items()
+        }
+        logs, errors = {}, []
+        for url, export in exports.items():
+            try:
+                logs[url] = export.result()
+            except GatewayError as error:
+                errors.append(str(error))
+        if not logs:
+            raise BenchError(f"no gateway exported the public log: {'; '.join(errors)}")
+        longest_url = max(logs, key=lambda url: len(logs[url].round_hashes))
+        check_replies = partial(_check_replies, client, log_directories[longest_url])
+        findings = list(executor.map(check_replies, reply_directories))
+
+    censuses = results.iterate_results([directory], NodeCensus)
+    nodes = [node for census in censuses for node in census.nodes]
+    sanctions = check_sanctions(nodes, logs[longest_url])
+    counts = Counter(sanctions.counts)
+    counts.update(exported_logs=len(logs), unavailable_logs=len(errors))
+    for finding in findings:
+        counts.update(finding.counts)
+    violations = [violation for finding in findings for violation in finding.violations]
+    last_round = max((finding.last_round for finding in findings), default=0)
+    result = CheckResult(
+        counts=dict(counts),
+        violations=violations[:_MAX_LISTED_REPLY_VIOLATION_COUNT]
+        + check_log_agreement(logs, last_round=last_round)
+        + sanctions.violations,
+        unevicted_names=sanctions.unevicted_names,
+    )
+    results.save_result(directory, result, file_stem="all")
+    return result

@@ -1,0 +1,57 @@
+"""Kills one process of each operator role at once, including the leader of the log."""
+
+import asyncio
+import random
+import signal
+from contextlib import closing, suppress
+from threading import Event
+from typing import Final
+
+from venire.cluster.bench.results import BenchError, FaultCounts
+from venire.cluster.bench.schedule import Schedule
+from venire.cluster.launcher import LocalCluster
+from venire.config import load_config
+from venire.log.config import LogMemberConfig
+from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+
+# The processes die at this fraction of the first timed phase.
+_CRASH_FRACTION: Final = 1 / 3
+_STATUS_TIMEOUT_S: Final = 2.0
+
+
+def check_redundancy(cluster: LocalCluster) -> None:
+    network = cluster.settings.network
+    if network is None or (
+        min(network.gateway_count, network.signer_count, network.log_member_count) < 3
+    ):
+        raise BenchError("failover needs a local network with etcd, 3 gateways and 3 signers")
+
+
+async def find_log_leader(cluster: LocalCluster, names: list[str]) -> str:
+    for name in names:
+        config = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
+        channel = MemberChannel(config.listen_address, create_channel_context(config.tls))
+        with closing(channel), suppress(*CALL_ERRORS):
+            async with asyncio.timeout(_STATUS_TIMEOUT_S):
+                status = await channel.send_request(messages.StatusRequest())
+            if status.leader == status.header.member_id:
+                return name
+    raise BenchError(f"none of {names} is the leader of the log")
+
+
+def crash_operator_processes(cluster: LocalCluster, schedule: Schedule, stop: Event) -> FaultCounts:
+    """The processes stay dead: `venire cluster start` restarts them."""
+    processes = [process for process in cluster.list_processes() if process.pid]
+    gateways, signers, members = (
+        [process.name for process in processes if process.role == role]
+        for role in ("gateway", "signer", "log")
+    )
+    if stop.wait(schedule.measure_delay(schedule.compute_timed_offset(_CRASH_FRACTION))):
+        return FaultCounts(counts={})
+    leader = asyncio.run(find_log_leader(cluster, members))
+    return FaultCounts(
+        counts={
+            f"kills_of_{name}": int(cluster.processes.send_signal(name, signal.SIGKILL))
+            for name in (random.choice(gateways), random.choice(signers), leader)
+        }
+    )

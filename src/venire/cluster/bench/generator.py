@@ -1,0 +1,199 @@
+"""One process of the open-loop load generator. It decodes no reply until the load has ended."""
+
+import asyncio
+import gc
+import secrets
+import ssl
+import time
+from collections import deque
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from random import Random
+from typing import Final
+
+import msgspec
+import uvloop
+
+from venire.client.config import ClientConfig
+from venire.client.failover import HEDGE_DELAY_S
+from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
+from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
+from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.texts import derive_text, load_texts
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.service import raise_open_file_limit
+
+# A gateway that has failed gets one request per this interval until it responds again.
+_AVOIDANCE_S: Final = 1.0
+_HEALTHY: Final = float("-inf")
+# The wait before a retry, once every gateway has been tried.
+_BACKOFF_S: Final = 0.2
+# uvloop's timer resolution, below which a sleep would spin, and the resolution of timeouts.
+_MIN_SLEEP_S: Final = 0.001
+_MAX_SLEEP_S: Final = 0.02
+# Keeps the saving of results out of the last phase's CPU time and latencies.
+_SAVE_DELAY_S: Final = 1.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class LoadConfig:
+    client: ClientConfig
+    texts_path: Path | None = None
+    # An attempt that is unanswered for this long stays open, and another gateway is tried too.
+    silence_timeout_s: float = HEDGE_DELAY_S
+    request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
+
+
+class _Status(msgspec.Struct):
+    status: str
+
+
+class LoadGenerator:
+    def __init__(self, config: LoadConfig, schedule: Schedule, *, rate_share: float = 1.0) -> None:
+        self._config = config
+        self._schedule = schedule
+        self._id_prefix = secrets.token_hex(4)
+        self._texts = load_texts(config.texts_path)
+        client = config.client
+        ssl_context = ssl.create_default_context(cafile=client.ca_path)
+        self._pools = [
+            ConnectionPool(url, client.api_key, ssl_context) for url in client.gateway_urls
+        ]
+        self._avoided_until_s = [_HEALTHY] * len(self._pools)
+        self._response_offsets_s = [0.0] * len(self._pools)
+        self._random = Random()
+        self._offsets_s = schedule.generate_arrivals(self._random, rate_share=rate_share)
+        self._lags_s: list[float] = []
+        self._latencies_s = [config.request_timeout_s] * len(self._offsets_s)
+        self._outcomes = bytearray([Outcome.TIMEOUT]) * len(self._offsets_s)
+        self._bodies: dict[int, bytes] = {}
+        self._retry_count = 0
+        # The (gateway index, exchange) pairs of each unfinished request, in ascending order.
+        self._attempts: dict[int, list[tuple[int, Exchange]]] = {}
+        # (due offset, request index, attempt count)
+        self._silence_timers: deque[tuple[float, int, int]] = deque()
+        self._backoff_timers: deque[tuple[float, int, int]] = deque()
+        self._origin_s = time.monotonic() - schedule.measure_offset()
+
+    async def run(self) -> None:
+        pending = deque(enumerate(self._offsets_s))
+        while pending or self._attempts:
+            now_s = self._measure_offset()
+            while pending and pending[0][1] <= now_s:
+                index, offset_s = pending.popleft()
+                self._attempts[index] = []
+                self._start_attempt(index)
+                self._lags_s.append(self._measure_offset() - offset_s)
+            self._handle_timers(now_s)
+            delay_s = pending[0][1] - self._measure_offset() if pending else _MAX_SLEEP_S
+            await asyncio.sleep(min(max(delay_s, _MIN_SLEEP_S), _MAX_SLEEP_S))
+        for pool in self._pools:
+            pool.close()
+
+    def save_results(self, directory: Path) -> None:
+        items = []
+        for index, body in self._bodies.items():
+            self._outcomes[index] = _read_outcome(body)
+            end_s = self._offsets_s[index] + self._latencies_s[index]
+            items.append((end_s, *self._build_request(index), body))
+        save_replies(directory, items)
+        samples = Samples(
+            schedule=self._schedule,
+            offsets_s=self._offsets_s,
+            lags_s=self._lags_s,
+            latencies_s=self._latencies_s,
+            outcomes=bytes(self._outcomes),
+            retry_count=self._retry_count,
+        )
+        save_result(directory, samples)
+
+    def _measure_offset(self) -> float:
+        return time.monotonic() - self._origin_s
+
+    def _build_request(self, index: int) -> tuple[str, str]:
+        request_id = f"{self._id_prefix}-{index}"
+        return request_id, derive_text(self._texts, request_id)
+
+    def _list_awaited_gateways(self, index: int) -> list[int]:
+        attempts = self._attempts[index]
+        return [gateway_index for gateway_index, exchange in attempts if exchange.handle_response]
+
+    def _start_attempt(self, index: int) -> None:
+        now_s, attempts = self._measure_offset(), self._attempts[index]
+        gateway_index = index % len(self._pools)
+        if attempts or self._avoided_until_s[gateway_index] > now_s:
+            awaited = self._list_awaited_gateways(index)
+            candidates = [other for other in range(len(self._pools)) if other not in awaited]
+            if not candidates:
+                return
+            healthy = [other for other in candidates if self._avoided_until_s[other] <= now_s]
+            gateway_index = self._random.choice(healthy or candidates)
+            self._retry_count += bool(attempts)
+        if self._avoided_until_s[gateway_index] > _HEALTHY:
+            self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
+        request_id, text = self._build_request(index)
+        body = msgspec.json.encode({"request_id": request_id, "text": text})
+        handle_response = partial(self._handle_response, index, gateway_index)
+        exchange = self._pools[gateway_index].post_request(body, handle_response)
+        attempts.append((gateway_index, exchange))
+        self._silence_timers.append((now_s + self._config.silence_timeout_s, index, len(attempts)))
+
+    def _handle_response(self, index: int, gateway_index: int, status: int, body: bytes) -> None:
+        now_s = self._response_offsets_s[gateway_index] = self._measure_offset()
+        self._avoided_until_s[gateway_index] = _HEALTHY
+        if status == 200:
+            self._bodies[index] = body
+            self._finish_request(index, Outcome.CERTIFIED)
+        elif status in (CONNECTION_ERROR, 202) or status >= 500:
+            self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
+            attempt_count = len(self._attempts[index])
+            if attempt_count < len(self._pools):
+                self._start_attempt(index)
+            else:
+                self._backoff_timers.append((now_s + _BACKOFF_S, index, attempt_count))
+        elif not self._list_awaited_gateways(index):
+            self._finish_request(index, Outcome.REJECTED if status == 429 else Outcome.ERROR)
+
+    def _handle_timers(self, now_s: float) -> None:
+        while self._attempts:
+            index = next(iter(self._attempts))
+            if now_s < self._offsets_s[index] + self._config.request_timeout_s:
+                break
+            self._finish_request(index, Outcome.TIMEOUT)
+        silence_start_s = now_s - self._config.silence_timeout_s
+        for timers in (self._silence_timers, self._backoff_timers):
+            while timers and timers[0][0] <= now_s:
+                _, index, attempt_count = timers.popleft()
+                if len(self._attempts.get(index, ())) == attempt_count:
+                    for gateway_index in self._list_awaited_gateways(index):
+                        if self._response_offsets_s[gateway_index] <= silence_start_s:
+                            self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
+                    self._start_attempt(index)
+
+    def _finish_request(self, index: int, outcome: Outcome) -> None:
+        self._latencies_s[index] = self._measure_offset() - self._offsets_s[index]
+        self._outcomes[index] = outcome
+        for _, exchange in self._attempts.pop(index):
+            exchange.cancel()
+
+
+def _read_outcome(body: bytes) -> Outcome:
+    """Return what a 200 response claims. The check after the run verifies the claim."""
+    try:
+        status = msgspec.json.decode(body, type=_Status).status
+    except msgspec.DecodeError:
+        return Outcome.ERROR
+    return Outcome.CERTIFIED if status == "certified" else Outcome.REFUSED
+
+
+def generate_load(
+    config: LoadConfig, schedule: Schedule, rate_share: float, directory: Path
+) -> None:
+    raise_open_file_limit()
+    generator = LoadGenerator(config, schedule, rate_share=rate_share)
+    # A collection would be measured as the network's latency. Only closed connections leak.
+    gc.disable()
+    uvloop.run(generator.run())
+    time.sleep(schedule.measure_delay(schedule.duration_s + _SAVE_DELAY_S))
+    generator.save_results(directory)

@@ -1,0 +1,66 @@
+"""A whole run on one machine: start a cluster, load it under faults, check, and stop it."""
+
+import time
+from collections.abc import Mapping
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from threading import Event
+from typing import Any, Final
+
+from venire.client.config import load_client_config
+from venire.cluster.bench.check import check_results
+from venire.cluster.bench.concurrency import run_threads
+from venire.cluster.bench.faults import FaultConfig
+from venire.cluster.bench.host import HostRun
+from venire.cluster.bench.load import run_load
+from venire.cluster.bench.report import Report, build_report
+from venire.cluster.bench.results import BenchError
+from venire.cluster.bench.scenarios import Workload
+from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.texts import load_texts
+from venire.cluster.launcher import LocalCluster
+
+# For the load processes to start and draw their arrival times.
+_START_DELAY_S: Final = 3.0
+
+
+def run_benchmark(
+    workload: Workload,
+    faults: FaultConfig,
+    *,
+    cluster_directory: Path | None = None,
+    cluster_options: Mapping[str, Any],
+    output_directory: Path | None = None,
+) -> Report:
+    """Use the running cluster in `cluster_directory`, or create one from `cluster_options`.
+
+    The results and a created cluster's files are deleted unless `output_directory` is given.
+    """
+    # Invalid input is reported before a cluster starts.
+    phases = workload.build_phases()
+    load_texts(workload.texts_path)
+    if output_directory and any(output_directory.glob("*")):
+        raise BenchError(f"the output directory {output_directory} is not empty")
+    with ExitStack() as stack:
+        directory = output_directory or Path(
+            stack.enter_context(TemporaryDirectory(prefix="venire-bench-"))
+        )
+        cluster, start_duration_s = LocalCluster(cluster_directory or directory / "cluster"), None
+        if cluster_directory is None:
+            start_time_s = time.monotonic()
+            cluster.create(is_dormant=True, **cluster_options)
+            stack.callback(cluster.down)
+            cluster.up()
+            start_duration_s = time.monotonic() - start_time_s
+        host_run = HostRun(cluster, faults, scenario=workload.scenario)
+        client = load_client_config(cluster.config_path)
+        schedule = Schedule(start_time_s=time.time() + _START_DELAY_S, phases=phases)
+        parts = [
+            partial(run_load, client, workload, schedule, directory),
+            partial(host_run.run, schedule, directory, start_duration_s=start_duration_s),
+        ]
+        run_threads(parts, Event())
+        check_results(client, directory)
+        return build_report([directory])

@@ -1,0 +1,123 @@
+"""The report as text."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from venire.cluster.bench.report import NodeReport, PhaseReport, Report
+from venire.cluster.bench.statistics import Percentiles
+
+
+def render_report(report: Report, *, include_timeline: bool) -> str:
+    sections = [
+        (f"Phase {phase.name}, {phase.requests.duration_s:g} s", _describe_phase(phase))
+        for phase in report.phases
+    ]
+    sections.append(("Run", _describe_run(report)))
+    if include_timeline:
+        sections.insert(0, ("Timeline", _describe_timeline(report)))
+    return "\n\n".join(
+        "\n".join([title, *(f"  {label:<20}{value}" for label, value in rows)])
+        for title, rows in sections
+    )
+
+
+def _format_percentiles(values: Percentiles) -> str:
+    return (
+        f"p50 {values.p50:.1f}, p99 {values.p99:.1f}, "
+        f"p99.9 {values.p99_9:.1f}, max {values.max:.1f}"
+    )
+
+
+def _format_mapping(values: Mapping[str, float], number_format: str) -> str:
+    return ", ".join(
+        f"{name.replace('_', ' ')} {value:{number_format}}" for name, value in values.items()
+    )
+
+
+def _describe_timeline(report: Report) -> Iterator[tuple[str, str]]:
+    yield "second", "".join(f"{name:>10}" for name in ("requests", "certified", "p50 ms", "p99 ms"))
+    for phase in report.phases:
+        for row in phase.timeline:
+            latency = row.latency_ms
+            values = (row.request_count, row.outcome_counts["certified"], latency.p50, latency.p99)
+            yield f"{row.start_s:g}", "".join(f"{value:>10.0f}" for value in values)
+
+
+def _describe_phase(phase: PhaseReport) -> Iterator[tuple[str, str]]:
+    requests = phase.requests
+    rates = {"offered": requests.offered_per_minute, "certified": requests.certified_per_minute}
+    yield "rate per minute", f"{_format_mapping(rates, ',.0f')} ({requests.certified_share:.4%})"
+    yield "outcomes", _format_mapping(requests.outcome_counts, ",")
+    yield "latency ms", _format_percentiles(requests.latency_ms)
+    slowest = sorted(phase.timeline, key=lambda row: -row.latency_ms.p99)[:4]
+    yield (
+        "worst 1 s p99 ms",
+        ", ".join(f"{row.latency_ms.p99:.0f} at {row.start_s:g} s" for row in slowest),
+    )
+    yield "generator lag ms", _format_percentiles(requests.generator_lag_ms)
+    if batches := phase.batches:
+        yield "mean stage ms", _format_mapping(batches.stage_latency_ms, ".1f")
+        yield (
+            "batches",
+            f"{batches.batches_per_second:.1f} per second, size {batches.batch_size:.1f}, "
+            f"commits {batches.commits_per_batch:.3f}",
+        )
+        yield (
+            "per segment",
+            f"asked {batches.asked_per_segment:.1f}, signers {batches.signers_per_segment:.1f}",
+        )
+    if phase.role_cores:
+        yield "CPU ms per answer", _format_mapping(phase.cpu_ms_per_answer, ".2f")
+        yield "cores by role", _format_mapping(phase.role_cores, ".2f")
+        busy_cores = phase.machine_cores["user"] + phase.machine_cores["system"]
+        yield "machine cores", _format_mapping({"busy": busy_cores} | phase.machine_cores, ".2f")
+
+
+def _describe_nodes(nodes: NodeReport) -> Iterator[tuple[str, str]]:
+    if nodes.start_duration_s is not None:
+        yield "cluster start", f"{nodes.start_duration_s:.1f} s"
+    yield "PSS per node", f"{nodes.mean_pss_mib:.1f} MiB"
+    yield (
+        "honest node votes",
+        f"min {nodes.min_vote_count}, mean {nodes.mean_vote_count:.0f}, "
+        f"max {nodes.max_vote_count}, standard deviation {nodes.vote_count_deviation:.1f}",
+    )
+    yield (
+        "suspended",
+        f"honest {nodes.honest_suspended_count}, dishonest {nodes.dishonest_suspended_count}",
+    )
+
+
+def _describe_run(report: Report) -> Iterator[tuple[str, str]]:
+    for bulk in report.bulk:
+        counts_text = f"{bulk.certified_count:,} of {bulk.request_count:,}"
+        yield "bulk", f"{counts_text} certified and verified in {bulk.duration_s:.1f} s"
+        yield "interactive ms", _format_percentiles(bulk.interactive.latency_ms)
+    if overload := report.overload:
+        yield "overload goodput", f"{overload.goodput_ratio:.0%} of the baseline's"
+        yield "overload recovery", f"{overload.recovery_s:g} s"
+    yield "faults", _format_mapping(report.fault_counts, ",") or "none"
+    yield "failover attempts", f"{report.retry_count:,}"
+    counts = Counter(report.check_counts)
+    if report.nodes:
+        yield from _describe_nodes(report.nodes)
+        for sanction in ("banned", "evicted"):
+            by_kind = {kind: counts[f"{kind}_{sanction}"] for kind in ("honest", "dishonest")}
+            yield sanction, f"{_format_mapping(by_kind, ',')} of {counts['dishonest_nodes']:,}"
+        yield (
+            "offenders",
+            f"{counts['offenders']:,} contradicted a settled quorum, "
+            f"{counts['offenders_evicted']:,} of them evicted",
+        )
+    if report.unevicted_offenders:
+        yield "not evicted", ", ".join(report.unevicted_offenders)
+    yield "certificate size", f"{report.mean_certificate_size_bytes:,.0f} bytes of JSON"
+    names = ("verified_answers", "verified_refusals", "wrong_replies")
+    yield "replies", _format_mapping({name: counts[name] for name in names}, ",")
+    yield (
+        "gateway logs",
+        f"compared {counts['exported_logs']}, unavailable {counts['unavailable_logs']}",
+    )
+    for violation in report.violations:
+        yield "VIOLATION", violation
+    yield "checks", "FAILED" if report.violations else "passed"

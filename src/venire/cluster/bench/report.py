@@ -1,0 +1,242 @@
+"""Merges the results directories of one run into its report."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from statistics import fmean, pstdev
+from typing import TypeVar
+
+from msgspec import Struct
+
+from venire.cluster.bench import results
+from venire.cluster.bench.counters import STAGE_PREFIX, sum_phase_counters
+from venire.cluster.bench.results import BenchError, iterate_results
+from venire.cluster.bench.scenarios import OVERLOAD_PHASE_NAMES
+from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.statistics import SampleTable, WindowStatistics
+from venire.cluster.bench.usage import BENCH_ROLE
+
+Number = TypeVar("Number", int, float)
+
+
+class BatchStatistics(Struct, kw_only=True):
+    """Means over the gateways that ran for the whole phase."""
+
+    batches_per_second: float
+    batch_size: float
+    commits_per_batch: float
+    asked_per_segment: float
+    signers_per_segment: float
+    stage_latency_ms: dict[str, float]
+
+
+class PhaseReport(Struct, kw_only=True):
+    name: str
+    requests: WindowStatistics
+    timeline: list[WindowStatistics]
+    batches: BatchStatistics | None
+    # By role. "network" is the sum of all roles but the benchmark's own processes.
+    cpu_ms_per_answer: dict[str, float]
+    role_cores: dict[str, float]
+    machine_cores: dict[str, float]
+
+
+class BulkReport(Struct, kw_only=True):
+    request_count: int
+    certified_count: int
+    duration_s: float
+    # The open-loop requests that were scheduled while the submission ran.
+    interactive: WindowStatistics
+
+
+class OverloadReport(Struct, kw_only=True):
+    # The certified rate during the overload, over the certified rate before it.
+    goodput_ratio: float
+    recovery_s: float
+
+
+class NodeReport(Struct, kw_only=True):
+    start_duration_s: float | None
+    mean_pss_mib: float
+    honest_suspended_count: int
+    dishonest_suspended_count: int
+    # Over the honest nodes that ran throughout, including the warm-up.
+    min_vote_count: int
+    mean_vote_count: float
+    max_vote_count: int
+    vote_count_deviation: float
+
+
+class Report(Struct, kw_only=True):
+    version: int = 1
+    phases: list[PhaseReport]
+    bulk: list[BulkReport]
+    overload: OverloadReport | None
+    retry_count: int
+    nodes: NodeReport | None
+    fault_counts: dict[str, int]
+    mean_certificate_size_bytes: float
+    check_counts: dict[str, int]
+    unevicted_offenders: list[str]
+    violations: list[str]
+
+
+def build_report(directories: Sequence[Path]) -> Report:
+    samples = list(iterate_results(directories, results.Samples))
+    if not samples:
+        raise BenchError("the directories hold no samples of a load generator")
+    if (
+        len({(part.schedule.start_time_s, *part.schedule.list_boundaries()) for part in samples})
+        > 1
+    ):
+        raise BenchError("the directories hold runs with different start times or durations")
+    table = SampleTable(samples)
+    submissions = list(iterate_results(directories, results.BulkResult))
+    phases = _build_phase_reports(directories, samples[0].schedule, table, submissions)
+    checks = list(iterate_results(directories, results.CheckResult))
+    check_counts = Counter(_sum_by_key(check.counts for check in checks))
+    violations = [violation for check in checks for violation in check.violations]
+    reply_count = sum(submission.request_count for submission in submissions) + sum(
+        part.outcomes.count(outcome)
+        for part in samples
+        for outcome in (results.Outcome.CERTIFIED, results.Outcome.REFUSED)
+    )
+    checked_count = sum(
+        check_counts[name] for name in ("verified_answers", "verified_refusals", "wrong_replies")
+    )
+    if checked_count < reply_count:
+        violations.append(f"only {checked_count} of {reply_count} replies have been checked")
+    certificate_bytes = check_counts.pop("certificate_bytes", 0)
+    faults = iterate_results(directories, results.FaultCounts)
+    return Report(
+        phases=phases,
+        bulk=[
+            BulkReport(
+                request_count=bulk.request_count,
+                certified_count=bulk.certified_count,
+                duration_s=bulk.duration_s,
+                interactive=table.summarise_window(bulk.start_s, bulk.start_s + bulk.duration_s),
+            )
+            for bulk in submissions
+        ],
+        overload=_build_overload_report(phases, table),
+        retry_count=sum(part.retry_count for part in samples),
+        nodes=_build_node_report(list(iterate_results(directories, results.NodeCensus))),
+        fault_counts=_sum_by_key(part.counts for part in faults),
+        mean_certificate_size_bytes=certificate_bytes / max(check_counts["verified_answers"], 1),
+        check_counts=dict(check_counts),
+        unevicted_offenders=[name for check in checks for name in check.unevicted_names],
+        violations=violations,
+    )
+
+
+def _sum_by_key(mappings: Iterable[Mapping[str, Number]]) -> dict[str, Number]:
+    totals: dict[str, Number] = {}
+    for mapping in mappings:
+        for key, value in mapping.items():
+            totals[key] = totals.get(key, 0) + value
+    return totals
+
+
+def _compute_cores(
+    series: Iterable[list[dict[str, float]]], phase_index: int, duration_s: float
+) -> dict[str, float]:
+    """Return the mean cores used in one phase, from each machine's cumulative CPU times."""
+    return _sum_by_key(
+        {
+            key: (time_s - snapshots[phase_index].get(key, 0)) / duration_s
+            for key, time_s in sorted(snapshots[phase_index + 1].items())
+        }
+        for snapshots in series
+    )
+
+
+def _build_phase_reports(
+    directories: Sequence[Path],
+    schedule: Schedule,
+    table: SampleTable,
+    submissions: Sequence[results.BulkResult],
+) -> list[PhaseReport]:
+    usages = list(iterate_results(directories, results.MachineUsage))
+    # Every load machine records the same gateways.
+    counters = next(iterate_results(directories, results.GatewayCounters), None)
+    if any(len(usage.role_cpu_s) != len(schedule.phases) + 1 for usage in usages):
+        raise BenchError("the faults and the load ran with different numbers of phases")
+    reports = []
+    for index, (phase, start_s, end_s) in enumerate(schedule.iterate_phases()):
+        if not phase.is_timed:
+            continue
+        requests = table.summarise_window(start_s, end_s)
+        answer_count = requests.outcome_counts["certified"] + sum(
+            bulk.certified_count * min((end_s - bulk.start_s) / bulk.duration_s, 1)
+            for bulk in submissions
+        )
+        cores = _compute_cores((usage.role_cpu_s for usage in usages), index, phase.duration_s)
+        if cores:
+            cores["network"] = sum(cores.values()) - cores[BENCH_ROLE]
+        totals = sum_phase_counters(counters, index) if counters else {}
+        report = PhaseReport(
+            name=phase.name,
+            requests=requests,
+            timeline=table.build_timeline(start_s, end_s),
+            batches=_build_batch_statistics(totals, phase.duration_s) if totals else None,
+            cpu_ms_per_answer={
+                role: 1000 * core_count * phase.duration_s / max(answer_count, 1)
+                for role, core_count in cores.items()
+            },
+            role_cores=cores,
+            machine_cores=_compute_cores(
+                (usage.machine_cpu_s for usage in usages), index, phase.duration_s
+            ),
+        )
+        reports.append(report)
+    return reports
+
+
+def _build_batch_statistics(totals: Mapping[str, float], duration_s: float) -> BatchStatistics:
+    return BatchStatistics(
+        batches_per_second=totals["batches"] / duration_s,
+        batch_size=totals["requests"] / totals["batches"],
+        commits_per_batch=totals["commits"] / totals["batches"],
+        asked_per_segment=totals["asked"] / totals["segments"],
+        signers_per_segment=totals["signers"] / totals["segments"],
+        stage_latency_ms={
+            name.removeprefix(STAGE_PREFIX): total_ms / totals["requests"]
+            for name, total_ms in totals.items()
+            if name.startswith(STAGE_PREFIX)
+        },
+    )
+
+
+def _build_overload_report(phases: list[PhaseReport], table: SampleTable) -> OverloadReport | None:
+    if tuple(phase.name for phase in phases) != OVERLOAD_PHASE_NAMES:
+        return None
+    baseline, overload, recovery = (phase.requests for phase in phases)
+    return OverloadReport(
+        goodput_ratio=overload.certified_per_minute / (baseline.certified_per_minute or math.inf),
+        recovery_s=table.measure_recovery_s(
+            recovery.start_s, recovery.start_s + recovery.duration_s
+        ),
+    )
+
+
+def _build_node_report(censuses: Sequence[results.NodeCensus]) -> NodeReport | None:
+    nodes = [node for census in censuses for node in census.nodes]
+    if not nodes:
+        return None
+    vote_counts = [
+        node.vote_count for node in nodes if node.vote_count is not None and not node.strategy
+    ] or [0]
+    pss_sizes_bytes = [size for census in censuses for size in census.pss_sizes_bytes] or [0]
+    suspended_counts = Counter(bool(node.strategy) for node in nodes if node.was_suspended)
+    return NodeReport(
+        start_duration_s=censuses[0].start_duration_s,
+        mean_pss_mib=fmean(pss_sizes_bytes) / 2**20,
+        honest_suspended_count=suspended_counts[False],
+        dishonest_suspended_count=suspended_counts[True],
+        min_vote_count=min(vote_counts),
+        mean_vote_count=fmean(vote_counts),
+        max_vote_count=max(vote_counts),
+        vote_count_deviation=pstdev(vote_counts),
+    )

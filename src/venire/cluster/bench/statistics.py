@@ -1,0 +1,86 @@
+"""Rates and latencies of merged samples. A request that is not certified has infinite latency."""
+
+import math
+from collections.abc import Sequence
+from fractions import Fraction
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import ArrayLike
+
+from venire.cluster.bench.results import Outcome, Samples
+
+# The p99 up to which a rate counts as sustained.
+LATENCY_TARGET_MS: Final = 1000
+
+
+class Percentiles(Struct, frozen=True):
+    """JSON has no infinity, so there an infinite value is null."""
+
+    p50: float
+    p99: float
+    p99_9: float
+    max: float
+
+
+class WindowStatistics(Struct, frozen=True, kw_only=True):
+    """The requests that were scheduled in one interval, whenever they ended."""
+
+    start_s: float
+    duration_s: float
+    request_count: int
+    outcome_counts: dict[str, int]
+    certified_share: float
+    offered_per_minute: float
+    certified_per_minute: float
+    latency_ms: Percentiles
+    generator_lag_ms: Percentiles
+
+
+def compute_percentiles(values: ArrayLike) -> Percentiles:
+    """Return nearest-rank percentiles, which are defined for infinite values, or zeros if empty."""
+    ordered = np.sort(values) if np.size(values) else np.zeros(1)
+    ranks = (math.ceil(Fraction(len(ordered) * share, 1000)) for share in (500, 990, 999, 1000))
+    return Percentiles(*(float(ordered[rank - 1]) for rank in ranks))
+
+
+class SampleTable:
+    def __init__(self, parts: Sequence[Samples]) -> None:
+        offsets_s = np.concatenate([part.offsets_s for part in parts])
+        order = np.argsort(offsets_s)
+        self._offsets_s = offsets_s[order]
+        self._outcomes = np.frombuffer(b"".join(part.outcomes for part in parts), np.uint8)[order]
+        self._lags_ms = 1000 * np.concatenate([part.lags_s for part in parts])[order]
+        self._latencies_ms = 1000 * np.concatenate([part.latencies_s for part in parts])[order]
+        self._latencies_ms[self._outcomes != Outcome.CERTIFIED] = math.inf
+
+    def summarise_window(self, start_s: float, end_s: float) -> WindowStatistics:
+        rows = slice(*np.searchsorted(self._offsets_s, [start_s, end_s]))
+        counts = np.bincount(self._outcomes[rows], minlength=len(Outcome)).tolist()
+        request_count, duration_s = sum(counts), end_s - start_s
+        return WindowStatistics(
+            start_s=start_s,
+            duration_s=duration_s,
+            request_count=request_count,
+            outcome_counts={outcome.name.lower(): counts[outcome] for outcome in Outcome},
+            certified_share=counts[Outcome.CERTIFIED] / max(request_count, 1),
+            offered_per_minute=60 * request_count / duration_s,
+            certified_per_minute=60 * counts[Outcome.CERTIFIED] / duration_s,
+            latency_ms=compute_percentiles(self._latencies_ms[rows]),
+            generator_lag_ms=compute_percentiles(self._lags_ms[rows]),
+        )
+
+    def build_timeline(self, start_s: float, end_s: float) -> list[WindowStatistics]:
+        return [
+            self.summarise_window(start_s + second, min(start_s + second + 1, end_s))
+            for second in range(math.ceil(end_s - start_s))
+        ]
+
+    def measure_recovery_s(self, start_s: float, end_s: float) -> float:
+        """Return the time from `start_s` after which every second meets the latency target."""
+        timeline = self.build_timeline(start_s, end_s)
+        second_count = len(timeline)
+        while second_count and timeline[second_count - 1].latency_ms.p99 <= LATENCY_TARGET_MS:
+            second_count -= 1
+        return math.inf if second_count == len(timeline) else second_count

@@ -1,0 +1,79 @@
+"""CPU time by role on this machine. It uses Linux's per-process CPU clocks."""
+
+import os
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from threading import Event
+from typing import Final
+
+import psutil
+
+from venire.cluster.bench.results import MachineUsage
+from venire.cluster.bench.schedule import Schedule
+from venire.cluster.processes import ProcessStatus
+
+# The benchmark's own processes, which are not a cost of the network.
+BENCH_ROLE: Final = "bench"
+# A process that exits is counted up to its last sample.
+_SAMPLE_INTERVAL_S: Final = 0.5
+
+
+def _read_cpu_time_s(pid: int) -> float:
+    """Read the clock of `clock_getcpuclockid`, which is exact and far cheaper than /proc."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+class CpuMonitor:
+    def __init__(self, processes: Iterable[ProcessStatus]) -> None:
+        self._roles = {os.getpid(): BENCH_ROLE}
+        for process in processes:
+            self.add_process(process)
+        self._cpu_times_s: dict[int, float] = {}
+        self._totals_s: dict[str, float] = defaultdict(float)
+
+    def add_process(self, process: ProcessStatus) -> None:
+        if process.pid is not None:
+            self._roles[process.pid] = process.role
+
+    def run(self, schedule: Schedule, stop: Event) -> MachineUsage:
+        usage = MachineUsage(role_cpu_s=[], machine_cpu_s=[])
+        stop.wait(schedule.measure_delay(-_SAMPLE_INTERVAL_S))
+        self._add_children()
+        for boundary_s in schedule.list_boundaries():
+            while (delay_s := schedule.measure_delay(boundary_s)) > _SAMPLE_INTERVAL_S:
+                if stop.wait(_SAMPLE_INTERVAL_S):
+                    return usage
+                self._sample_processes()
+            stop.wait(delay_s)
+            self._sample_processes()
+            usage.role_cpu_s.append(dict(self._totals_s))
+            usage.machine_cpu_s.append(_read_machine_times_s())
+        return usage
+
+    def _add_children(self) -> None:
+        parent_roles = self._roles.copy()
+        for child in psutil.process_iter(["ppid", "name"]):
+            if role := parent_roles.get(child.info["ppid"]):
+                child_role = role if role == BENCH_ROLE else f"{role}/{child.info['name']}"
+                self._roles.setdefault(child.pid, child_role)
+
+    def _sample_processes(self) -> None:
+        for pid, role in self._roles.copy().items():
+            previous_s = self._cpu_times_s.pop(pid, 0.0)
+            try:
+                self._cpu_times_s[pid] = _read_cpu_time_s(pid)
+            except OSError:
+                del self._roles[pid]
+            else:
+                self._totals_s[role] += self._cpu_times_s[pid] - previous_s
+
+
+def _read_machine_times_s() -> dict[str, float]:
+    times = psutil.cpu_times()
+    return {
+        "user": times.user + times.nice,
+        "system": times.system + times.irq + times.softirq,
+        "idle": times.idle + times.iowait,
+        "steal": times.steal,
+    }
