@@ -7,28 +7,67 @@ from typing import TextIO
 import click
 
 from venire.cli._client_options import EXISTING_FILE
+from venire.cli._review_options import add_min_confidence_option
 
 
 @click.command()
-@click.argument("answers_file", metavar="ANSWERS", type=click.File(encoding="utf-8-sig"))
+@click.argument("answers_file", metavar="ANSWERS|BUNDLE", type=click.File(encoding="utf-8-sig"))
 @click.option(
     "--log",
     "log_directory",
-    required=True,
     type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help="Output directory of `venire export`.",
+    help="Output directory of `venire export`. Required for answers; a bundle needs none.",
 )
 @click.option("--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file.")
 @click.option(
     "--tenant", "tenant_id", type=bytes.fromhex, metavar="HEX", help="Reject any other tenant ID."
 )
+@click.option(
+    "--document",
+    "document_path",
+    type=EXISTING_FILE,
+    help="Also compare a bundle's hash and clauses with this original file.",
+)
+@click.option(
+    "--write-report",
+    "report_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Rebuild a verified bundle's HTML report and CSV in this directory.",
+)
+@add_min_confidence_option
 def command(
-    answers_file: TextIO, log_directory: Path, genesis_path: Path, tenant_id: bytes | None
+    answers_file: TextIO,
+    log_directory: Path | None,
+    genesis_path: Path,
+    tenant_id: bytes | None,
+    document_path: Path | None,
+    report_directory: Path | None,
+    min_confidence: float,
 ) -> None:
-    """Verify the answers and refusals in a .json or .jsonl file, without the network.
+    """Verify a .json or .jsonl file of answers and refusals, or a review bundle, offline.
 
     The exit status is 0 only if the file holds at least one reply and all of them verify.
     """
+    if log_directory is None:
+        from venire.cli._verify_bundle import verify_bundle_file
+
+        verify_bundle_file(
+            Path(answers_file.name),
+            genesis_path=genesis_path,
+            tenant_id=tenant_id,
+            document_path=document_path,
+            report_directory=report_directory,
+            min_confidence=min_confidence,
+        )
+    elif document_path or report_directory:
+        raise click.UsageError("--document and --write-report are for a bundle: omit --log.")
+    else:
+        _verify_answers(answers_file, log_directory, genesis_path, tenant_id)
+
+
+def _verify_answers(
+    answers_file: TextIO, log_directory: Path, genesis_path: Path, tenant_id: bytes | None
+) -> None:
     from venire.client.public_log import load_verifier
     from venire.client.reply_files import convert_reply, iterate_documents
     from venire.protocol.errors import VerificationError

@@ -71,6 +71,10 @@ class Policies(Struct, frozen=True, kw_only=True):
 
     latest: Policy
     in_force: Policy
+    # What a change must respect: pending requests by model ID in hex, and the highest
+    # `pruned_round` that would delete none of their texts.
+    model_pending_counts: dict[str, int]
+    prunable_round: Uint
 
 
 class EvictionProof(Struct, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """What a route handler receives, and how it decodes input and encodes output."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from contextlib import aclosing
 from typing import Final, NamedTuple, TypeVar
 
@@ -30,15 +30,6 @@ class Call(NamedTuple):
     path_arguments: tuple[str, ...]  # Still percent-encoded.
     body: bytes
 
-    def parse_integer(self, name: str, *, default: int, minimum: int = 0, maximum: int) -> int:
-        """Return the query parameter `name`."""
-        text = self.request.query.get(name)
-        if text is None:
-            return default
-        if text.isdecimal() and len(text) < 20 and minimum <= int(text) <= maximum:
-            return int(text)
-        raise InvalidRequestError(f"{name} must be an integer between {minimum} and {maximum}")
-
 
 class Route(NamedTuple):
     """A route and its description, from which the OpenAPI document is generated."""
@@ -57,6 +48,18 @@ class Route(NamedTuple):
     # Integer query parameters, as (name, description).
     parameters: tuple[tuple[str, str], ...] = ()
     statuses: tuple[int, ...] = (200,)
+
+
+def parse_integer(
+    fields: Mapping[str, str], name: str, *, default: int, minimum: int = 0, maximum: int
+) -> int:
+    """Return the query parameter or header `name`."""
+    text = fields.get(name)
+    if text is None:
+        return default
+    if text.isdecimal() and len(text) < 20 and minimum <= int(text) <= maximum:
+        return int(text)
+    raise InvalidRequestError(f"{name} must be an integer between {minimum} and {maximum}")
 
 
 def decode_body(decoder: msgspec.json.Decoder[Body], body: bytes) -> Body:

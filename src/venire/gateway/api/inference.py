@@ -23,7 +23,7 @@ from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, MAX_TEX
 # A JSON escape takes up to 6 bytes for each byte of text.
 MAX_SUBMISSION_SIZE_BYTES: Final = 6 * MAX_TEXT_SIZE_BYTES + 4096
 # Items that a bulk call admits or encodes before it yields to the loop: about 1 ms of work.
-_BULK_SLICE_SIZE: Final = 24
+BULK_SLICE_SIZE: Final = 24
 _BULK_ITEM_MEMORY_BYTES: Final = 4096
 
 _SUBMISSION_DECODER: Final = msgspec.json.Decoder(Submission)
@@ -97,7 +97,9 @@ class InferenceRoutes:
         except UnicodeError:
             raise InvalidRequestError("request_id must be percent-encoded UTF-8") from None
         api.check_request_id(request_id)
-        wait_ms = call.parse_integer("wait_ms", default=0, maximum=MAX_DEADLINE_MS)
+        wait_ms = calls.parse_integer(
+            call.request.query, "wait_ms", default=0, maximum=MAX_DEADLINE_MS
+        )
         call.account.read_limit.consume_token()
         reply = await self._requests.read_reply(call.account.tenant_id, request_id, wait_ms=wait_ms)
         return _build_reply_response(reply)
@@ -117,11 +119,11 @@ class InferenceRoutes:
                 task = asyncio.create_task(self._submit_item(call, index, submission, wait_ms))
                 task.add_done_callback(finished.put_nowait)
                 unsent.add(task)
-                if len(unsent) % _BULK_SLICE_SIZE == 0:
+                if len(unsent) % BULK_SLICE_SIZE == 0:
                     await asyncio.sleep(0)
             while unsent:
                 tasks = [await finished.get()]
-                while len(tasks) < _BULK_SLICE_SIZE and not finished.empty():
+                while len(tasks) < BULK_SLICE_SIZE and not finished.empty():
                     tasks.append(finished.get_nowait())
                 unsent.difference_update(tasks)
                 yield b"".join([calls.encode_line(task.result()) for task in tasks])

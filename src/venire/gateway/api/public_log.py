@@ -2,7 +2,10 @@
 
 import asyncio
 import time
+from bisect import bisect_left
+from collections import Counter
 from collections.abc import AsyncGenerator, Callable
+from operator import attrgetter
 from typing import Final
 
 from aiohttp import web
@@ -94,11 +97,25 @@ class PublicLogRoutes:
         return calls.build_json_response(head)
 
     async def _get_policies(self, call: Call) -> web.Response:
-        membership = self._ledger.membership
+        membership, pending = self._ledger.membership, self._ledger.tables.pending.rows
         async with call.cpu_budget.acquire_slice():
-            return calls.build_json_response(
-                Policies(latest=membership.get_latest_policy(), in_force=membership.epoch.policy)
+            counts = Counter(map(attrgetter("model_id"), pending.values()))
+            policies = Policies(
+                latest=membership.get_latest_policy(),
+                in_force=membership.epoch.policy,
+                model_pending_counts={model_id.hex(): count for model_id, count in counts.items()},
+                prunable_round=self._find_prunable_round(),
             )
+            return calls.build_json_response(policies)
+
+    def _find_prunable_round(self) -> int:
+        tables, header = self._ledger.tables, self._follower.signed_header
+        positions = map(attrgetter("accept_position"), tables.pending.rows.values())
+        return bisect_left(
+            range(1, header.round + 1),
+            min(positions, default=header.log_position + 1),
+            key=lambda number: tables.rounds[number].header.log_position,
+        )
 
     async def _list_rounds(self, call: Call) -> web.StreamResponse:
         available = range(1, self._follower.signed_header.round + 1)
@@ -124,8 +141,12 @@ async def _stream_page(
     call: Call, available: range, read_record: Callable[[int], object]
 ) -> web.StreamResponse:
     start = available.start
-    first = call.parse_integer("first", default=start, minimum=start, maximum=2**53)
-    count = call.parse_integer("count", default=MAX_LOG_PAGE_SIZE, maximum=MAX_LOG_PAGE_SIZE)
+    first = calls.parse_integer(
+        call.request.query, "first", default=start, minimum=start, maximum=2**53
+    )
+    count = calls.parse_integer(
+        call.request.query, "count", default=MAX_LOG_PAGE_SIZE, maximum=MAX_LOG_PAGE_SIZE
+    )
     stop = min(first + count, available.stop)
 
     async def generate_chunks() -> AsyncGenerator[bytes, None]:

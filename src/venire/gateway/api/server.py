@@ -7,9 +7,12 @@ from typing import Final
 from venire.config import ConfigError
 from venire.gateway.api.authentication import Authenticator
 from venire.gateway.api.connections import HttpServer
+from venire.gateway.api.dashboard import create_dashboard_route
 from venire.gateway.api.https import HttpsContext
 from venire.gateway.api.inference import InferenceRoutes
 from venire.gateway.api.monitoring import MonitoringRoutes
+from venire.gateway.api.open_inference import OpenInferenceRoutes
+from venire.gateway.api.openapi import create_openapi_route
 from venire.gateway.api.operator_entries import OperatorRoutes
 from venire.gateway.api.public_log import PublicLogRoutes
 from venire.gateway.api.router import Router
@@ -31,12 +34,14 @@ async def serve_api(gateway: Gateway) -> None:
     public_log = PublicLogRoutes(gateway.follower)
     routes = [
         *InferenceRoutes(gateway.requests, statistics.response_counts).list_routes(),
+        *OpenInferenceRoutes(gateway.requests).list_routes(),
         *public_log.list_routes(),
         *OperatorRoutes(gateway.follower).list_routes(),
         *MonitoringRoutes(gateway, statistics).list_routes(),
+        create_dashboard_route(),
     ]
     router = Router(
-        routes,
+        [*routes, create_openapi_route(routes)],
         authenticator,
         statistics.response_counts,
         is_busy=lambda: bool(gateway.dispatcher.scheduler.requests),

@@ -1,0 +1,129 @@
+"""The bodies of the Open Inference Protocol v2, with its binary tensor extension."""
+
+import math
+import struct
+from collections.abc import Sequence
+from typing import Annotated, Final, Literal, TypeAlias, get_args
+
+import msgspec
+from msgspec import Meta, Struct
+
+from venire.gateway.api.calls import decode_body
+from venire.protocol.api import MAX_BULK_REQUEST_COUNT, InvalidRequestError
+
+OutputName: TypeAlias = Literal["label", "logits", "reply"]
+
+_Dimension: TypeAlias = Annotated[int, Meta(ge=1, le=MAX_BULK_REQUEST_COUNT)]
+
+
+class TensorParameters(Struct, frozen=True, omit_defaults=True):
+    binary_data_size: Annotated[int, Meta(ge=0)] | None = None
+    binary_data: bool | None = None
+
+
+class InputTensor(Struct, frozen=True):
+    name: Literal["text", "request_id"]
+    datatype: Literal["BYTES"]
+    shape: Annotated[list[_Dimension], Meta(max_length=2)]
+    data: list[str | list[str]] = []
+    parameters: TensorParameters = TensorParameters()
+
+
+class RequestedOutput(Struct, frozen=True):
+    name: OutputName
+    parameters: TensorParameters = TensorParameters()
+
+
+class InferenceParameters(Struct, frozen=True):
+    binary_data_output: bool = False
+    deadline_ms: int | None = None
+
+
+class InferenceRequest(Struct, frozen=True):
+    inputs: Annotated[list[InputTensor], Meta(max_length=2)]
+    id: str = ""
+    outputs: Annotated[list[RequestedOutput], Meta(max_length=3)] = []
+    parameters: InferenceParameters = InferenceParameters()
+
+    def select_outputs(self) -> dict[str, bool]:
+        """Return whether each output that the client asks for is binary."""
+        default = self.parameters.binary_data_output
+        choices = {output.name: output.parameters.binary_data for output in self.outputs}
+        return {
+            name: default if is_binary is None else is_binary
+            for name, is_binary in (choices or dict.fromkeys(get_args(OutputName))).items()
+        }
+
+
+class Tensor(Struct, omit_defaults=True):
+    name: str
+    datatype: Literal["BYTES", "INT32"]
+    shape: list[int]
+    data: Sequence[str | int] | None = None
+    parameters: TensorParameters | None = None
+
+    def take_binary_data(self) -> bytes:
+        """Replace `data` by the size of its binary encoding, and return that encoding."""
+        elements, self.data = self.data or (), None
+        if self.datatype == "INT32":
+            data = struct.pack(f"<{len(elements)}i", *elements)
+        else:
+            strings = [str(element).encode() for element in elements]
+            data = b"".join([len(string).to_bytes(4, "little") + string for string in strings])
+        self.parameters = TensorParameters(binary_data_size=len(data))
+        return data
+
+
+class InferenceResponse(Struct):
+    model_name: str
+    id: str
+    outputs: list[Tensor]
+
+
+_REQUEST_DECODER: Final = msgspec.json.Decoder(InferenceRequest)
+
+
+def decode_inference_request(
+    body: bytes, json_size_bytes: int
+) -> tuple[InferenceRequest, dict[str, list[str]]]:
+    """Return the request, and the flattened elements of each input by name."""
+    request = decode_body(_REQUEST_DECODER, body[:json_size_bytes])
+    inputs: dict[str, list[str]] = {}
+    offset = json_size_bytes
+    for tensor in request.inputs:
+        if (size_bytes := tensor.parameters.binary_data_size) is not None:
+            elements = _decode_strings(body[offset : offset + size_bytes])
+            offset += size_bytes
+        else:
+            elements = []
+            for row in tensor.data[: MAX_BULK_REQUEST_COUNT + 1]:
+                elements += [row] if isinstance(row, str) else row
+        if not len(elements) == math.prod(tensor.shape) <= MAX_BULK_REQUEST_COUNT:
+            raise InvalidRequestError(
+                f"input {tensor.name!r} must have as many elements as its shape {tensor.shape}, "
+                f"and at most {MAX_BULK_REQUEST_COUNT}"
+            )
+        inputs[tensor.name] = elements
+    if offset != len(body):
+        raise InvalidRequestError("binary_data_size does not match the length of the body")
+    if "text" not in inputs or len(inputs) != len(request.inputs):
+        raise InvalidRequestError("exactly one input must have the name 'text'")
+    if len(set(map(len, inputs.values()))) != 1:
+        raise InvalidRequestError("the inputs 'text' and 'request_id' differ in length")
+    return request, inputs
+
+
+def _decode_strings(data: bytes) -> list[str]:
+    """Each element follows its 4-byte little-endian length."""
+    elements: list[str] = []
+    offset = 0
+    while offset < len(data) and len(elements) <= MAX_BULK_REQUEST_COUNT:
+        start = offset + 4
+        offset = start + int.from_bytes(data[offset:start], "little")
+        if offset > len(data):
+            raise InvalidRequestError(f"binary element {len(elements)} is truncated")
+        try:
+            elements.append(data[start:offset].decode())
+        except UnicodeError:
+            raise InvalidRequestError(f"binary element {len(elements)} is not UTF-8") from None
+    return elements
