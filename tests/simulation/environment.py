@@ -1,0 +1,121 @@
+"""Every point at which the simulator replaces a dependency of the production code."""
+
+import asyncio
+import random
+import time
+from contextlib import ExitStack, contextmanager
+from functools import lru_cache
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import venire.cluster.dishonest.strategies
+import venire.gateway.main
+import venire.signer.main  # noqa: F401 (`substitute` reaches only imported modules)
+from tests.simulation.loop import CURRENT_PROCESS
+from tests.simulation.storage import LogConnection
+from tests.support.fakes import FakeEngine, use_fake_curve
+from tests.support.substitution import substitute
+from venire.gateway.api.server import serve_api
+from venire.ledger.rocks import RocksStore
+from venire.log.connect import open_log
+from venire.model.weights import decode_model
+from venire.node.engines import load_shipped_engine
+from venire.protocol import ed25519
+from venire.replica.processes import ProcessPool, fork_child
+from venire.runtime import tune_garbage_collector
+from venire.service import run_service
+from venire.transport import tls
+
+
+class _ProcessRandom:
+    def __getattr__(self, name):
+        return getattr(CURRENT_PROCESS.get().random, name)
+
+
+class _Pool:
+    """Runs each job after a random delay, so that jobs complete out of order."""
+
+    def __init__(self, *arguments, **options):
+        self._process = CURRENT_PROCESS.get()
+
+    async def run(self):
+        await _wait_forever()
+
+    def submit(self, function, *arguments):
+        def run_job():
+            if not future.done():
+                future.set_result(function(*arguments))
+
+        future = self._process.loop.create_future()
+        self._process.loop.call_later(self._process.random.expovariate(1 / 0.002), run_job)
+        return future
+
+    def broadcast(self, function, *arguments):
+        function(*arguments)
+
+
+async def _wait_forever(*arguments):
+    await asyncio.Event().wait()
+
+
+def _fork_child(serve, **options):
+    """A child shares the simulated process of its parent, so both pause and crash together."""
+    process = CURRENT_PROCESS.get()
+    parent_end, child_end = process.loop.create_endpoints(process, process)
+    serve(child_end)
+    return parent_end
+
+
+def _do_nothing(*arguments, **options):
+    return None
+
+
+@contextmanager
+def simulate_environment(cluster, *, is_real):
+    """Yield the nodes' engine. `is_real` keeps BLS12-381 and the shipped model."""
+    engine = load_shipped_engine()[1] if is_real else FakeEngine()
+
+    async def publish_gateway(gateway):
+        cluster.gateways[CURRENT_PROCESS.get()] = gateway
+        await _wait_forever()
+
+    def connect_log(config, tls_files):
+        process = CURRENT_PROCESS.get()
+        return LogConnection(cluster.log, process, timeout_s=config.operation_timeout_s)
+
+    clocks = SimpleNamespace(
+        monotonic=cluster.loop.time,
+        perf_counter=cluster.loop.time,
+        time=lambda: CURRENT_PROCESS.get().read_wall_clock_s(),
+        thread_time=lambda: cluster.cpu_time_s,
+    )
+    with ExitStack() as stack:
+        if not is_real:
+            stack.enter_context(use_fake_curve())
+        stack.enter_context(
+            patch.object(
+                random.SystemRandom, "randbytes", lambda _, size: _ProcessRandom().randbytes(size)
+            )
+        )
+        stack.enter_context(
+            substitute(
+                (time, clocks),
+                (random, _ProcessRandom()),
+                (random.Random, lambda: CURRENT_PROCESS.get().random),
+                (run_service, lambda main, **options: CURRENT_PROCESS.get().start_service(main)),
+                (tune_garbage_collector, _do_nothing),
+                (fork_child, _fork_child),
+                (ProcessPool, _Pool),
+                (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
+                (open_log, connect_log),
+                (serve_api, publish_gateway),
+                (tls.create_server_context, _do_nothing),
+                (tls.create_client_context, _do_nothing),
+                (tls.create_anonymous_client_context, _do_nothing),
+                (tls.reload_certificates, _wait_forever),
+                (ed25519.verify_signature, lru_cache(1024)(ed25519.verify_signature)),
+                (load_shipped_engine, lambda: (engine.model.model_id, engine)),
+                (decode_model, lambda data: engine.model),
+            )
+        )
+        yield engine
