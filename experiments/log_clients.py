@@ -5,7 +5,6 @@ python -m experiments.log_clients grpc-aio|follower|watch-only [benchmark option
 
 import asyncio
 import contextlib
-import math
 import sys
 from types import SimpleNamespace
 
@@ -13,7 +12,7 @@ import grpc
 
 from benchmarks.log import main
 from venire.log.client import LOG_IDENTITY
-from venire.log.etcd import channel, client, router
+from venire.log.etcd import channel, client, router, subscription
 
 
 def open_grpc_aio_log(config, tls):
@@ -67,14 +66,32 @@ def open_follower_log(config, tls):
     return client.EtcdLog(config, tls)
 
 
+def use_historical_watches():
+    """Subscribers watch from their next revision and leave the catch-up to etcd."""
+
+    async def read_records(self):
+        async with self._open_watch(start_revision=self._next_revision) as stream:
+            async for response in stream:
+                for event in response.events:
+                    self._add_record(event.kv)
+                await self._buffer.wait_for_space()
+
+    subscription.Subscription._read_records = read_records
+
+
+def open_watch_only_log(config, tls):
+    use_historical_watches()
+    return client.EtcdLog(config, tls)
+
+
 if __name__ == "__main__":
     design = sys.argv.pop(1)
     if design == "watch-only":
         # The subscriber of `--fault catch-up` runs in this process.
-        client.MAX_WATCH_LAG_REVISIONS = math.inf
+        use_historical_watches()
     factories = {
         "grpc-aio": open_grpc_aio_log,
         "follower": open_follower_log,
-        "watch-only": client.EtcdLog,
+        "watch-only": open_watch_only_log,
     }
     main(obj=factories[design])

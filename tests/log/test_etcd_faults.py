@@ -12,6 +12,7 @@ from venire.log.client import LOG_IDENTITY
 from venire.log.etcd.channel import messages
 from venire.log.etcd.command import build_command, build_environment
 from venire.log.etcd.install import find_or_install_etcd
+from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogUnavailableError
 from venire.transport.dialing import parse_address
 from venire.transport.tls import create_client_context
@@ -41,6 +42,14 @@ async def test_leader_pause_and_crash_lose_and_repeat_nothing(cluster):
         cluster.signal_members(signal.SIGCONT, leader_index)
         await cluster.wait_for_voters(leader_index)
         cluster.kill_members(await cluster.find_leader())
+
+
+async def test_read_through_raft_adds_no_revision(cluster):
+    await cluster.log.append(b"first")
+    read = messages.RangeRequest(key=RECORD_KEY)
+    expected = await cluster.call_member(0, read)
+    assert (await cluster.log._read_through_raft(read)).kvs == expected.kvs
+    assert (await cluster.call_member(0, read)).header.revision == expected.header.revision
 
 
 async def test_majority_with_intact_disks_restarts_without_the_rest(cluster):
@@ -117,8 +126,8 @@ async def test_only_log_certificates_are_accepted_on_the_peer_port(cluster):
             )
             with contextlib.closing(writer):
                 writer.write(b"GET /version HTTP/1.0\r\n\r\n")
-                return await reader.read()
+                return await reader.readline()
         return b""
 
-    assert b"etcdserver" in await request_version(cluster.configs[1].tls)
+    assert b"200 OK" in await request_version(cluster.configs[1].tls)
     assert await request_version(cluster.client_tls) == b""

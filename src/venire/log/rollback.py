@@ -44,11 +44,14 @@ class RollbackDetector:
 
     def __init__(self, config: LogMemberConfig, *, database_name: str) -> None:
         self.database_path = config.data_directory / database_name
-        self._marker_path = config.data_directory / "marker"
+        self._marker_path = self.database_path.with_name("marker")
         # The data directory's stamp is written first, so a crash never leaves it behind the other.
-        self._stamp_paths = (config.data_directory / "stamp", config.state_directory / "log-stamp")
+        self._stamp_paths = (
+            self.database_path.with_name("stamp"),
+            config.state_directory / "log-stamp",
+        )
         self._stamp_descriptors: list[int] = []
-        for directory in (config.data_directory, config.state_directory):
+        for directory in (config.data_directory, self.database_path.parent, config.state_directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             sync_directory(directory.parent)
         _acquire_lock(config)

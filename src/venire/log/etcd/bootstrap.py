@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 _EXCHANGE_TIMEOUT_S: Final = 5.0
 _RETRY_INTERVAL_S: Final = 0.5
+_START_INTERVAL_S: Final = 0.15
 
 
 async def wait_for_new_peers(config: LogMemberConfig) -> None:
@@ -88,3 +89,6 @@ async def wait_for_new_peers(config: LogMemberConfig) -> None:
         server.close()
         for task in tasks:
             task.cancel()
+    # A new etcd queries each peer before it answers queries itself, so members that start at the
+    # same time wait 1 s for each other.
+    await asyncio.sleep(_START_INTERVAL_S * config.members.index(config.get_own_peer()))

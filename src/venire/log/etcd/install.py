@@ -13,8 +13,9 @@ from venire.log.interface import LogError
 
 logger = logging.getLogger(__name__)
 
-# The release series that the tests and the launcher's flags were checked against.
-ETCD_REQUIREMENT: Final = "etcd >=3.4.16,<3.5"
+# The lowest match is installed, because the tests run on 3.4. Early 3.5 releases can lose writes in
+# a crash, and later series remove flags that the launcher passes.
+ETCD_REQUIREMENT: Final = "etcd >=3.4.16,<3.5|>=3.5.7,<3.7"
 
 
 class EtcdInstallError(LogError):
@@ -28,6 +29,7 @@ def find_or_install_etcd() -> Path:
     cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "venire"
     cache_directory.mkdir(parents=True, exist_ok=True)
     prefix = cache_directory / "etcd"
+    executable_path = prefix / "bin" / "etcd"
     completion_path = prefix / "installed"
     with (cache_directory / "etcd.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -41,15 +43,19 @@ def find_or_install_etcd() -> Path:
                 raise EtcdInstallError(
                     f"etcd is not on PATH, and installing it from conda-forge failed: {error}"
                 ) from error
-            os.sync()
+            with executable_path.open("rb") as executable_file:
+                os.fsync(executable_file.fileno())
             completion_path.touch()
-    return prefix / "bin" / "etcd"
+    return executable_path
 
 
 async def _install_etcd(prefix: Path) -> None:
     import rattler
 
     records = await rattler.solve(
-        ["conda-forge"], [ETCD_REQUIREMENT], virtual_packages=rattler.VirtualPackage.detect()
+        ["conda-forge"],
+        [ETCD_REQUIREMENT],
+        strategy="lowest-direct",
+        virtual_packages=rattler.VirtualPackage.detect(),
     )
     await rattler.install(records, prefix, show_progress=False)

@@ -10,8 +10,8 @@ from typing import Any, Final
 
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
-from venire.log.etcd.client import RECORD_KEY
 from venire.log.etcd.command import build_command, build_environment, get_peer_url
+from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogError
 
 logger = logging.getLogger(__name__)
@@ -20,8 +20,8 @@ _POLL_INTERVAL_S: Final = 0.1
 _RETRY_INTERVAL_S: Final = 0.5
 # A learner exits if the membership changes while it starts. Repeated exits have a local cause.
 _MAX_LEARNER_START_COUNT: Final = 5
-# Runs its arguments and kills them when standard input closes, even if the launcher was killed.
-_SUPERVISOR_SCRIPT: Final = 'exec 3<&0; (read -r _ <&3; kill -KILL $$ 2>/dev/null) & exec "$@"'
+# Runs its arguments and kills them if standard input closes without a line: the launcher has died.
+_SUPERVISOR_SCRIPT: Final = 'exec 3<&0; (read -r _ <&3 || kill -KILL $$) & exec "$@"'
 
 
 async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
@@ -61,6 +61,9 @@ async def rejoin_cluster(executable: Path, config: LogMemberConfig) -> None:
                     return
                 await asyncio.sleep(_POLL_INTERVAL_S)
         finally:
+            assert learner.stdin is not None
+            if not learner.stdin.is_closing():
+                learner.stdin.write(b"\n")
             with contextlib.suppress(ProcessLookupError):
                 learner.terminate()
             await learner.wait()

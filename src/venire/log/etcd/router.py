@@ -17,11 +17,20 @@ from grpclib.exceptions import GRPCError
 
 from venire.log.config import LogClientConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, messages
+from venire.log.interface import LogError
 
 logger = logging.getLogger(__name__)
 
 # Without a sign of failure, probes only keep the connections open and find a recovered leader.
 _IDLE_PROBE_INTERVAL_S: Final = 1.0
+
+
+class RevisionRangeError(LogError):
+    """A revision has been compacted, or the member has not reached it."""
+
+
+class QuotaExceededError(LogError):
+    """The member's database is larger than its quota."""
 
 
 @dataclass(eq=False)
@@ -73,8 +82,11 @@ class Router:
             f"{member.channel.address}: {member.description}" for member in self._members
         )
 
-    async def call_cluster(self, request: Any) -> Any:
-        """Send an idempotent request until it succeeds. Only OUT_OF_RANGE is raised."""
+    async def call_cluster(self, request: Any, *, wait_for_space: bool = True) -> Any:
+        """Send an idempotent request until it succeeds.
+
+        Raises RevisionRangeError, and QuotaExceededError unless `wait_for_space` is set.
+        """
         backoff_s = self._probe_interval_s
         # A follower drops a proposal silently if its connection to the leader breaks.
         resend_timeout_s = 10 * self._config.attempt_timeout_s
@@ -90,7 +102,9 @@ class Router:
             except CALL_ERRORS as error:
                 if isinstance(error, GRPCError):
                     if error.status is Status.OUT_OF_RANGE:
-                        raise
+                        raise RevisionRangeError(error.message) from error
+                    if error.status is Status.RESOURCE_EXHAUSTED and not wait_for_space:
+                        raise QuotaExceededError(error.message) from error
                     self._last_rejection = (self._loop.time(), error.message or error.status.name)
                 self.request_probes()
                 await asyncio.wait((route_change,), timeout=backoff_s)

@@ -1,0 +1,151 @@
+"""A subscription to the etcd log: past revisions are read in pages, new ones are watched.
+
+etcd serves a watch that starts in the past from a loop that runs every 100 ms and decodes the whole
+backlog while it blocks writes. Watches therefore always start at the current revision.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator
+from typing import Any, Final
+
+from grpclib.client import Stream
+from grpclib.const import Cardinality
+
+from venire.log.buffer import LogContinuityError, RecordBuffer
+from venire.log.config import LogClientConfig
+from venire.log.etcd.channel import CALL_ERRORS, messages, start_call
+from venire.log.etcd.layout import RECORD_KEY, REVISION_OFFSET
+from venire.log.etcd.router import QuotaExceededError, RevisionRangeError, Router
+from venire.log.interface import LogRecord, LogTrimmedError
+
+logger = logging.getLogger(__name__)
+
+# A subscriber that is further behind than this has no watch and only reads pages.
+_MAX_WATCH_LAG_REVISIONS: Final = 512
+# A page holds at most this many times MAX_RECORD_SIZE_BYTES.
+_PAGE_REVISION_COUNT: Final = 64
+
+
+class Subscription:
+    def __init__(self, router: Router, buffer: RecordBuffer, config: LogClientConfig) -> None:
+        self._router = router
+        self._buffer = buffer
+        self._attempt_timeout_s = config.attempt_timeout_s
+        self._next_revision = buffer.end_position + 1 + REVISION_OFFSET
+
+    async def fill_buffer(self) -> None:
+        """Follow the router's selected member until cancelled, or raise LogTrimmedError."""
+        while True:
+            route_change = self._router.route_change
+            reader = start_call(self._read_records())
+            try:
+                await self._wait_for_reader(reader, route_change)
+            except (*CALL_ERRORS, LogContinuityError, RevisionRangeError) as error:
+                if isinstance(error, LogContinuityError):
+                    logger.warning("restarting the watch", extra={"error": error})
+                self._router.request_probes()
+                await asyncio.wait((route_change,), timeout=self._attempt_timeout_s)
+            finally:
+                reader.cancel()
+
+    async def _wait_for_reader(
+        self, reader: asyncio.Task[None], route_change: asyncio.Future[None]
+    ) -> None:
+        while not route_change.done():
+            previous_position = self._buffer.end_position
+            await asyncio.wait(
+                (reader, route_change),
+                timeout=1.5 * self._attempt_timeout_s,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if reader.done():
+                reader.result()
+                return
+            # The log is never idle for long, so silence suggests a paused or partitioned member.
+            if self._buffer.end_position == previous_position and not self._buffer.is_full:
+                self._router.request_probes()
+
+    async def _read_records(self) -> None:
+        """Catch up, then watch the selected member. Return if the watch falls behind."""
+        await self._buffer.wait_for_space()
+        while self._is_lagging(revision := await self._read_current_revision()):
+            await self._read_pages(revision)
+        async with self._open_watch(start_revision=0) as stream:
+            # The watch covers every revision after the one that is read here.
+            await self._read_pages(await self._read_current_revision())
+            while (response := await stream.recv_message()) is not None:
+                if response.canceled:
+                    break
+                for event in response.events:
+                    self._add_record(event.kv)
+                if self._is_lagging(response.header.revision) or self._buffer.is_full:
+                    await stream.cancel()
+                    return
+            raise ConnectionError("the member ended the watch")
+
+    async def _read_current_revision(self) -> int:
+        request = messages.RangeRequest(key=RECORD_KEY, count_only=True, serializable=True)
+        return int((await self._router.call_cluster(request)).header.revision)
+
+    async def _read_pages(self, last_revision: int) -> None:
+        while self._next_revision <= last_revision:
+            await self._buffer.wait_for_space()
+            revisions = range(self._next_revision, last_revision + 1)[:_PAGE_REVISION_COUNT]
+            try:
+                responses = await self._read_revisions(revisions)
+            except RevisionRangeError:
+                await self._raise_if_trimmed()
+                raise
+            for response in responses:
+                for key_value in response.kvs:
+                    self._add_record(key_value)
+            self._next_revision = revisions.start + len(responses)
+
+    async def _read_revisions(self, revisions: range) -> list[Any]:
+        """Return the responses for a non-empty prefix of `revisions`."""
+        reads = [
+            messages.RangeRequest(key=RECORD_KEY, revision=revision, serializable=True)
+            for revision in revisions
+        ]
+        request = messages.TxnRequest(success=[{"request_range": read} for read in reads])
+        try:
+            response = await self._router.call_cluster(request, wait_for_space=False)
+        except QuotaExceededError:
+            # A full member rejects even read-only transactions, and the log can be trimmed only
+            # after its subscribers have caught up.
+            return [await self._router.call_cluster(reads[0])]
+        return [result.response_range for result in response.responses]
+
+    async def _raise_if_trimmed(self) -> None:
+        """Only a watch reports up to which revision the history is compacted."""
+        async with self._open_watch(start_revision=self._next_revision) as stream:
+            response = await stream.recv_message()
+            await stream.cancel()
+        if response is not None and response.compact_revision:
+            raise LogTrimmedError(
+                after_position=self._buffer.end_position,
+                trimmed_position=response.compact_revision - REVISION_OFFSET,
+            )
+
+    @contextlib.asynccontextmanager
+    async def _open_watch(self, *, start_revision: int) -> AsyncIterator[Stream[Any, Any]]:
+        """Yield the stream once the member has registered the watch."""
+        request = messages.WatchRequest(
+            create_request=messages.WatchCreateRequest(
+                key=RECORD_KEY, start_revision=start_revision, fragment=True
+            )
+        )
+        async with self._router.channel.open_stream(request, Cardinality.STREAM_STREAM) as stream:
+            await stream.send_message(request)
+            await stream.recv_message()
+            yield stream
+
+    def _is_lagging(self, current_revision: int) -> bool:
+        return current_revision - self._next_revision > _MAX_WATCH_LAG_REVISIONS
+
+    def _add_record(self, key_value: Any) -> None:
+        if key_value.version > self._buffer.end_position:
+            self._buffer.add_record(LogRecord(key_value.version, key_value.value))
+            self._next_revision = key_value.mod_revision + 1
