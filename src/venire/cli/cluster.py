@@ -2,11 +2,14 @@
 
 import signal
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import click
 import msgspec
 
+from venire.cli._client_options import EXISTING_FILE
+from venire.cli._signals import interrupt_on_termination
+from venire.client.config import load_client_config
 from venire.cluster.launcher import LocalCluster
 
 _add_directory = click.option(
@@ -28,6 +31,12 @@ _add_dishonest_share = click.option(
     help="The share of these nodes that is dishonest.",
 )
 _add_strategy = click.option("--strategy", default="mixed", help="What dishonest nodes do.")
+_add_dormant = click.option(
+    "--dormant",
+    "is_dormant",
+    is_flag=True,
+    help="Dishonest nodes behave honestly until DIR/dishonest.switch exists.",
+)
 _add_names = click.argument("names", nargs=-1, required=True, metavar="NAME...")
 
 
@@ -47,12 +56,7 @@ def command() -> None:
 )
 @_add_dishonest_share
 @_add_strategy
-@click.option(
-    "--dormant",
-    "is_dormant",
-    is_flag=True,
-    help="Dishonest nodes behave honestly until DIR/dishonest.switch exists.",
-)
+@_add_dormant
 @click.option(
     "--set",
     "gateway_overrides",
@@ -62,8 +66,8 @@ def command() -> None:
 )
 @click.option("--detach", is_flag=True, help="Return once all nodes serve, and keep them running.")
 def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
-    """Create a network and run it until interrupted."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    """Create a network, or resume a stopped one, and run it until interrupted."""
+    interrupt_on_termination()
     cluster.create(**options)
     cluster.up()
     click.echo(f"{options['node_count']} nodes serve {' '.join(cluster.gateway_urls)}")
@@ -73,6 +77,55 @@ def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
             signal.pause()
         except KeyboardInterrupt:
             cluster.down()
+
+
+@command.command("join")
+@_add_directory
+@_add_node_count
+@click.option(
+    "--config",
+    "config_path",
+    required=True,
+    type=EXISTING_FILE,
+    help="The network's client configuration.",
+)
+@click.option(
+    "--invites",
+    "invites_file",
+    type=click.File(encoding="utf-8-sig", errors="replace"),
+    help="One invite per line, including those for later `add` commands.",
+)
+@click.option(
+    "--operator",
+    "operator_directory",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="The operator's directory, to sign invites instead.",
+)
+@_add_dishonest_share
+@_add_strategy
+@_add_dormant
+def join_network(
+    cluster: LocalCluster,
+    config_path: Path,
+    invites_file: TextIO | None,
+    operator_directory: Path | None,
+    is_dormant: bool,
+    **options: Any,
+) -> None:
+    """Run only nodes, for a network deployed elsewhere. Returns once all of them serve."""
+    interrupt_on_termination()
+    cluster.create_fleet(
+        **msgspec.structs.asdict(load_client_config(config_path)),
+        operator_directory=operator_directory,
+        invites=invites_file.read().split() if invites_file else (),
+        is_dormant=is_dormant,
+    )
+    try:
+        cluster.wait_until_serving([status.name for status in cluster.add_nodes(**options)])
+    except BaseException:
+        cluster.down()
+        raise
+    click.echo(f"{options['node_count']} nodes serve {' '.join(cluster.gateway_urls)}")
 
 
 @command.command("status")

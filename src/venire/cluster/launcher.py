@@ -9,11 +9,12 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Final
+from typing import Final
 
 import msgspec
 from msgspec.structs import replace
 
+from venire.client.config import load_client_config
 from venire.cluster import ports
 from venire.cluster.fork_client import HoldPort, send_request
 from venire.cluster.layout import ClusterError, Layout, ProcessSpec, Role
@@ -49,11 +50,11 @@ class LocalCluster:
 
     @property
     def gateway_urls(self) -> list[str]:
-        return list(read_json(self.config_path, dict[str, Any])["gateway_urls"])
+        return load_client_config(self.config_path).gateway_urls
 
     @property
     def api_key(self) -> str:
-        return str(read_json(self.config_path, dict[str, Any])["api_key"])
+        return load_client_config(self.config_path).api_key
 
     def create(
         self,
@@ -74,7 +75,7 @@ class LocalCluster:
         """Write the keys and configuration of a new network. `up` starts it.
 
         With `is_dormant`, dishonest nodes behave honestly until `switch_path` exists. Overrides
-        have the form of `--set`.
+        have the form of `--set`. A stopped cluster with the same options is kept as it is.
         """
         from venire.cluster.provisioning import Provisioner
         from venire.gateway.api.tenants import create_api_key
@@ -89,6 +90,8 @@ class LocalCluster:
             "log_backend": log_backend,
             "log_member_count": log_member_count if log_backend == "etcd" else 1,
             "epoch_duration_ms": epoch_duration_ms,
+            "dishonest_share": dishonest_share,
+            "strategy": strategy,
             "gateway_overrides": gateway_overrides,
             "signer_overrides": signer_overrides,
         }
@@ -98,6 +101,9 @@ class LocalCluster:
             raise ClusterError(f"invalid cluster options: {error}") from error
         if log_backend == "etcd":
             find_or_install_etcd()
+        if self.layout.settings_path.exists():
+            self._check_resumable(network)
+            return
         with self._initialize_directory(is_dormant=is_dormant):
             network = replace(network, first_port=self._reserve_ports())
             provisioner = Provisioner(self.layout, network)
@@ -117,6 +123,7 @@ class LocalCluster:
         gateway_urls: Sequence[str],
         genesis_path: Path,
         api_key: str = "",
+        ca_path: Path | None = None,
         operator_directory: Path | None = None,
         invites: Sequence[str] = (),
         is_dormant: bool = False,
@@ -130,7 +137,9 @@ class LocalCluster:
         )
         with self._initialize_directory(is_dormant=is_dormant):
             shutil.copyfile(genesis_path, self.genesis_path)
-            self._write_settings(settings, gateway_urls=gateway_urls, api_key=api_key)
+            self._write_settings(
+                settings, gateway_urls=gateway_urls, api_key=api_key, ca_path=ca_path
+            )
 
     def up(self, *, timeout_s: float | None = None) -> None:
         """Start every dead process, and return once all nodes serve. A failure stops them again."""
@@ -147,7 +156,7 @@ class LocalCluster:
     def wait_until_serving(self, names: Sequence[str], *, timeout_s: float | None = None) -> None:
         """Return once every gateway is ready and the nodes among `names` are in the roster."""
         timeout_s = timeout_s or 120 + len(names) / 10
-        wait_until_serving(self.layout, self.processes, self.gateway_urls, names, timeout_s)
+        wait_until_serving(self.layout, self.processes, names, timeout_s)
 
     def list_processes(self, role: Role | None = None) -> list[ProcessStatus]:
         """Return the processes, except removed nodes that have exited."""
@@ -204,6 +213,16 @@ class LocalCluster:
         with self.layout.hold_lock("lifecycle"):
             self.processes.stop_all_processes()
 
+    def _check_resumable(self, network: NetworkSettings) -> None:
+        stored = self.settings.network
+        if any(status.pid for status in self.list_processes()):
+            raise ClusterError(f"the cluster in {self.directory} is already running")
+        if stored is None or replace(network, first_port=stored.first_port) != stored:
+            raise ClusterError(
+                f"{self.directory} holds a cluster with other options ({self.layout.settings_path}"
+                "); repeat them to resume it, or use another directory"
+            )
+
     def _check_exists(self) -> None:
         if not self.layout.settings_path.exists():
             raise ClusterError(f"{self.directory} holds no cluster; run `venire cluster up` first")
@@ -228,13 +247,20 @@ class LocalCluster:
                 raise
 
     def _write_settings(
-        self, settings: ClusterSettings, *, gateway_urls: Sequence[str], api_key: str
+        self,
+        settings: ClusterSettings,
+        *,
+        gateway_urls: Sequence[str],
+        api_key: str,
+        ca_path: Path | None = None,
     ) -> None:
         client_config = {
             "gateway_urls": gateway_urls,
             "api_key": api_key,
             "genesis_path": str(self.genesis_path),
         }
+        if ca_path:
+            client_config["ca_path"] = str(shutil.copyfile(ca_path, self.directory / "ca.pem"))
         write_json(self.config_path, client_config)
         write_json(self.layout.settings_path, settings)
 

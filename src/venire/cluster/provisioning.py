@@ -12,11 +12,11 @@ from venire.cluster.settings import NetworkSettings
 from venire.config import load_config, write_config
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.dkg import Transcript
-from venire.deploy.operator import OperatorDirectory
+from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.gateway.config import GatewayConfig
 from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
 from venire.model.weights import load_model
-from venire.protocol.policy import GatewaySpec, Genesis, Policy
+from venire.protocol.policy import GatewaySpec, Genesis
 from venire.signer.config import SignerConfig
 from venire.transport.authority import issue_tls_files
 from venire.transport.tls import TlsFiles
@@ -32,7 +32,7 @@ class Provisioner:
         settings = self._settings
         self._operator.create_keys()
         transcript = self._run_ceremony()
-        policy = Policy(
+        policy = build_policy(
             sequence=0,
             models=(load_model().manifest,),
             planned_size=settings.planned_size,

@@ -1,12 +1,14 @@
 """Waits until a cluster serves, and explains why it does not."""
 
 import json
+import ssl
 import time
 import urllib.request
 from collections.abc import Sequence
 from http.client import HTTPException
 from typing import Final
 
+from venire.client.config import load_client_config
 from venire.cluster.layout import ClusterError, Layout
 from venire.cluster.processes import ProcessTable
 from venire.node.status import read_status
@@ -18,13 +20,17 @@ _STATUS_TIMEOUT_S: Final = 5.0
 def wait_until_serving(
     layout: Layout,
     processes: ProcessTable,
-    gateway_urls: Sequence[str],
     names: Sequence[str],
     timeout_s: float,
 ) -> None:
     deadline_s = time.monotonic() + timeout_s
     node_count = sum(processes.get_spec(name).role == "node" for name in names)
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    config = load_client_config(layout.client_config_path)
+    # Blocking HTTP, because a caller may already be running an event loop.
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}),
+        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=config.ca_path)),
+    )
 
     def is_active_node(name: str) -> bool:
         pid = processes.get_pid(name)
@@ -39,8 +45,8 @@ def wait_until_serving(
                 status = json.load(response)
         except (OSError, HTTPException) as error:
             return f"{url} does not respond: {error}"
-        if not status["is_ready"] and node_count:
-            return f"{url} is not ready"
+        if not status["is_ready"]:
+            return f"{url} is not ready: {status['readiness_error']}"
         if status["serving_node_count"] < node_count:
             return f"{url} has {status['serving_node_count']} serving nodes, expected {node_count}"
         return None
@@ -48,7 +54,7 @@ def wait_until_serving(
     while True:
         names = [name for name in names if not is_active_node(name)]
         waiting_nodes = [name for name in names if processes.get_spec(name).role == "node"]
-        cause = next(filter(None, map(find_gateway_error, gateway_urls)), None)
+        cause = next(filter(None, map(find_gateway_error, config.gateway_urls)), None)
         if cause is None and not waiting_nodes:
             return
         if time.monotonic() > deadline_s:

@@ -13,6 +13,8 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     log_backend: Literal["embedded", "etcd"]
     log_member_count: Literal[1, 3, 5]
     epoch_duration_ms: int
+    dishonest_share: float
+    strategy: str
     gateway_overrides: tuple[str, ...]
     signer_overrides: tuple[str, ...]
 

@@ -1,6 +1,5 @@
 """The steps of a key ceremony, which exchange public files through a directory."""
 
-from itertools import dropwhile
 from pathlib import Path
 from typing import Literal
 
@@ -10,7 +9,7 @@ from venire.deploy import dkg, sharing
 from venire.deploy.storage import DeploymentError, read_json, write_json
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Record
-from venire.protocol.policy import Policy, SignerSpec
+from venire.protocol.policy import SignerSpec
 from venire.signer.config import SignerKeys, load_signer_keys
 
 
@@ -54,15 +53,17 @@ class Ceremony:
         write_json(path, announcement, is_public=True)
         return participant
 
-    def write_plan(self, resharing: dkg.Resharing | None = None) -> dkg.Plan:
-        """Fix the new signer set as everyone who has announced."""
+    def read_announcements(self) -> tuple[dkg.Announcement, ...]:
         paths = sorted(self._directory.glob("announcement-*.json"))
         if not 1 <= len(paths) <= 15:
             raise DeploymentError(
                 f"{self._directory} holds {len(paths)} announcements, expected 1 to 15"
             )
-        announcements = tuple(read_json(path, dkg.Announcement) for path in paths)
-        plan = dkg.Plan(version=1, announcements=announcements, resharing=resharing)
+        return tuple(read_json(path, dkg.Announcement) for path in paths)
+
+    def write_plan(self, resharing: dkg.Resharing | None = None) -> dkg.Plan:
+        """Fix the new signer set as everyone who has announced."""
+        plan = dkg.Plan(version=1, announcements=self.read_announcements(), resharing=resharing)
         dkg.check_plan(plan)
         if self._plan_path.exists() and self.read_plan() != plan:
             raise DeploymentError(f"{self._plan_path} already holds a different plan")
@@ -139,20 +140,21 @@ class Ceremony:
                 )
         return transcript
 
-    def delete_old_shares(self, keys_path: Path, policy_in_force: Policy) -> int:
-        """Delete the shares that this ceremony replaced, and return their number."""
-        signers, keys = self.read_confirmed_transcript().signers, load_signer_keys(keys_path)
-        if policy_in_force.signers != signers:
-            raise DeploymentError("the policy in force does not list the shares of this ceremony")
-        share_keys = {spec.share_key for spec in signers}
-        # Shares are stored oldest first, so a later ceremony's share is kept too.
-        kept = list(dropwhile(lambda item: item[0] not in share_keys, keys.index_shares().items()))
-        resharing = self.read_plan().resharing
-        known_keys = {spec.clock_key for spec in signers + (resharing.signers if resharing else ())}
-        if ed25519.derive_public_key(keys.clock_secret) not in known_keys:
-            raise DeploymentError(f"{keys_path} belongs to no old or new signer of this ceremony")
-        write_json(keys_path, replace(keys, shares=tuple(share.to_bytes(32) for _, share in kept)))
-        return len(keys.shares) - len(kept)
+    def delete_old_shares(self, keys_path: Path, signers_in_force: tuple[SignerSpec, ...]) -> int:
+        """Delete the shares that this resharing replaced, and return their number."""
+        resharing, keys = self.read_plan().resharing, load_signer_keys(keys_path)
+        if resharing is None or self.read_confirmed_transcript().signers != signers_in_force:
+            raise DeploymentError("the policy in force does not list the shares of this resharing")
+        # Shares are stored oldest first. Those of an aborted earlier ceremony are deleted too,
+        # and those of a later one are kept.
+        deleted_count = 0
+        for index, share_key in enumerate(keys.index_shares()):
+            if any(spec.share_key == share_key for spec in signers_in_force):
+                deleted_count = index
+            elif any(spec.share_key == share_key for spec in resharing.signers):
+                deleted_count = index + 1
+        write_json(keys_path, replace(keys, shares=keys.shares[deleted_count:]))
+        return deleted_count
 
     def _read_dealings(self, plan: dkg.Plan) -> list[dkg.Dealing]:
         paths = [self._get_message_path("dealing", dealer.name) for dealer in plan.list_dealers()]

@@ -21,10 +21,10 @@ class OperatorKeys(Record, frozen=True, kw_only=True):
     authority: Authority
 
 
-def check_policy(policy: Policy) -> None:
-    """Apply the constraints that replicas apply when they decode `policy`."""
+def build_policy(**fields: object) -> Policy:
+    """Return a policy that meets the constraints that replicas apply when they decode it."""
     try:
-        msgspec.json.decode(msgspec.json.encode(policy), type=Policy)
+        return msgspec.json.decode(msgspec.json.encode(fields), type=Policy)
     except msgspec.ValidationError as error:
         raise DeploymentError(f"invalid policy: {error}") from error
 
@@ -52,7 +52,6 @@ class OperatorDirectory:
         return read_json(self._keys_path, OperatorKeys)
 
     def create_genesis(self, beacon_key: bytes, policy: Policy) -> Genesis:
-        check_policy(policy)
         operator_key = ed25519.derive_public_key(self.read_keys().operator_secret)
         genesis = Genesis(
             version=1, beacon_key=beacon_key, operator_key=operator_key, policy=policy

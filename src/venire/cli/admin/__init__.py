@@ -2,9 +2,23 @@
 
 import click
 
-from venire.cli.admin import dkg
+from venire.cli.admin import backup, certificate, dkg, invite, key, model, policy, setup
 
 
-@click.group(commands=[dkg.command])
+@click.group(
+    commands=[
+        setup.initialize_operator,
+        setup.create_genesis,
+        setup.write_client_config,
+        certificate.command,
+        dkg.command,
+        invite.command,
+        key.command,
+        model.command,
+        policy.command,
+        backup.create_backup,
+        backup.restore_backup,
+    ]
+)
 def command() -> None:
     """Set up and change a deployed network."""

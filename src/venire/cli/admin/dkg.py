@@ -4,43 +4,133 @@ from pathlib import Path
 
 import click
 
+from venire.cli._client_options import add_gateway_options
+from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
+from venire.deploy.dkg import Participant, Plan, Resharing
+from venire.deploy.storage import read_json
+from venire.protocol.policy import Genesis
 
-_add_ceremony = click.option(
-    "--ceremony",
-    required=True,
-    type=click.Path(file_okay=False, path_type=Path),
-    callback=lambda context, parameter, directory: Ceremony(directory),
-)
 _add_keys = click.option(
-    "--keys", "keys_path", required=True, type=click.Path(dir_okay=False, path_type=Path)
+    "--keys", "keys_path", required=True, type=_options.FILE, help="The signer's private key file."
 )
 
 
 @click.group("dkg")
 def command() -> None:
-    """Generate the beacon key among the signers."""
+    """Generate or reshare the beacon key: announce, plan or plan-reshare, deal, confirm.
+
+    Each step needs the files that all earlier steps wrote to the ceremony directory.
+    """
 
 
 @command.command("announce")
-@_add_ceremony
+@_options.add_ceremony_option
 @_add_keys
-@click.option("--name", required=True)
-@click.option("--peer-address", required=True)
+@click.option("--name", required=True, type=_options.NAME, metavar="NAME")
+@click.option(
+    "--peer-address",
+    required=True,
+    type=_options.ADDRESS,
+    metavar="HOST:PORT",
+    help="Where gateways and other signers reach this signer.",
+)
 def announce_signer(ceremony: Ceremony, keys_path: Path, name: str, peer_address: str) -> None:
-    ceremony.announce_signer(keys_path, name=name, peer_address=peer_address)
+    """Publish a signer's public keys. Run by each member of the new signer set."""
+    participant = ceremony.announce_signer(keys_path, name=name, peer_address=peer_address)
+    click.echo(_format_participant(participant))
+
+
+@command.command("plan")
+@_options.add_ceremony_option
+def plan_new_key(ceremony: Ceremony) -> None:
+    """Fix the announced signers as the holders of a new key. Run once."""
+    _print_plan(ceremony.write_plan())
+
+
+@command.command("plan-reshare")
+@_options.add_ceremony_option
+@_options.add_genesis_option
+@add_gateway_options
+@click.option(
+    "--dealer",
+    "dealer_names",
+    multiple=True,
+    show_default="every present signer that has announced",
+    help="A present signer that deals its share. Repeatable.",
+)
+def plan_resharing(
+    ceremony: Ceremony,
+    genesis_path: Path,
+    gateway_urls: tuple[str, ...],
+    ca_path: Path | None,
+    dealer_names: tuple[str, ...],
+) -> None:
+    """Fix the announced signers as the next holders of a running network's key. Run once."""
+    from venire.deploy.network import RemoteNetwork
+
+    genesis = read_json(genesis_path, Genesis)
+    signers = RemoteNetwork(genesis, gateway_urls, ca_path).fetch_policy().signers
+    clock_keys = {message.participant.clock_key for message in ceremony.read_announcements()}
+    continuing_names = tuple(spec.name for spec in signers if spec.clock_key in clock_keys)
+    resharing = Resharing(
+        beacon_key=genesis.beacon_key,
+        signers=signers,
+        dealer_names=dealer_names or continuing_names,
+    )
+    _print_plan(ceremony.write_plan(resharing))
+
+
+@command.command("show")
+@_options.add_ceremony_option
+def show_plan(ceremony: Ceremony) -> None:
+    """Print the plan's participants and hash, for the owners to compare."""
+    _print_plan(ceremony.read_plan())
 
 
 @command.command("deal")
-@_add_ceremony
+@_options.add_ceremony_option
 @_add_keys
-@click.option("--plan-hash", required=True)
+@click.option("--plan-hash", required=True, help="The hash on which all owners have agreed.")
 def deal_shares(ceremony: Ceremony, keys_path: Path, plan_hash: str) -> None:
+    """Publish an encrypted share for each participant. Run by each dealer."""
     ceremony.deal_shares(keys_path, plan_hash=plan_hash)
+    click.echo("Wrote the dealing.")
 
 
 @command.command("confirm")
-@_add_ceremony
+@_options.add_ceremony_option
 @_add_keys
 def confirm_transcript(ceremony: Ceremony, keys_path: Path) -> None:
-    ceremony.confirm_transcript(keys_path)
+    """Check the dealings and store the new share. Run by each participant."""
+    click.echo(f"Transcript: {ceremony.confirm_transcript(keys_path).digest.hex()}")
+
+
+@command.command("delete-old-shares")
+@_options.add_ceremony_option
+@_add_keys
+@_options.add_genesis_option
+@add_gateway_options
+def delete_old_shares(
+    ceremony: Ceremony,
+    keys_path: Path,
+    genesis_path: Path,
+    gateway_urls: tuple[str, ...],
+    ca_path: Path | None,
+) -> None:
+    """Delete the share that a resharing in force has replaced. Run by each previous signer."""
+    from venire.deploy.network import RemoteNetwork
+
+    policy = RemoteNetwork(read_json(genesis_path, Genesis), gateway_urls, ca_path).fetch_policy()
+    click.echo(f"Old shares deleted: {ceremony.delete_old_shares(keys_path, policy.signers)}")
+
+
+def _format_participant(participant: Participant) -> str:
+    fingerprint = participant.compute_hash()[:16].hex()
+    return f"{participant.name}  {participant.peer_address}  fingerprint {fingerprint}"
+
+
+def _print_plan(plan: Plan) -> None:
+    click.echo("\n".join(map(_format_participant, plan.list_participants())))
+    click.echo(f"Dealers: {', '.join(dealer.name for dealer in plan.list_dealers())}")
+    click.echo(f"Plan hash: {plan.compute_hash().hex()}")

@@ -1,0 +1,83 @@
+"""Parameter types and options that the admin commands share."""
+
+import re
+from collections.abc import Callable
+from functools import wraps
+from pathlib import Path
+from typing import Any, Final
+
+import click
+
+from venire.cli._client_options import EXISTING_FILE, add_gateway_options
+from venire.deploy.ceremony import Ceremony
+from venire.deploy.operator import OperatorDirectory
+from venire.protocol.policy import Policy
+from venire.transport.dialing import parse_address
+
+DIRECTORY: Final = click.Path(file_okay=False, path_type=Path)
+FILE: Final = click.Path(dir_okay=False, path_type=Path)
+_SECONDS_BY_UNIT: Final = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
+
+add_operator_option = click.option(
+    "--operator",
+    required=True,
+    type=DIRECTORY,
+    envvar="VENIRE_OPERATOR",
+    show_envvar=True,
+    callback=lambda context, parameter, directory: OperatorDirectory(directory),
+    help="The directory of `venire admin init`.",
+)
+add_ceremony_option = click.option(
+    "--ceremony",
+    required=True,
+    type=DIRECTORY,
+    callback=lambda context, parameter, directory: Ceremony(directory),
+    help="The directory of the ceremony's public files.",
+)
+add_genesis_option = click.option(
+    "--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file."
+)
+
+
+def pass_administrator(callback: Callable[..., Policy | None]) -> Callable[..., None]:
+    """Pass an `Administrator` as the first argument, and report the policy that is returned."""
+
+    @add_operator_option
+    @add_gateway_options
+    @wraps(callback)
+    def run_callback(
+        operator: OperatorDirectory,
+        gateway_urls: tuple[str, ...],
+        ca_path: Path | None,
+        **options: Any,
+    ) -> None:
+        from venire.deploy.changes import Administrator
+        from venire.deploy.network import RemoteNetwork
+
+        network = RemoteNetwork(operator.read_genesis(), gateway_urls, ca_path)
+        if policy := callback(Administrator(operator, network), **options):
+            click.echo(f"Policy {policy.sequence} is in force.")
+
+    return run_callback
+
+
+def parse_duration_s(text: str) -> int:
+    match = re.fullmatch(r"([0-9]{1,6})([smhd])", text)
+    if match is None:
+        raise ValueError(f"{text!r} must be an integer and a unit, such as 90s, 15m, 12h or 30d")
+    return int(match[1]) * _SECONDS_BY_UNIT[match[2]]
+
+
+def _check_name(text: str) -> str:
+    if not re.fullmatch(r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", text):
+        raise ValueError(f"{text!r} must be 1 to 63 lowercase letters, digits or inner hyphens")
+    return text
+
+
+def _check_address(text: str) -> str:
+    parse_address(text)
+    return text
+
+
+NAME: Final = click.types.convert_type(_check_name)
+ADDRESS: Final = click.types.convert_type(_check_address)

@@ -1,0 +1,47 @@
+"""`venire admin backup` and `restore`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from venire.cli._options import add_config_options
+from venire.cli.admin import _options
+from venire.config import load_config
+from venire.gateway.config import GatewayConfig
+from venire.replica.config import ReplicaConfig
+from venire.signer.config import SignerConfig
+
+_CONFIG_TYPES: dict[str, type[ReplicaConfig]] = {"gateway": GatewayConfig, "signer": SignerConfig}
+_add_role = click.argument("role", type=click.Choice(list(_CONFIG_TYPES)))
+_add_backup_directory = click.argument("backup_directory", type=_options.DIRECTORY)
+
+
+@click.command("backup")
+@_add_role
+@_add_backup_directory
+@add_config_options
+def create_backup(
+    role: str, backup_directory: Path, config_path: Path, overrides: tuple[str, ...]
+) -> None:
+    """Copy the database of a gateway or signer that runs on this machine."""
+    from venire.replica.backup import back_up_replica
+
+    config = load_config(_CONFIG_TYPES[role], config_path, overrides)
+    asyncio.run(back_up_replica(config, role, backup_directory))
+    click.echo(f"Wrote {backup_directory}.")
+
+
+@click.command("restore")
+@_add_role
+@_add_backup_directory
+@add_config_options
+def restore_backup(
+    role: str, backup_directory: Path, config_path: Path, overrides: tuple[str, ...]
+) -> None:
+    """Fill the empty data directory of a stopped gateway or signer from a backup."""
+    from venire.deploy.restore import restore_replica
+
+    config = load_config(_CONFIG_TYPES[role], config_path, overrides)
+    last_round = restore_replica(config, backup_directory)
+    click.echo(f"Restored {config.name} to round {last_round}. It catches up when it starts.")

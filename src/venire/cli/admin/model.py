@@ -1,0 +1,63 @@
+"""`venire admin model`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from venire.cli._client_options import EXISTING_FILE
+from venire.cli.admin import _options
+from venire.files import write_file_atomically
+from venire.protocol.policy import Policy
+
+if TYPE_CHECKING:
+    from venire.deploy.changes import Administrator
+
+
+@click.group("model")
+def command() -> None:
+    """Roll out a model: install, add, set-default, then retire the old one."""
+
+
+@command.command("install")
+@click.argument("model_path", metavar="[MODEL]", type=EXISTING_FILE, required=False)
+@click.option(
+    "--model-directory",
+    required=True,
+    type=_options.DIRECTORY,
+    help="The gateway's model_directory.",
+)
+def install_model(model_path: Path | None, model_directory: Path) -> None:
+    """Store a model, by default the shipped one, on a gateway's machine, and print its ID."""
+    from venire.model.weights import DEFAULT_MODEL_PATH, encode_model, load_model
+
+    model = load_model(model_path or DEFAULT_MODEL_PATH)
+    path = model_directory / f"{model.model_id.hex()}.model"
+    write_file_atomically(path, encode_model(model), mode=0o644)
+    click.echo(model.model_id.hex())
+
+
+@command.command("add")
+@click.argument("model_path", metavar="MODEL", type=EXISTING_FILE)
+@_options.pass_administrator
+def add_model(administrator: "Administrator", model_path: Path) -> Policy:
+    """List a model that every gateway has, so that nodes download it."""
+    from venire.model.weights import load_model
+
+    return administrator.add_model(load_model(model_path).manifest)
+
+
+@command.command("set-default")
+@click.argument("model_id")
+@_options.pass_administrator
+def set_default_model(administrator: "Administrator", model_id: str) -> Policy:
+    """Bind new requests to a model, if enough nodes have it."""
+    return administrator.set_default_model(model_id)
+
+
+@command.command("retire")
+@click.argument("model_id")
+@_options.pass_administrator
+def retire_model(administrator: "Administrator", model_id: str) -> Policy:
+    """Unlist a model to which no pending request is bound. Its certificates stay valid."""
+    return administrator.retire_model(model_id)

@@ -1,0 +1,89 @@
+"""`venire admin policy`."""
+
+from typing import TYPE_CHECKING
+
+import click
+
+from venire.cli.admin import _options
+from venire.deploy.ceremony import Ceremony
+from venire.protocol.policy import GatewaySpec, Policy
+
+if TYPE_CHECKING:
+    from venire.deploy.changes import Administrator
+
+
+@click.group("policy")
+def command() -> None:
+    """Show or change the signed policy. A change returns once it is in force."""
+
+
+@command.command("show")
+@_options.pass_administrator
+def show_policy(administrator: "Administrator") -> None:
+    """Print the policy in force."""
+    policy = administrator.network.fetch_policy()
+    click.echo(f"sequence      {policy.sequence}")
+    click.echo(f"planned size  {policy.planned_size}")
+    click.echo(f"pruned round  {policy.pruned_round}")
+    for index, manifest in enumerate(policy.models):
+        suffix = "" if index else "  default"
+        click.echo(f"model         {manifest.compute_model_id().hex()}{suffix}")
+    for signer in policy.signers:
+        click.echo(f"signer        {signer.name}  {signer.peer_address}")
+    for gateway in policy.gateways:
+        click.echo(f"gateway       {gateway.name}  {gateway.peer_address}  {gateway.node_address}")
+
+
+@command.command("set-planned-size")
+@click.argument("planned_size", metavar="NODE_COUNT", type=int)
+@_options.pass_administrator
+def set_planned_size(administrator: "Administrator", planned_size: int) -> Policy:
+    """Set the expected number of nodes.
+
+    Quorums then tolerate a fifth of this number or of the present members, whichever is larger.
+    """
+    return administrator.set_planned_size(planned_size)
+
+
+@command.command("add-gateway")
+@click.argument("name", type=_options.NAME)
+@click.argument("peer_address", type=_options.ADDRESS)
+@click.argument("node_address", type=_options.ADDRESS)
+@_options.pass_administrator
+def add_gateway(administrator: "Administrator", **fields: str) -> Policy:
+    """List a gateway, or change its addresses. Nodes connect to it by themselves."""
+    return administrator.add_gateway(GatewaySpec(**fields))
+
+
+@command.command("retire-gateway")
+@click.argument("name")
+@_options.pass_administrator
+def retire_gateway(administrator: "Administrator", name: str) -> Policy:
+    """Unlist a gateway."""
+    return administrator.retire_gateway(name)
+
+
+@command.command("replace-signers")
+@_options.add_ceremony_option
+@click.option(
+    "--force",
+    "is_forced",
+    is_flag=True,
+    help="Switch although the continuing signers that are running are less than a threshold.",
+)
+@_options.pass_administrator
+def replace_signers(administrator: "Administrator", ceremony: Ceremony, is_forced: bool) -> Policy:
+    """Switch the beacon to the shares of a confirmed resharing."""
+    return administrator.replace_signers(ceremony, is_forced=is_forced)
+
+
+@command.command("prune")
+@click.option(
+    "--older-than", "age_s", required=True, type=_options.parse_duration_s, metavar="DURATION"
+)
+@_options.pass_administrator
+def prune_answers(administrator: "Administrator", age_s: int) -> Policy:
+    """Delete old texts and outputs from every replica, irreversibly. Request IDs stay bound."""
+    policy = administrator.prune_answers(age_s=age_s)
+    click.echo(f"Texts and outputs are deleted through round {policy.pruned_round}.")
+    return policy

@@ -1,0 +1,147 @@
+"""`venire node`."""
+
+import os
+import signal
+import time
+from datetime import datetime
+from pathlib import Path
+from typing import Any, Final
+
+import click
+from msgspec.structs import replace
+
+from venire.cli._options import CallbackT
+from venire.config import load_config
+from venire.node.config import NodeConfig, load_identity
+from venire.node.signals import CONTROL_SIGNALS, LEAVE_SIGNAL, STATUS_SIGNAL
+from venire.node.status import read_status
+from venire.pidfile import acquire_pid_file, read_live_pid
+from venire.protocol.messages import FINAL_STATUSES
+
+# A running node rewrites its status file within this time of being signalled.
+_STATUS_DELAY_S: Final = 0.2
+
+
+def _load_node_config(
+    directory: Path | None, config_path: Path | None, overrides: tuple[str, ...]
+) -> NodeConfig:
+    if config_path and not directory:
+        return load_config(NodeConfig, config_path, overrides)
+    if config_path or overrides:
+        raise click.UsageError("--set needs --config, and --config excludes --dir")
+    directory = directory or Path(click.get_app_dir("venire")) / "node"
+    return NodeConfig(identity_path=directory / "identity.json", data_directory=directory / "data")
+
+
+def _get_pid_path(config: NodeConfig) -> Path:
+    return config.identity_path.with_name(f"{config.identity_path.name}.pid")
+
+
+def _serve_node(config: NodeConfig, *, is_leaving: bool = False) -> None:
+    config.identity_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    signal.pthread_sigmask(signal.SIG_BLOCK, CONTROL_SIGNALS)
+    acquire_pid_file(_get_pid_path(config))
+    load_identity(config)  # Reports an invalid invite before the engine is compiled.
+    if is_leaving:
+        os.kill(os.getpid(), LEAVE_SIGNAL)
+    # The engine does not call BLAS, whose threads would spin on every core at import.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    from venire.node.main import run_node
+    from venire.node.node import Node
+
+    run_node(Node(config), name="node")
+
+
+def _add_location_options(callback: CallbackT) -> CallbackT:
+    add_directory = click.option(
+        "--dir",
+        "directory",
+        type=click.Path(file_okay=False, path_type=Path),
+        show_default="~/.config/venire/node on Linux",
+        help="Holds the node's key, models and status.",
+    )
+    add_config_path = click.option(
+        "--config",
+        "config_path",
+        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        help="TOML configuration file, instead of --dir.",
+    )
+    add_overrides = click.option(
+        "--set", "overrides", multiple=True, metavar="KEY=VALUE", help="Override a --config field."
+    )
+    return add_directory(add_config_path(add_overrides(callback)))
+
+
+@click.group(invoke_without_command=True, subcommand_metavar="[COMMAND]")
+@click.option("--invite", envvar="VENIRE_INVITE", help="Needed at the first start only.")
+@click.option(
+    "--cpu-limit",
+    type=click.FloatRange(0, 1, min_open=True),
+    envvar="VENIRE_CPU_LIMIT",
+    show_default="1",
+    help="The share of one core above which tasks are declined.",
+)
+@_add_location_options
+@click.pass_context
+def command(
+    context: click.Context, /, invite: str | None, cpu_limit: float | None, **location: Any
+) -> None:
+    """Run a volunteer node until it is stopped."""
+    if context.invoked_subcommand:
+        if any(location.values()):
+            raise click.UsageError(f"options must follow `{context.invoked_subcommand}`")
+        return
+    config = _load_node_config(**location)
+    _serve_node(
+        replace(config, invite=invite or config.invite, cpu_limit=cpu_limit or config.cpu_limit)
+    )
+
+
+@command.command("status")
+@_add_location_options
+def print_status(**location: Any) -> None:
+    """Show the node's standing and contribution."""
+    config = _load_node_config(**location)
+    if pid := read_live_pid(_get_pid_path(config)):
+        os.kill(pid, STATUS_SIGNAL)
+        time.sleep(_STATUS_DELAY_S)
+    report = read_status(config.data_directory)
+    if report is None:
+        raise click.ClickException(f"no node has reported a status in {config.data_directory}")
+    standing = report.status + (f": {report.reason}" if report.reason else "")
+    if report.status == "suspended":
+        return_time = datetime.fromtimestamp(report.return_time_ms // 1000)
+        standing += f"; it returns at {return_time}"
+    rows = {
+        "Process": f"running, PID {pid}" if pid else "stopped",
+        "Standing" if pid else "Last standing": standing,
+        "Last suspension": report.last_suspension_reason or "none",
+        "Gateways": ", ".join(report.connected_gateways if pid else ()) or "none connected",
+        "Contribution": f"{report.vote_count:,} votes, {report.claim_count:,} worker claims, "
+        f"{report.execution_count:,} segment runs, {report.cpu_time_s:,.1f} s of CPU",
+        "Declined tasks": f"{report.capped_task_count:,} over the CPU limit, "
+        f"{report.expired_task_count:,} expired",
+        "Public key": f"{report.public_key.hex()[:16]}...",
+    }
+    for title, text in rows.items():
+        click.echo(f"{title:<17}{text}")
+
+
+@command.command("leave")
+@_add_location_options
+def leave_network(**location: Any) -> None:
+    """Leave the network for good. Joining again takes a new invite and a new directory."""
+    config = replace(_load_node_config(**location), invite=None)
+    if not config.identity_path.exists():
+        raise click.ClickException(f"there is no node identity at {config.identity_path}")
+    click.echo("Waiting for the network to record the departure.")
+    if pid := read_live_pid(_get_pid_path(config)):
+        os.kill(pid, LEAVE_SIGNAL)
+        while read_live_pid(_get_pid_path(config)) == pid:
+            time.sleep(_STATUS_DELAY_S)
+    else:
+        _serve_node(config, is_leaving=True)
+    report = read_status(config.data_directory)
+    if report is None or report.status not in FINAL_STATUSES:
+        raise click.ClickException("the node was stopped before it left; run this command again")
+    click.echo("The node has left the network.")

@@ -1,0 +1,72 @@
+"""A process's TLS directory. Its private key is generated there and never leaves it."""
+
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import serialization
+
+from venire.deploy.storage import DeploymentError
+from venire.files import write_file_atomically
+from venire.transport.authority import generate_key_and_request
+
+
+class TlsDirectory:
+    def __init__(self, directory: Path) -> None:
+        self.request_path = directory / "request.pem"
+        self._ca_path = directory / "ca.pem"
+        self._certificate_path = directory / "certificate.pem"
+        self._key_path = directory / "key.pem"
+        self._next_key_path = directory / "next-key.pem"
+
+    def create_request(self) -> None:
+        """Generate the next key, unless one is awaiting its certificate."""
+        if not (self._next_key_path.exists() and self.request_path.exists()):
+            key_pem, request_pem = generate_key_and_request()
+            write_file_atomically(self._next_key_path, key_pem.encode())
+            write_file_atomically(self.request_path, request_pem.encode(), mode=0o644)
+
+    def install_chain(self, chain_path: Path) -> x509.Certificate:
+        """Switch to the next key and its certificate. A running process reloads both."""
+        certificate, authority = _read_chain(chain_path)
+        if not self._next_key_path.exists():
+            raise DeploymentError(f"{self._key_path.parent} has no pending certificate request")
+        key_pem = self._next_key_path.read_bytes()
+        key = serialization.load_pem_private_key(key_pem, password=None)
+        if key.public_key() != certificate.public_key():
+            raise DeploymentError(f"{chain_path} was not issued for {self.request_path}")
+        if self._certificate_path.exists():
+            previous = x509.load_pem_x509_certificate(self._certificate_path.read_bytes())
+            if authority not in x509.load_pem_x509_certificates(self._ca_path.read_bytes()):
+                raise DeploymentError(f"{chain_path} is from another CA than {self._ca_path}")
+            if get_identity(certificate) != get_identity(previous):
+                raise DeploymentError(
+                    f"{chain_path} is for {get_identity(certificate)}, "
+                    f"expected {get_identity(previous)}"
+                )
+        else:
+            _write_certificate(self._ca_path, authority)
+        write_file_atomically(self._key_path, key_pem)
+        _write_certificate(self._certificate_path, certificate)
+        self.request_path.unlink(missing_ok=True)
+        self._next_key_path.unlink()
+        return certificate
+
+
+def get_identity(certificate: x509.Certificate) -> str:
+    """Return `<name>.<role>.venire`, which follows the role's own DNS name."""
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return names.get_values_for_type(x509.DNSName)[1]
+
+
+def _read_chain(path: Path) -> tuple[x509.Certificate, x509.Certificate]:
+    try:
+        certificate, authority = x509.load_pem_x509_certificates(path.read_bytes())
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, InvalidSignature) as error:
+        raise DeploymentError(f"{path} is not a PEM certificate followed by its CA's") from error
+    return certificate, authority
+
+
+def _write_certificate(path: Path, certificate: x509.Certificate) -> None:
+    write_file_atomically(path, certificate.public_bytes(serialization.Encoding.PEM), mode=0o644)

@@ -1,0 +1,164 @@
+"""Signed changes to a running network.
+
+A signature cannot be withdrawn, so each change is checked before it is signed.
+"""
+
+from typing import Any, Final
+
+from msgspec.structs import asdict
+
+from venire.deploy.ceremony import Ceremony
+from venire.deploy.network import RemoteNetwork
+from venire.deploy.operator import OperatorDirectory, build_policy
+from venire.deploy.storage import DeploymentError
+from venire.protocol.api import GatewayStatus
+from venire.protocol.authorization import sign_policy, sign_revocation
+from venire.protocol.invitation import decode_invitation
+from venire.protocol.manifest import ModelManifest
+from venire.protocol.policy import GatewaySpec, Policy
+from venire.protocol.threshold import compute_threshold
+
+# A fifth of the roster may be dishonest, and a few nodes are always absent.
+_MIN_MODEL_SHARE: Final = 0.75
+
+
+class Administrator:
+    """Each policy change returns the new policy once it is in force."""
+
+    def __init__(self, operator: OperatorDirectory, network: RemoteNetwork) -> None:
+        self.operator = operator
+        self.network = network
+        self._operator_secret = operator.read_keys().operator_secret
+
+    def revoke_invite(self, invite: str) -> None:
+        invitation = decode_invitation(invite)
+        if invitation.network_id != self.network.network_id:
+            raise DeploymentError("the invite is for another network")
+        entry = sign_revocation(
+            invitation.invite.invite_key,
+            network_id=self.network.network_id,
+            operator_secret=self._operator_secret,
+        )
+        self.network.submit_entry(entry)
+
+    def set_planned_size(self, planned_size: int) -> Policy:
+        policy = self.network.fetch_policy()
+        member_count = min(status.member_count for status in self.network.fetch_statuses())
+        if planned_size > max(2 * member_count, policy.planned_size):
+            raise DeploymentError(
+                f"{planned_size=} would stop all answers: committees are drawn only from a roster "
+                f"of at least half that size, and there are {member_count} members"
+            )
+        return self._change_policy(policy, planned_size=planned_size)
+
+    def add_gateway(self, spec: GatewaySpec) -> Policy:
+        """List `spec`, in place of any gateway of the same name."""
+        policy = self.network.fetch_policy()
+        gateways = {gateway.name: gateway for gateway in (*policy.gateways, spec)}
+        return self._change_policy(policy, gateways=tuple(gateways.values()))
+
+    def retire_gateway(self, name: str) -> Policy:
+        policy = self.network.fetch_policy()
+        gateways = {gateway.name: gateway for gateway in policy.gateways}
+        if gateways.pop(name, None) is None:
+            raise DeploymentError(f"{name=} is not one of the gateways: {', '.join(gateways)}")
+        statuses = self.network.fetch_statuses()
+        if not any(
+            status.name in gateways
+            and status.is_ready
+            and 2 * status.serving_node_count >= status.roster_size
+            for status in statuses
+        ):
+            raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
+        return self._change_policy(policy, gateways=tuple(gateways.values()))
+
+    def replace_signers(self, ceremony: Ceremony, *, is_forced: bool = False) -> Policy:
+        policy, transcript = self.network.fetch_policy(), ceremony.read_confirmed_transcript()
+        if transcript.signers == policy.signers:
+            return policy
+        resharing = ceremony.read_plan().resharing
+        # The shares of an earlier ceremony may have been deleted.
+        if resharing is None or resharing.signers != policy.signers:
+            raise DeploymentError("the ceremony does not reshare the shares that are in force")
+        live_names = {name for item in self.network.fetch_statuses() for name in item.live_peers}
+        live_keys = {spec.clock_key for spec in policy.signers if spec.name in live_names}
+        live_count = sum(
+            spec.name in live_names and spec.clock_key in live_keys for spec in transcript.signers
+        )
+        threshold = compute_threshold(len(transcript.signers))
+        if live_count < threshold and not is_forced:
+            raise DeploymentError(
+                f"only {live_count} of the new signers are known to be running, and the beacon "
+                f"needs {threshold}. Start the others, then pass --force."
+            )
+        return self._change_policy(policy, signers=transcript.signers)
+
+    def add_model(self, manifest: ModelManifest) -> Policy:
+        policy, model_id = self.network.fetch_policy(), manifest.compute_model_id().hex()
+        for status in self._fetch_all_statuses(policy):
+            if model_id not in status.installed_model_ids:
+                raise DeploymentError(
+                    f"{status.name} lacks model {model_id}; run `venire admin model install` there"
+                )
+        return self._change_policy(policy, models=tuple(dict.fromkeys((*policy.models, manifest))))
+
+    def set_default_model(self, model_id: str) -> Policy:
+        policy = self.network.fetch_policy()
+        manifest = _find_manifest(policy, model_id)
+        for status in self._fetch_all_statuses(policy):
+            node_count = status.model_node_counts.get(model_id, 0)
+            if node_count < _MIN_MODEL_SHARE * status.roster_size:
+                raise DeploymentError(
+                    f"{node_count} of {status.roster_size} nodes have the model at {status.name}, "
+                    f"expected at least {_MIN_MODEL_SHARE:.0%}; wait for their downloads"
+                )
+        return self._change_policy(policy, models=tuple(dict.fromkeys((manifest, *policy.models))))
+
+    def retire_model(self, model_id: str) -> Policy:
+        policies = self.network.fetch_policies()
+        policy = policies.in_force
+        manifest = _find_manifest(policy, model_id)
+        if manifest == policy.models[0]:
+            raise DeploymentError(f"model {model_id} is the default; make another the default")
+        if pending_count := policies.model_pending_counts.get(model_id):
+            raise DeploymentError(f"{pending_count} pending requests are bound to the model")
+        models = tuple(model for model in policy.models if model != manifest)
+        return self._change_policy(policy, models=models)
+
+    def prune_answers(self, *, age_s: float) -> Policy:
+        """Delete texts and outputs older than `age_s`, up to the oldest pending request."""
+        last_old_round = self.network.find_last_round_before(int(age_s * 1000))
+        policies = self.network.fetch_policies()
+        policy, pruned_round = policies.in_force, min(last_old_round, policies.prunable_round)
+        return self._change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
+
+    def _fetch_all_statuses(self, policy: Policy) -> list[GatewayStatus]:
+        statuses = {status.name: status for status in self.network.fetch_statuses()}
+        if missing_names := [spec.name for spec in policy.gateways if spec.name not in statuses]:
+            raise DeploymentError(
+                f"no status from {', '.join(missing_names)}; this change needs every gateway's URL"
+            )
+        return [statuses[spec.name] for spec in policy.gateways]
+
+    def _change_policy(self, policy: Policy, **changes: Any) -> Policy:
+        if all(getattr(policy, name) == value for name, value in changes.items()):
+            return policy
+        changed = build_policy(**asdict(policy) | changes | {"sequence": policy.sequence + 1})
+        entry = sign_policy(
+            changed, network_id=self.network.network_id, operator_secret=self._operator_secret
+        )
+        self.network.submit_entry(entry)
+        in_force = self.network.fetch_policy()
+        if in_force != changed:
+            raise DeploymentError(
+                f"policy {in_force.sequence} is in force instead of the submitted one; "
+                "check `venire admin policy show`"
+            )
+        return in_force
+
+
+def _find_manifest(policy: Policy, model_id: str) -> ModelManifest:
+    manifests = {manifest.compute_model_id().hex(): manifest for manifest in policy.models}
+    if model_id not in manifests:
+        raise DeploymentError(f"{model_id=} is not one of the models: {', '.join(manifests)}")
+    return manifests[model_id]

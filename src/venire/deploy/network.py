@@ -1,0 +1,122 @@
+"""A running network, as its operator and its signers' owners see it through the gateways.
+
+Gateways are not trusted for integrity. A policy is checked against the beacon before anything is
+signed or deleted because of it.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from pathlib import Path
+from typing import Any, Final, TypeVar
+
+import msgspec
+
+from venire.client.endpoint import Endpoint, create_session
+from venire.client.errors import UnavailableError
+from venire.client.failover import GatewayPool
+from venire.client.status import fetch_statuses
+from venire.deploy.storage import DeploymentError
+from venire.protocol import bls
+from venire.protocol.api import GatewayStatus, LogHead, Policies
+from venire.protocol.entries import ChangePolicy, PublicRound, Revoke
+from venire.protocol.errors import VerificationError
+from venire.protocol.header import Header
+from venire.protocol.policy import Genesis, Policy
+
+Result = TypeVar("Result")
+
+_CALL_TIMEOUT_S: Final = 10.0
+# Longer than the longest epoch that a policy allows.
+_EPOCH_TIMEOUT_S: Final = 75.0
+_POLL_INTERVAL_S: Final = 0.2
+
+
+class RemoteNetwork:
+    def __init__(
+        self, genesis: Genesis, gateway_urls: Sequence[str], ca_path: Path | None = None
+    ) -> None:
+        self.genesis = genesis
+        self.network_id = genesis.compute_network_id()
+        self._gateway_urls = gateway_urls
+        self._ca_path = ca_path
+
+    def fetch_policy(self) -> Policy:
+        return self.fetch_policies().in_force
+
+    def fetch_policies(self) -> Policies:
+        """Wait for any change that is under way. Only the policies themselves are verified."""
+        deadline_s = time.monotonic() + _EPOCH_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            if policies := self._call_gateways(self._fetch_settled_policies):
+                return policies
+            time.sleep(_POLL_INTERVAL_S)
+        raise DeploymentError("the latest policy is not in force; check `venire status`")
+
+    def fetch_statuses(self) -> list[GatewayStatus]:
+        """Return the status of each gateway that responds."""
+        results = asyncio.run(fetch_statuses(self._gateway_urls, ca_path=self._ca_path)).values()
+        statuses = [result for result in results if isinstance(result, GatewayStatus)]
+        if not statuses:
+            raise DeploymentError("; ".join(map(str, results)))
+        return statuses
+
+    def find_last_round_before(self, age_ms: int) -> int:
+        """Return the last round that is at least `age_ms` older than the latest, or 0."""
+
+        async def search_rounds(endpoint: Endpoint) -> int:
+            latest = await self._fetch_latest_header(endpoint)
+            low, high = 0, latest.round
+            while low < high:
+                middle = (low + high + 1) // 2
+                header = await self._fetch_header(endpoint, middle)
+                if header.time_ms <= latest.time_ms - age_ms:
+                    low = middle
+                else:
+                    high = middle - 1
+            return low
+
+        return self._call_gateways(search_rounds)
+
+    def submit_entry(self, entry: ChangePolicy | Revoke) -> None:
+        path, body = "/v1/operator/entries", msgspec.json.encode(entry)
+        self._call_gateways(lambda endpoint: endpoint.fetch_value(path, dict, body))
+
+    def _call_gateways(self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]) -> Result:
+        async def run_call() -> Result:
+            async with create_session(ca_path=self._ca_path) as session:
+                pool = GatewayPool([Endpoint(session, url) for url in self._gateway_urls])
+                try:
+                    return await pool.call_with_failover(call, timeout_s=_CALL_TIMEOUT_S)
+                finally:
+                    await pool.close()
+
+        return asyncio.run(run_call())
+
+    async def _fetch_settled_policies(self, endpoint: Endpoint) -> Policies | None:
+        header = await self._fetch_latest_header(endpoint)
+        policies = await endpoint.fetch_value("/v1/log/policy", Policies)
+        if policies.latest != policies.in_force:
+            return None
+        if policies.in_force.compute_hash() != header.policy_hash:
+            # An epoch may have started between the two calls, so the gateway is asked again.
+            raise UnavailableError(f"{endpoint.url} sent a policy that the beacon has not signed")
+        return policies
+
+    async def _fetch_latest_header(self, endpoint: Endpoint) -> Header:
+        head = await endpoint.fetch_value("/v1/log/head", LogHead)
+        if head.network_id != self.network_id:
+            raise VerificationError(f"{endpoint.url} serves another network than the genesis file")
+        if not head.is_current:
+            raise UnavailableError(f"{endpoint.url} cannot reach the log or enough signers")
+        return await self._fetch_header(endpoint, head.round)
+
+    async def _fetch_header(self, endpoint: Endpoint, round_number: int) -> Header:
+        path = f"/v1/log/rounds?first={round_number}&count=1"
+        signed = await endpoint.fetch_value(path, PublicRound)
+        header = signed.header
+        if (header.network_id, header.round) != (self.network_id, round_number) or not (
+            bls.verify_signature(self.genesis.beacon_key, header.compute_hash(), signed.signature)
+        ):
+            raise VerificationError(f"{endpoint.url} sent an invalid round {round_number}")
+        return header

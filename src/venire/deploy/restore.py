@@ -1,0 +1,32 @@
+"""Restores a gateway's or signer's data directory from a backup."""
+
+import os
+import shutil
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+from venire.deploy.storage import DeploymentError
+from venire.ledger.ledger import Ledger
+from venire.ledger.rocks import RocksStore
+from venire.protocol.policy import decode_genesis
+from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
+
+
+def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
+    """Copy the backup into an empty data directory, and return the backup's last round."""
+    source = backup_directory / STORE_DIRECTORY_NAME
+    destination = config.data_directory / STORE_DIRECTORY_NAME
+    if not (source / "CURRENT").is_file():
+        raise DeploymentError(f"{backup_directory} is not a backup: it has no database")
+    if destination.exists():
+        raise DeploymentError(f"{destination} exists; stop {config.name} and move it away first")
+    genesis = decode_genesis(config.genesis_path.read_bytes())
+    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=config.data_directory) as staging_directory:
+        copy = shutil.copytree(source, Path(staging_directory) / STORE_DIRECTORY_NAME)
+        with closing(RocksStore(copy)) as store:
+            last_round = Ledger(genesis, store).header.round
+        os.sync()
+        copy.rename(destination)
+    return last_round

@@ -1,0 +1,194 @@
+import contextlib
+import re
+import signal
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.system.deployment import NODE_COUNT, Deployment
+from tests.system.helpers import (
+    certify_clause,
+    export_verifier,
+    fetch_reply,
+    fetch_status,
+    open_client,
+    wait_until,
+)
+from venire.client.errors import AuthenticationError, ConflictError, GatewayError, PrunedError
+from venire.cluster.layout import ClusterError
+from venire.model.weights import build_model, encode_model, load_model
+from venire.node.signals import STATUS_SIGNAL
+from venire.node.status import read_status
+from venire.transport.dialing import parse_address
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with contextlib.closing(Deployment(tmp_path_factory.mktemp("deployment"))) as deployment:
+        deployment.start_network()
+        yield deployment
+
+
+def find_error_type(network, reply, **client_options):
+    try:
+        assert fetch_reply(network.config_path, reply.request_id, **client_options) == reply
+    except GatewayError as error:
+        return type(error)
+    return None
+
+
+def test_api_key_rotation_keeps_the_tenant_and_its_answers(network):
+    def run_key_command(arguments):
+        return network.run_admin(f"key {arguments} --tenants {network.tenants_path}")
+
+    def is_accepted(api_key):
+        errors = {find_error_type(network, reply, api_key=api_key, url=url) for url in urls}
+        return errors == {None}
+
+    urls, reply = [network.get_url(0), network.get_url(1)], certify_clause(network.config_path)
+    api_key = run_key_command("create acme")
+    wait_until(lambda: is_accepted(api_key))
+    run_key_command("limit acme --requests-per-minute 6000")
+    listing = run_key_command("list")
+    assert "6000/min" in listing
+    assert api_key not in listing
+    run_key_command("limit acme --unlimited")
+    run_key_command(f"revoke {listing.splitlines()[-1].split()[1]}")
+    wait_until(lambda: find_error_type(network, reply, api_key=api_key) is AuthenticationError)
+    assert find_error_type(network, reply) is None
+
+
+def test_gateway_serves_a_rotated_certificate_without_a_restart(network):
+    tls_directory = network.directory / "gateway-0" / "tls"
+    old_key = (tls_directory / "key.pem").read_text()
+    network.renew_certificate("gateway-0")
+    assert (tls_directory / "key.pem").read_text() != old_key
+    addresses = [
+        parse_address(network.get_address(f"gateway-{kind}", 0)) for kind in ("api", "node")
+    ]
+    expected = {(tls_directory / "certificate.pem").read_text()}
+    wait_until(lambda: set(map(ssl.get_server_certificate, addresses)) == expected)
+    certify_clause(network.config_path, url=network.get_url(0))
+
+
+def test_gateway_is_added_and_retired(network):
+    def list_connected_gateways():
+        network.fleet.processes.send_signal("node-0", STATUS_SIGNAL)
+        return read_status(network.fleet.layout.get_data_directory("node-0")).connected_gateways
+
+    reply, url = certify_clause(network.config_path), network.get_url(2)
+    network.deploy_gateway(2)
+    network.run_admin(f"policy add-gateway {network.format_gateway(2)}")
+    wait_until(lambda: fetch_status(network.config_path, url).serving_node_count == NODE_COUNT)
+    assert fetch_reply(network.config_path, reply.request_id, url=url) == reply
+    reply = certify_clause(network.config_path, url=url)
+    wait_until(lambda: "gateway-2" in list_connected_gateways())
+
+    network.run_admin("policy retire-gateway gateway-2")
+    wait_until(lambda: list_connected_gateways() == ["gateway-0", "gateway-1"])
+    network.stop_process("gateway-2")
+    assert fetch_reply(network.config_path, reply.request_id) == reply
+
+
+def test_signer_is_replaced_under_the_same_beacon_key(network, tmp_path):
+    old_reply, genesis = certify_clause(network.config_path), f"--genesis {network.genesis_path}"
+    network.run_ceremony("second", (1, 2), (1, 2, 3), f"plan-reshare {genesis}")
+    deletion = f"delete-old-shares {genesis}"
+    network.run_signer_step("second", 1, deletion, expected_error="policy in force")
+    network.deploy_signer(3)
+    network.run_admin(f"policy replace-signers --ceremony {network.directory}/second")
+    for index in range(3):
+        assert network.run_signer_step("second", index, deletion) == "Old shares deleted: 1"
+    network.run_admin(
+        f"policy replace-signers --ceremony {network.directory}/first",
+        expected_error="does not reshare the shares that are in force",
+    )
+    network.stop_process("signer-0")
+    # The threshold is 2 of 3, so the next answer needs the new signer.
+    network.stop_process("signer-1")
+    new_reply = certify_clause(network.config_path)
+    network.start_process("signer-1")
+    verifier = export_verifier(network.config_path, tmp_path)
+    verifier.verify_reply(old_reply)
+    verifier.verify_reply(new_reply)
+
+
+def test_model_is_rolled_out_while_a_request_for_the_old_one_is_pending(network, tmp_path):
+    def signal_nodes(signal_number):
+        for node in network.fleet.list_processes():
+            network.fleet.processes.send_signal(node.name, signal_number)
+
+    def count_downloads():
+        statuses = [fetch_status(network.config_path, network.get_url(index)) for index in range(2)]
+        return min(status.model_node_counts[new_id] for status in statuses)
+
+    old_model, path = load_model(), tmp_path / "new.model"
+    labels = [label.upper() for label in old_model.manifest.labels]
+    path.write_bytes(encode_model(build_model(old_model.weights, labels)))
+    old_id = old_model.model_id.hex()
+    network.run_admin(f"model add {path}", expected_error="gateway-0 lacks model")
+    for index in range(2):
+        model_directory = network.directory / f"gateway-{index}" / "models"
+        new_id = network.run_admin(f"model install {path} --model-directory {model_directory}")
+    signal_nodes(signal.SIGSTOP)
+    network.run_admin(f"model add {path}")
+    network.run_admin(f"model set-default {new_id}", expected_error="0 of 6 nodes have the model")
+    signal_nodes(signal.SIGCONT)
+    network.run_admin(f"model retire {old_id}", expected_error="is the default")
+    wait_until(lambda: count_downloads() == NODE_COUNT)
+
+    signal_nodes(signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        pending_reply = executor.submit(certify_clause, network.config_path)
+        wait_until(lambda: fetch_status(network.config_path).pending_count)
+        network.run_admin(f"model set-default {new_id}")
+        network.run_admin(f"model retire {old_id}", expected_error="1 pending requests")
+        signal_nodes(signal.SIGCONT)
+    old_reply = pending_reply.result()
+    network.run_admin(f"model retire {old_id}")
+    assert old_reply.certificate.evidence.model_id == old_model.model_id
+    assert certify_clause(network.config_path).output.label == old_reply.output.label.upper()
+    export_verifier(network.config_path, tmp_path / "log").verify_reply(old_reply)
+
+
+def test_pruning_deletes_old_answers_and_keeps_their_ids_bound(network):
+    old_reply = certify_clause(network.config_path)
+    assert "through round 0" in network.run_admin("policy prune --older-than 1h")
+    network.run_admin("policy prune --older-than 0s")
+    new_reply = certify_clause(network.config_path)
+    wait_until(lambda: find_error_type(network, old_reply) is PrunedError)
+    assert find_error_type(network, new_reply) is None
+    with open_client(network.config_path) as client, pytest.raises(ConflictError):
+        client.infer("Another clause.", request_id=old_reply.request_id)
+
+
+def test_gateway_is_restored_from_a_backup(network, tmp_path):
+    url, machine = network.get_url(1), network.directory / "gateway-1"
+    arguments = f"gateway {tmp_path}/backup --config {machine}/config.toml"
+    earlier_reply = certify_clause(network.config_path, url=url)
+    network.run_admin(f"restore {arguments}", expected_error="is not a backup")
+    network.run_admin(f"backup {arguments}")
+    network.run_admin(f"restore {arguments}", expected_error="move it away first")
+    later_reply = certify_clause(network.config_path, url=url)
+    network.stop_process("gateway-1")
+    (machine / "data").rename(machine / "lost")
+    output = network.run_admin(f"restore {arguments}")
+    restored_round = int(re.search(r"round (\d+)", output)[1])
+    assert restored_round >= earlier_reply.certificate.outcome.header.round
+    network.start_process("gateway-1")
+    for reply in (earlier_reply, later_reply):
+        assert fetch_reply(network.config_path, reply.request_id, url=url) == reply
+
+
+def test_planned_size_sets_the_dishonest_count(network):
+    network.run_admin("policy set-planned-size 13", expected_error="would stop all answers")
+    network.run_admin("policy set-planned-size 1", expected_error="invalid policy")
+    network.run_admin("policy set-planned-size 11")
+    assert "planned size  11" in network.run_admin("policy show")
+    assert certify_clause(network.config_path).certificate.draw.header.dishonest_count == 3
+
+
+def test_fleet_cannot_outgrow_its_invites(network):
+    with pytest.raises(ClusterError, match="0 unused invites"):
+        network.fleet.add_nodes(1)
