@@ -5,6 +5,7 @@ recipients and serve model files, so that none of this delays the gateway's own 
 """
 
 import asyncio
+import logging
 import secrets
 import socket
 from itertools import count
@@ -23,6 +24,8 @@ from venire.service import run_service
 from venire.transport import tls
 from venire.transport.dialing import enable_keepalive, parse_address
 from venire.transport.messaging import MessageConnection, PeerError
+
+logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT_S: Final = 20.0
 _MAX_HELLO_SIZE_BYTES: Final = 1024
@@ -143,14 +146,15 @@ class Relay(MessageConnection[RelayCommand]):
         path = DEFAULT_MODEL_PATH
         if query.model_id != self._shipped_model_id:
             if self.config.model_directory is None:
-                raise PeerError(f"model_directory is needed for model {query.model_id.hex()}")
+                return b""
             path = self.config.model_directory / f"{query.model_id.hex()}.model"
         try:
             with path.open("rb") as file:
                 file.seek(query.offset)
                 return file.read(MODEL_CHUNK_SIZE_BYTES)
         except OSError as error:
-            raise PeerError(f"cannot serve a model: {error}") from error
+            logger.warning("cannot serve a model", extra={"error": error})
+            return b""
 
     def _flush_events(self) -> None:
         if not self.send_message(self._events):

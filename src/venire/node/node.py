@@ -168,6 +168,7 @@ class Node:
 
     def _handle_directory(self, session: Session, directory: messages.Directory) -> None:
         self._sessions[session] = directory
+        session.unavailable_model_ids.clear()
         # Any gateway can add addresses to dial, but only a majority changes the stored list.
         lists = [directory.gateways for directory in self._sessions.values()]
         names = {other.gateway_name for other in self._sessions} & self.identity.gateways.keys()
@@ -191,7 +192,9 @@ class Node:
     def _start_download(self) -> None:
         for session, directory in self._sessions.items():
             for model_id in directory.model_ids:
-                if self._download is None and not self._engine_set.load_cached_model(model_id):
+                if self._download or model_id in session.unavailable_model_ids:
+                    continue
+                if not self._engine_set.load_cached_model(model_id):
                     self._download = _Download(session, model_id)
                     session.send_message(messages.FetchModel(model_id, 0))
 
@@ -207,8 +210,11 @@ class Node:
             return
         try:
             self._engine_set.add_downloaded_model(download.model_id, bytes(download.data))
-        except InvalidModelError:
-            raise  # Ends the session, after which another gateway is asked.
+        except InvalidModelError as error:
+            logger.warning(
+                "no valid model", extra={"gateway": session.gateway_name, "error": error}
+            )
+            session.unavailable_model_ids.add(download.model_id)
         except VenireError as error:
             self._finish(error)
             return

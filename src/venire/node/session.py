@@ -27,6 +27,8 @@ class Session(MessageConnection[GatewayMessage]):
             max_buffer_size_bytes=8 * MAX_MESSAGE_SIZE_BYTES,
         )
         self.gateway_name = gateway_name
+        # Models that this gateway failed to deliver. Its next Directory clears them.
+        self.unavailable_model_ids: set[bytes] = set()
         self._handler = handler
         self._clock_offset_ms = float("inf")
         self._sample_time_ms = 0.0

@@ -56,7 +56,7 @@ class FetchModel(Message, frozen=True):
 
 
 class ModelChunk(Message, frozen=True):
-    """A chunk shorter than MODEL_CHUNK_SIZE_BYTES is the last."""
+    """A chunk shorter than MODEL_CHUNK_SIZE_BYTES is the last. A missing model is empty."""
 
     data: bytes
 
