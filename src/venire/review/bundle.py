@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
 from pathlib import Path
-from typing import Annotated, Final, Literal
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -17,8 +17,6 @@ from venire.protocol.verifier import Verifier
 from venire.review.document import DocumentIdentity, hash_file, read_document
 from venire.review.errors import BundleError
 from venire.review.limits import MAX_BUNDLE_SIZE_BYTES, MAX_CLAUSE_COUNT
-
-BUNDLE_FORMAT: Final = "venire-review"
 
 
 class Bundle(Record, frozen=True, kw_only=True):
@@ -61,7 +59,7 @@ def build_bundle(
 ) -> Bundle:
     """Return a bundle of `replies` and the epoch records that their verification needs."""
     bundle = Bundle(
-        format=BUNDLE_FORMAT,
+        format="venire-review",
         version=1,
         document=document,
         nonce=nonce,
@@ -84,7 +82,9 @@ def read_bundle(path: Path) -> Bundle:
     try:
         return msgspec.json.decode(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise BundleError("format", f"{path} is not a version 1 review bundle: {error}") from error
+        # The cause can quote a member name, which must not control a terminal.
+        message = f"{path} is not a version 1 review bundle: {str(error)!r:.300}"
+        raise BundleError("format", message) from error
 
 
 def verify_bundle(bundle: Bundle, genesis: Genesis, *, tenant_id: bytes | None = None) -> None:

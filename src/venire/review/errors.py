@@ -18,3 +18,7 @@ class BundleError(VerificationError):
     def __init__(self, step: VerificationStep, message: str) -> None:
         super().__init__(message)
         self.step = step
+
+
+class IncompleteReviewError(VenireError):
+    """Some clauses have no certified answer. Another run can complete the review."""

@@ -1,13 +1,15 @@
 """The names of a review's output files, and the writing of its reports."""
 
 from pathlib import Path
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from venire.files import write_file_atomically
 from venire.review.bundle import Bundle
 from venire.review.findings import Finding, list_findings
 from venire.review.report import render_report
 from venire.review.spreadsheet import render_csv
+
+BUNDLE_SUFFIX: Final = ".bundle.json"
 
 
 class OutputPaths(NamedTuple):
@@ -18,7 +20,7 @@ class OutputPaths(NamedTuple):
 
 
 def get_output_paths(prefix: Path) -> OutputPaths:
-    suffixes = (".html", ".csv", ".bundle.json", ".checkpoint.json")
+    suffixes = (".html", ".csv", BUNDLE_SUFFIX, ".checkpoint.json")
     return OutputPaths(*(prefix.with_name(prefix.name + suffix) for suffix in suffixes))
 
 

@@ -49,7 +49,7 @@ def render_report(bundle: Bundle, findings: Sequence[Finding], *, min_confidence
         findings=findings,
         found_categories={label: items for label, items in categories.items() if items},
         other_labels=[label for label, items in categories.items() if not items],
-        unread_pages=[number for item in findings for number in find_unread_pages(item.text)],
+        unread_pages=find_unread_pages(bundle.list_clauses()),
         min_confidence=min_confidence,
     )
     return page.encode()

@@ -11,13 +11,12 @@ from venire.review.findings import Finding
 _COLUMNS: Final = ("clause", "section", "category", "closest_category", "confidence", "text")
 # A position where a formula could start. Excel splits lines at semicolons in many locales.
 _FORMULA_START: Final = re.compile(r'(?:^\s*|;)(?="*[-=+@\uff0d\uff1d\uff0b\uff20])')
+_NUMERIC: Final = re.compile(r"[-\d.,/:()%$\u20ac\xa3 ]+")
 
 
 def escape_cell(text: str) -> str:
     """Insert an apostrophe wherever a spreadsheet would read `text` as a formula or a number."""
-    text = _FORMULA_START.sub(r"\g<0>'", text)
-    is_numeric = text and not text.startswith("'") and not any(map(str.isalpha, text))
-    return f"'{text}" if is_numeric else text
+    return f"'{text}" if _NUMERIC.fullmatch(text) else _FORMULA_START.sub(r"\g<0>'", text)
 
 
 def render_csv(findings: Iterable[Finding]) -> bytes:

@@ -8,8 +8,9 @@ CELL_SEPARATOR: Final = " | "
 FUNCTION_WORD: Final = re.compile(
     r"a|(?i:an|and|any|as|at|by|for|from|in|not|of|on|or|the|this|to|under|upon|with|without)"
 )
+ATTACHMENT_KINDS: Final = ("schedule", "exhibit", "annex", "appendix", "attachment")
 _DIVISION_PATTERN: Final = (
-    r"(?i:article|section|clause|part|schedule|exhibit|annex|appendix|attachment)"
+    rf"(?i:article|section|clause|part|{'|'.join(ATTACHMENT_KINDS)})"
     r" (?:\d{1,3}(?:\.\d{1,3})*|[IVXL]{1,7}|[A-Z](?:-\d{1,2})?)"
 )
 _DECIMAL_PATTERN: Final = r"\d{1,3}(?:\.\d{1,3})+|\d{1,3}(?=\.)"
@@ -46,5 +47,5 @@ def format_unread_page_notice(page_number: int) -> str:
     return f"[Page {page_number} is an image and was not reviewed.]"
 
 
-def find_unread_pages(text: str) -> list[str]:
-    return _UNREAD_PAGE_NOTICE.findall(text)
+def find_unread_pages(clauses: list[str]) -> list[str]:
+    return _UNREAD_PAGE_NOTICE.findall(" ".join(clauses))

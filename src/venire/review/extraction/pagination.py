@@ -22,7 +22,7 @@ _ISOLATED_PAGE_NUMBER: Final = re.compile(
 )
 _NUMBER: Final = re.compile(r"(?<![\d.,])\d{1,4}(?![\d.,])")
 # Consecutive numbers that are closer than this are content, such as the cells of a table.
-_MIN_PAGE_CHARACTER_COUNT: Final = 300
+_MIN_PAGE_CHARACTER_COUNT: Final = 200
 # A header or a footer has at most this many lines, each of at most this length.
 _MAX_RUNNING_LINE_COUNT: Final = 3
 _MAX_RUNNING_LINE_LENGTH: Final = 300

@@ -1,0 +1,15 @@
+"""The option that `venire review` and `venire verify` share."""
+
+from typing import Final
+
+import click
+
+# Measured in journal/review.md.
+DEFAULT_MIN_CONFIDENCE: Final = 0.9
+
+add_min_confidence_option: Final = click.option(
+    "--min-confidence",
+    type=click.FloatRange(0, 1),
+    default=DEFAULT_MIN_CONFIDENCE,
+    help='A report says "no category" for a clause whose confidence is lower.',
+)

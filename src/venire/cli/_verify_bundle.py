@@ -1,0 +1,46 @@
+"""`venire verify` for a review bundle."""
+
+from pathlib import Path
+
+import click
+
+from venire.protocol.policy import decode_genesis
+from venire.review.bundle import read_bundle, verify_bundle, verify_document
+from venire.review.errors import BundleError
+from venire.review.outputs import BUNDLE_SUFFIX, get_output_paths, write_reports
+
+
+def verify_bundle_file(
+    bundle_path: Path,
+    *,
+    genesis_path: Path,
+    tenant_id: bytes | None,
+    document_path: Path | None,
+    report_directory: Path | None,
+    min_confidence: float,
+) -> None:
+    if not bundle_path.exists():
+        raise click.UsageError("Standard input can hold only answers, which need --log.")
+    genesis = decode_genesis(genesis_path.read_bytes())
+    try:
+        bundle = read_bundle(bundle_path)
+        verify_bundle(bundle, genesis, tenant_id=tenant_id)
+        if document_path:
+            verify_document(bundle, document_path)
+    except BundleError as error:
+        hint = ". To verify answers, pass --log." if error.step == "format" else ""
+        raise click.ClickException(f"{error}{hint}") from error
+    click.echo(f"Document  {bundle.document.name!r}")
+    click.echo(f"SHA-256   {bundle.document.sha256.hex()}")
+    click.echo(f"Review ID {bundle.compute_review_id().hex()}")
+    click.echo(f"Tenant    {bundle.list_certificates()[0].tenant_id.hex()}")
+    click.echo(f"Verified all {len(bundle.replies)} clauses and their order.")
+    if document_path:
+        click.echo(f"The hash and the clauses match {click.format_filename(document_path)}.")
+    else:
+        click.echo("The clauses were not compared with the original file: pass --document.")
+    if report_directory:
+        # The document's name is the sender's choice, so it must not become a path.
+        paths = get_output_paths(report_directory / bundle_path.name.removesuffix(BUNDLE_SUFFIX))
+        write_reports(bundle, paths, min_confidence=min_confidence)
+        click.echo(f"Wrote {click.format_filename(paths.report)} and its CSV.")

@@ -1,0 +1,91 @@
+"""`venire review`."""
+
+import asyncio
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import click
+
+from venire.cli._client_options import add_client_options
+from venire.cli._review_options import add_min_confidence_option
+from venire.client import AsyncClient
+from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
+from venire.protocol.limits import MAX_DEADLINE_MS
+from venire.review.batch import ReviewBatch
+
+
+@click.command()
+@click.argument("source_path", metavar="CONTRACT", type=click.Path(exists=True, path_type=Path))
+@add_client_options
+@click.option(
+    "--output",
+    "output_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default="review",
+    help="Directory for the reports and bundles.",
+)
+@add_min_confidence_option
+@click.option(
+    "--encoding", default="utf-8", help="Encoding of .txt files that have no byte order mark."
+)
+@click.option(
+    "--deadline-ms",
+    type=click.IntRange(1, MAX_DEADLINE_MS),
+    default=DEFAULT_BULK_DEADLINE_MS,
+    help="Deadline of each attempt at a clause.",
+)
+def command(
+    source_path: Path,
+    gateway_urls: tuple[str, ...],
+    ca_path: Path | None,
+    api_key: str,
+    genesis_path: Path,
+    output_directory: Path,
+    min_confidence: float,
+    encoding: str,
+    deadline_ms: int,
+) -> None:
+    """Classify every clause of CONTRACT: a .txt, .docx or .pdf file, or a directory of them.
+
+    Writes an HTML report, a CSV and an evidence bundle for each file. After an interruption, run
+    the same command to resume. The volunteers who compute on a clause can read it.
+    """
+    client = AsyncClient(gateway_urls, api_key, genesis_path, ca_path=ca_path)
+    batch = ReviewBatch(output_directory, min_confidence=min_confidence, deadline_ms=deadline_ms)
+    batch.read_documents(source_path, encoding=encoding)
+
+    async def review_documents(advance_progress: Callable[[int], None]) -> None:
+        async with client:
+            await batch.review_documents(client, advance_progress)
+
+    try:
+        with click.progressbar(
+            length=batch.clause_count,
+            label="Certifying clauses",
+            show_pos=True,
+            file=sys.stderr,
+            hidden=not (batch.clause_count and sys.stderr.isatty()),
+        ) as progress_bar:
+            asyncio.run(review_documents(progress_bar.update))
+    finally:
+        _print_results(batch)
+    if batch.failures:
+        file_count = len(batch.failures) + len(batch.results)
+        raise click.ClickException(f"{len(batch.failures)} of {file_count} files were not reviewed")
+
+
+def _print_results(batch: ReviewBatch) -> None:
+    for result in sorted(batch.results):
+        report_name = click.format_filename(result.report_path)
+        click.echo(
+            f"{report_name}: {result.clause_count} clauses, "
+            f"{result.categorized_count} with a category"
+        )
+        if result.unread_pages:
+            pages = ", ".join(result.unread_pages)
+            click.echo(f"WARNING {report_name}: scanned pages not reviewed: {pages}", err=True)
+    for path in batch.skipped_paths:
+        click.echo(f"SKIPPED {click.format_filename(path)}: not .txt, .docx or .pdf", err=True)
+    for path, cause in sorted(batch.failures.items()):
+        click.echo(f"FAILED {click.format_filename(path)}: {cause}", err=True)

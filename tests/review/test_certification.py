@@ -1,0 +1,44 @@
+import pytest
+
+from tests.review.bundles import VECTOR_DIRECTORY
+from tests.support.network import TENANT_ID, InMemoryNetwork
+from venire.review.bundle import verify_bundle
+from venire.review.certification import certify_document
+from venire.review.document import read_document
+from venire.review.errors import IncompleteReviewError
+from venire.review.outputs import get_output_paths
+
+
+class RefusingClient:
+    """An idempotent client of the in-memory network that gets `refused_texts` refused."""
+
+    def __init__(self, refused_texts):
+        self.network = InMemoryNetwork()
+        self.genesis, self.tenant_id = self.network.genesis, TENANT_ID
+        self.refused_texts = refused_texts
+        self.replies = {}
+
+    async def infer_many(self, texts, *, request_ids, **options):
+        requests = dict(zip(request_ids, texts, strict=True))
+        for request_id, text in requests.items():
+            if request_id not in self.replies:
+                submit = self.network.refuse if text in self.refused_texts else self.network.infer
+                self.replies[request_id] = submit(text, request_id)
+        return [self.replies[request_id] for request_id in requests]
+
+    async def fetch_epoch_records(self, replies):
+        return self.network.list_epoch_records()
+
+
+async def test_next_run_submits_only_refused_clause(tmp_path):
+    document = read_document(VECTOR_DIRECTORY / "contract.txt")
+    client, paths = RefusingClient({document.clauses[2]}), get_output_paths(tmp_path / "contract")
+    options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
+    with pytest.raises(IncompleteReviewError, match="refused 1 of 4 clauses"):
+        await certify_document(client, document, paths, **options)
+    assert not paths.bundle.exists()
+
+    client.refused_texts.clear()
+    verify_bundle(await certify_document(client, document, paths, **options), client.genesis)
+    submitted_texts = [reply.text for reply in client.replies.values()]
+    assert submitted_texts == [*document.clauses, document.clauses[2]]

@@ -1,0 +1,113 @@
+import asyncio
+import shutil
+
+import docx
+import pytest
+from click.testing import CliRunner
+
+from tests.review.bundles import VECTOR_DIRECTORY
+from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT
+from venire.cli.main import main
+from venire.client import AsyncClient
+from venire.review.bundle import read_bundle
+from venire.review.certification import certify_document
+from venire.review.document import read_document
+from venire.review.outputs import get_output_paths
+
+
+@pytest.fixture
+def config_path(shared_cluster):
+    return shared_cluster.genesis_path.with_name("cluster.json")
+
+
+@pytest.fixture
+def contract_path(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    path = tmp_path / "contracts" / "services.txt"
+    path.parent.mkdir()
+    path.write_text(TEXT, encoding="utf-8")
+    return path
+
+
+def run_command(*arguments):
+    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+
+
+def test_directory_review_verifies_and_survives_bad_file(
+    shared_cluster, config_path, contract_path, tmp_path
+):
+    word_path = contract_path.parent / "signed" / "services.docx"
+    word_path.parent.mkdir()
+    document = docx.Document()
+    for paragraph in PARAGRAPHS:
+        document.add_paragraph(paragraph)
+    document.save(word_path)
+    for name in ("damaged.pdf", "legacy.doc", "~$rvices.docx"):
+        contract_path.with_name(name).write_text("x")
+
+    result = run_command("review", "contracts", "--config", config_path)
+
+    assert result.exit_code == 1
+    assert [line.partition(":")[0] for line in result.stderr.splitlines()] == [
+        "SKIPPED contracts/legacy.doc",
+        "FAILED contracts/damaged.pdf",
+        "Error",
+    ]
+    for name in ("services.txt", "signed/services.docx"):
+        paths = get_output_paths(tmp_path / "review" / name)
+        assert read_bundle(paths.bundle).list_clauses() == CLAUSES
+        options = ("--document", f"contracts/{name}", "--write-report", "verified")
+        result = run_command(
+            "verify", paths.bundle, "--genesis", shared_cluster.genesis_path, *options
+        )
+        assert result.exit_code == 0
+        for path in (paths.report, paths.spreadsheet):
+            assert (tmp_path / "verified" / path.name).read_bytes() == path.read_bytes()
+
+
+def test_finished_review_is_reused_and_kept_after_edit(config_path, contract_path, tmp_path):
+    bundle_path = tmp_path / "review" / "services.txt.bundle.json"
+
+    def review_contract():
+        assert run_command("review", contract_path, "--config", config_path).exit_code == 0
+        return read_bundle(bundle_path)
+
+    first_bundle = review_contract()
+    assert review_contract() == first_bundle
+    contract_path.write_text("Fees are due monthly.")
+    assert review_contract().list_clauses() == ["Fees are due monthly."]
+    assert list(map(read_bundle, bundle_path.parent.glob("*.bundle.*.json"))) == [first_bundle]
+
+
+async def test_interrupted_review_resumes_with_same_certificates(config_path, contract_path):
+    document, paths = read_document(contract_path), get_output_paths(contract_path)
+    first_replies = []
+
+    class InterruptedClient(AsyncClient):
+        async def fetch_epoch_records(self, replies):
+            first_replies.extend(replies)
+            raise asyncio.CancelledError
+
+    progress = []
+    options = {"deadline_ms": 60_000, "advance_progress": progress.append}
+    async with InterruptedClient.from_config(config_path) as client:
+        with pytest.raises(asyncio.CancelledError):
+            await certify_document(client, document, paths, **options)
+    assert not paths.bundle.exists()
+    progress.clear()
+    async with AsyncClient.from_config(config_path) as client:
+        bundle = await certify_document(client, document, paths, **options)
+    assert list(bundle.replies) == first_replies
+    assert sum(progress) == len(CLAUSES)
+    assert not paths.checkpoint.exists()
+
+
+def test_verify_rejects_other_document(tmp_path):
+    shutil.copytree(VECTOR_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    arguments = ("verify", tmp_path / "bundle.json", "--genesis", tmp_path / "genesis.json")
+    result = run_command(*arguments)
+    assert (result.exit_code, "not compared" in result.stdout) == (0, True)
+    (tmp_path / "contract.txt").write_text("Fees are waived.")
+    result = run_command(*arguments, "--document", tmp_path / "contract.txt")
+    assert (result.exit_code, result.stdout) == (1, "")
+    assert "is not the reviewed file" in result.stderr

@@ -1,0 +1,95 @@
+import csv
+import io
+import math
+
+import lxml.html
+import pytest
+
+from tests.review.bundles import certify_document
+from tests.support.network import InMemoryNetwork
+from venire.cli._review_options import DEFAULT_MIN_CONFIDENCE
+from venire.model.architecture import LOGIT_SCALE
+from venire.review.document import Document, DocumentIdentity
+from venire.review.findings import compute_confidence, list_findings
+from venire.review.report import render_report
+from venire.review.spreadsheet import escape_cell, render_csv
+
+NAME = "<img src=x>&amp;.pdf"
+CLAUSES = [
+    "3.10 Governing Law",
+    "This Agreement shall be governed by the laws of the State of New York.",
+    "4. Headings are for reference only.",
+    '=HYPERLINK("x") </td><script>alert(1)</script> &lt; {{ 7 * 7 }}, and so on',
+    "[Page 7 is an image and was not reviewed.]",
+]
+
+
+@pytest.fixture(scope="module")
+def bundle():
+    document = Document(DocumentIdentity(NAME, bytes(32), ""), CLAUSES)
+    return certify_document(InMemoryNetwork(), document)
+
+
+@pytest.fixture
+def findings(bundle):
+    return list_findings(bundle.replies, min_confidence=DEFAULT_MIN_CONFIDENCE)
+
+
+@pytest.mark.parametrize(
+    ("logits", "expected"),
+    [([5, 5, 5, 5], 0.25), ([0, LOGIT_SCALE], math.e / (1 + math.e)), ([2**31 - 1, -(2**31)], 1)],
+)
+def test_compute_confidence_is_softmax(logits, expected):
+    assert compute_confidence(logits) == pytest.approx(expected)
+
+
+def test_heading_and_unrelated_text_have_no_category(findings):
+    assert [(finding.section, finding.category) for finding in findings[:3]] == [
+        ("§ 3.10", None),
+        ("§ 3.10", "governing_law"),
+        ("§ 4", None),
+    ]
+
+
+def test_zero_threshold_categorizes_all_but_headings(bundle):
+    findings = list_findings(bundle.replies, min_confidence=0)
+    assert [finding.clause_number for finding in findings if finding.category is None] == [1]
+
+
+def test_report_shows_markup_as_text(bundle, findings):
+    page = lxml.html.fromstring(render_report(bundle, findings, min_confidence=0.9))
+    assert page.xpath("//h1/text()") == [NAME]
+    assert page.xpath("//table[@class='clauses']//td[2]/text()") == CLAUSES
+    assert page.xpath("//script | //img") == []
+
+
+def test_report_states_limits_and_links_resolve(bundle, findings):
+    page = lxml.html.fromstring(render_report(bundle, findings, min_confidence=0.9))
+    text = page.text_content()
+    assert "proves execution, not legal accuracy" in text
+    assert "images without text: 7." in text
+    assert bundle.compute_review_id().hex() in text
+    assert {link[1:] for link in page.xpath("//@href")} <= set(page.xpath("//@id"))
+
+
+def test_csv_has_row_for_each_clause(findings):
+    rows = list(csv.DictReader(io.StringIO(render_csv(findings).decode("utf-8-sig"))))
+    assert [row["text"] for row in rows] == [*CLAUSES[:3], "'" + CLAUSES[3], CLAUSES[4]]
+    assert [row["category"] for row in rows[:2]] == ["no category", "governing_law"]
+    assert rows[1]["section"] == "§ 3.10"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("+SUM(A1)", "'+SUM(A1)"),
+        ("- item", "'- item"),
+        ("@name", "'@name"),
+        ("fees;=A1", "fees;'=A1"),
+        ("1,000", "'1,000"),
+        ("fees; a-b = c", "fees; a-b = c"),
+        ("", ""),
+    ],
+)
+def test_escape_cell_keeps_text_as_text(text, expected):
+    assert escape_cell(text) == expected

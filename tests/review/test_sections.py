@@ -1,0 +1,17 @@
+from venire.review.sections import assign_sections
+
+
+def test_assign_sections_skips_list_items_and_names_attachments():
+    expected = {
+        "Exhibit 10.2": "",
+        "1. The term is one year.": "§ 1",
+        "ARTICLE IV": "ARTICLE IV",
+        "4.1 Exclusions": "§ 4.1",
+        "1. Misuse is excluded.": "§ 4.1",
+        "2. Wear is excluded.": "§ 4.1",
+        "Section 1 survives termination.": "§ 4.1",
+        "5. Notices are in writing.": "§ 5",
+        "Exhibit A": "Exhibit A",
+        "1. Apples cost $5.": "Exhibit A, § 1",
+    }
+    assert list(assign_sections(expected)) == list(expected.values())
