@@ -1,0 +1,1 @@
+"""Replays a public log, and checks its invariants without relying on the ledger."""

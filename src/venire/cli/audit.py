@@ -1,0 +1,55 @@
+"""`venire audit`."""
+
+import os
+import sys
+from pathlib import Path
+
+import click
+
+from venire.cli._client_options import EXISTING_FILE
+
+
+@click.command()
+@click.argument(
+    "log_directory", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path)
+)
+@click.option("--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file.")
+@click.option(
+    "--processes",
+    "process_count",
+    type=click.IntRange(1, 256),
+    # The sequential replay keeps about this many busy.
+    default=min(os.cpu_count() or 1, 8),
+    help="Processes that verify signatures.",
+)
+def command(log_directory: Path, genesis_path: Path, process_count: int) -> None:
+    """Replay the output directory of `venire export`, without the network.
+
+    Checks the header chain, every signature and verdict, roster changes, the draw budget and
+    that no request has two outcomes. Needs about the log's size in temporary disk space (TMPDIR).
+    """
+    from venire.analysis.audit.replay import audit_log
+    from venire.client import public_log
+    from venire.protocol.limits import SEGMENT_COUNT
+    from venire.protocol.policy import decode_genesis
+
+    genesis = decode_genesis(genesis_path.read_bytes())
+    with click.progressbar(
+        public_log.iterate_rounds(log_directory),
+        length=public_log.read_manifest(log_directory).round,
+        file=sys.stderr,
+        hidden=not sys.stderr.isatty(),
+    ) as rounds:
+        load_record = public_log.create_epoch_loader(log_directory)
+        header, counters, pending_count = audit_log(
+            genesis, rounds, load_record, process_count=process_count
+        )
+    click.echo(
+        f"Network      {header.network_id.hex()}\n"
+        f"Last header  {header.compute_hash().hex()}\n"
+        f"Requests     {counters.certified_count} certified, {counters.refused_count} refused, "
+        f"{pending_count} pending\n"
+        f"Committees   {SEGMENT_COUNT * counters.commit_count} drawn\n"
+        f"Nodes        {header.roster_size} in the roster, {counters.eviction_count} evicted\n"
+        f"The audit passed: {header.round} rounds and {header.epoch + 1} epochs."
+    )

@@ -1,0 +1,27 @@
+"""Writes an in-memory network's public log as `venire export` would."""
+
+import msgspec
+
+from venire.client.public_log import EPOCHS, MANIFEST_NAME, ROUNDS, LogManifest
+
+
+def write_export(ledger, output_directory):
+    """Also write `genesis.json` into `output_directory`."""
+    header = ledger.header
+    for series, last_number, read_record in (
+        (ROUNDS, header.round, ledger.tables.read_public_round),
+        (EPOCHS, header.epoch, ledger.tables.epochs.get),
+    ):
+        (output_directory / series.name).mkdir(parents=True)
+        for numbers in series.iterate_pages(last_number):
+            lines = msgspec.json.Encoder().encode_lines(map(read_record, numbers))
+            series.get_page_path(output_directory, numbers.start).write_bytes(lines)
+    manifest = LogManifest(
+        version=1,
+        network_id=header.network_id,
+        round=header.round,
+        epoch=header.epoch,
+        is_current=True,
+    )
+    (output_directory / MANIFEST_NAME).write_bytes(msgspec.json.encode(manifest))
+    (output_directory / "genesis.json").write_bytes(msgspec.json.encode(ledger.genesis))

@@ -1,0 +1,259 @@
+"""Plants three kinds of fault: altered files, corrupt signers and defects of the ledger."""
+
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from tests.analysis.export import write_export
+from tests.support import signed_log
+from tests.support.network import InMemoryNetwork
+from venire.analysis.audit import replay
+from venire.analysis.audit.errors import AuditError
+from venire.cli.main import main
+from venire.ledger import ledger as ledger_module
+from venire.ledger import validation
+from venire.ledger.membership import Membership
+from venire.ledger.requests import RequestRegistry
+from venire.protocol import bls, entries
+from venire.protocol.merkle import MerkleTree
+
+TEXT = "Either party may terminate this Agreement on thirty days' notice."
+
+
+@pytest.fixture
+def network():
+    network = InMemoryNetwork(max_commits_per_second=20)
+    network.infer(TEXT, "first")
+    return network
+
+
+def audit_network(network, rounds=None, records=None):
+    network.log.cut_round()
+    records = dict(enumerate(records or network.list_epoch_records()))
+    rounds = network.list_rounds() if rounds is None else rounds
+    # Starting a process would take most of each test's time. The command's test does start one.
+    with patch.object(replay, "ProcessPoolExecutor", lambda *_: ThreadPoolExecutor(1)):
+        return replay.audit_log(network.genesis, rounds, records.get, process_count=1)
+
+
+def append_commits(network, commit_count):
+    for _ in range(commit_count):
+        network.log.append_entry(entries.Commit(network.keys.random.randbytes(32)))
+
+
+def test_history_with_every_kind_of_entry_passes(network):
+    log, keys, nodes = network.log, network.keys, network.nodes
+    network.set_behaviour(nodes[:4], network.forge_reply)
+    network.infer_many([TEXT] * 5)
+    network.run_for(1000)
+    network.refuse(TEXT)
+    network.submit("Another text under a bound ID.", "first", is_scheduled=False)
+    network.submit(TEXT, is_scheduled=False, deadline_ms=3_600_000)
+    network.add_nodes(6)
+    log.append_record(b"not a record")
+    log.append_entry(replace(keys.sign_leave(nodes[4]), public_key=nodes[5].public_key))
+    log.append_entry(keys.sign_revocation(nodes[6]))
+    log.append_entry(entries.Ban("gateway-0", (nodes[7].public_key,)))
+    for gateway in ("gateway-0", "gateway-1"):
+        log.append_entry(entries.ReportAbsence(gateway, (nodes[8].public_key,)))
+    network.remove_nodes(nodes[9:15])
+    assert log.change_policy(planned_size=10, max_commits_per_second=3)
+    for _ in range(100):
+        append_commits(network, 10)
+        log.advance_time(350)
+    report = audit_network(network)
+    entry_types = {type(logged.entry) for item in network.list_rounds() for logged in item.entries}
+    assert entry_types == set(entries.Entry.__args__)
+    assert report == (network.ledger.header, network.ledger.counters, 1)
+    assert (report.counters.certified_count, report.counters.refused_count) == (6, 1)
+
+
+def test_round_that_drops_its_commits_passes(network):
+    log = network.log
+    for node in network.nodes[:11]:
+        log.append_entry(network.keys.sign_leave(node))
+    while network.ledger.counters.round_tokens:
+        log.cut_round()
+    append_commits(network, 3)
+    assert len(network.ledger.tables.open_commits.rows) == 3
+    log.advance_epoch()
+    assert not network.ledger.tables.open_commits.rows
+    assert audit_network(network).last_header.roster_size == 9
+
+
+@pytest.mark.parametrize(
+    ("alter_round", "cause"),
+    [
+        (lambda item: [], "expected round 3"),
+        (lambda item: [item, item], "expected round 4"),
+        (lambda item: [replace(item, signature=bls.sign_message(1, b""))], "3: the beacon sig"),
+        (lambda item: [replace(item, header=replace(item.header, epoch=9))], "3: the beacon sig"),
+        (lambda item: [replace(item, entries=item.entries[1:])], "3: the entries do not match"),
+        (lambda item: [replace(item, entries=item.entries * 2)], "3: log position .* follows"),
+    ],
+)
+def test_altered_round_is_caught(network, alter_round, cause):
+    rounds = network.list_rounds()
+    rounds[2:3] = alter_round(rounds[2])
+    with pytest.raises(AuditError, match=cause):
+        audit_network(network, rounds)
+
+
+def test_altered_or_missing_epoch_record_is_caught(network):
+    first, second = network.list_epoch_records()
+    with pytest.raises(AuditError, match="not the signed roster"):
+        audit_network(network, records=[first, replace(second, added_keys=second.added_keys[1:])])
+    with pytest.raises(AuditError, match="no roster for epoch=1"):
+        audit_network(network, records=[first])
+
+
+def test_log_without_rounds_does_not_pass(network):
+    with pytest.raises(AuditError, match="no rounds"):
+        audit_network(network, [])
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"previous_hash": bytes(32)}, "previous_hash is not the hash"),
+        ({"time_ms": 1}, "decreases"),
+        ({"outcomes_root": b"\1" * 32}, "the replay gives another outcomes_root"),
+    ],
+)
+def test_wrong_header_with_a_genuine_signature_is_caught(network, fields, cause):
+    *rounds, last = network.list_rounds()
+    header = replace(last.header, **fields)
+    signature = bls.sign_message(network.keys.beacon_secret, header.compute_hash())
+    with pytest.raises(AuditError, match=cause):
+        audit_network(network, [*rounds, replace(last, header=header, signature=signature)])
+
+
+@pytest.mark.parametrize(
+    ("evidence_fields", "verdict", "cause"),
+    [
+        ({"bitmaps": (b"\1",) * 6}, True, "rules contradict is_valid=True for the Settle"),
+        ({"aggregates": (bls.sign_message(1, b""),) * 6}, True, "signatures .* is_valid=True"),
+        ({}, False, "signatures .* contradict is_valid=False"),
+    ],
+)
+def test_wrong_verdict_of_corrupt_signers_is_caught(network, evidence_fields, verdict, cause):
+    def is_settlement(effect):
+        return isinstance(getattr(effect, "entry", None), entries.Settle)
+
+    network.filter_effect = lambda effect: not is_settlement(effect)
+    network.submit(TEXT)
+    network.run_for(100)
+    settle = next(filter(is_settlement, reversed(network.effects))).entry
+    with patch.object(signed_log, "is_valid_entry", lambda *_: verdict):
+        altered = replace(settle, evidence=replace(settle.evidence, **evidence_fields))
+        network.log.append_entry(replace(altered, payload_hash=entries.hash_payload(b"")))
+    with pytest.raises(AuditError, match=cause):
+        audit_network(network)
+
+
+def certify_another_text(network):
+    network.submit(TEXT, "bound", is_scheduled=False)
+    network.submit("Another text.", "bound")
+    network.run_until_idle()
+
+
+def certify_after_refusal(network):
+    network.submit(TEXT, "bound", is_scheduled=False, deadline_ms=100)
+    network.log.advance_time(101)
+    network.submit(TEXT, "bound")
+    network.run_until_idle()
+
+
+def rejoin_after_leaving(network):
+    node = network.nodes[0]
+    network.remove_nodes([node])
+    network.log.append_entry(node.join)
+
+
+def join_with_revoked_invite(network):
+    node = network.keys.create_node()
+    network.log.append_entry(network.keys.sign_revocation(node))
+    network.log.append_entry(node.join)
+
+
+def commit_on_small_roster(network):
+    network.remove_nodes(network.nodes[:15])
+    append_commits(network, 1)
+
+
+def refuse_early(self, time_ms, refuse=RequestRegistry.refuse_expired_requests):
+    refuse(self, time_ms + 60_000)
+
+
+def select_all_but_one(self, *_, **__):
+    return set(sorted(self.members)[1:])
+
+
+def invent_policy(self):
+    return replace(self.epoch.policy, max_commits_per_second=5000)
+
+
+FORGET_BINDINGS = (RequestRegistry, "get_state", lambda *_: None)
+ALLOW_ALL_COMMITS = (validation, "_can_commit", lambda *_: True)
+ALLOW_ALL_JOINS = (Membership, "can_join", lambda *_: True)
+# By the cause that the audit must name: the defect, and what triggers it.
+LEDGER_DEFECTS = {
+    "had one in round": (
+        FORGET_BINDINGS,
+        certify_after_refusal,
+    ),
+    "neither a settlement of its bound text": (FORGET_BINDINGS, certify_another_text),
+    "nor a refusal after its deadline": (
+        (RequestRegistry, "refuse_expired_requests", refuse_early),
+        lambda network: network.submit(TEXT),
+    ),
+    "21 commits in one second": (ALLOW_ALL_COMMITS, lambda network: append_commits(network, 21)),
+    "below half the reference size": (ALLOW_ALL_COMMITS, commit_on_small_roster),
+    "commitments_root is not": (
+        (ledger_module, "build_commitment_tree", MerkleTree),
+        lambda network: append_commits(network, 1),
+    ),
+    "ahead of the signers' clocks": ((ledger_module, "compute_threshold", lambda _: 2), None),
+    "joins twice": (ALLOW_ALL_JOINS, rejoin_after_leaving),
+    "is used or revoked": (ALLOW_ALL_JOINS, join_with_revoked_invite),
+    "lists the non-member": (
+        (Membership, "remove_member", lambda *_: None),
+        lambda network: network.remove_nodes(network.nodes[:1]) or network.add_nodes(1),
+    ),
+    "omits the unreported member": (
+        (Membership, "_select_roster", select_all_but_one),
+        lambda network: network.remove_nodes(network.nodes[:1]),
+    ),
+    "no entry authorises the policy": ((Membership, "get_latest_policy", invent_policy), None),
+    "dishonest_count=4, expected at least 5": (
+        (ledger_module, "compute_dishonest_count", lambda size: size // 5),
+        None,
+    ),
+}
+
+
+@pytest.mark.parametrize("cause", LEDGER_DEFECTS)
+def test_ledger_defect_is_caught_although_the_replay_shares_it(monkeypatch, cause):
+    defect, trigger_defect = LEDGER_DEFECTS[cause]
+    monkeypatch.setattr(*defect)
+    network = InMemoryNetwork(planned_size=21, max_commits_per_second=20)
+    if trigger_defect:
+        trigger_defect(network)
+    with pytest.raises(AuditError, match=cause):
+        audit_network(network)
+
+
+def test_command_passes_an_export_and_rejects_an_altered_one(network, tmp_path):
+    write_export(network.ledger, tmp_path)
+    arguments = ["audit", str(tmp_path), "--genesis", str(tmp_path / "genesis.json")]
+    result = CliRunner().invoke(main, arguments)
+    assert result.exit_code == 0
+    assert "1 certified, 0 refused, 0 pending" in result.output
+    (page_path,) = (tmp_path / "rounds").iterdir()
+    page_path.write_text(page_path.read_text().replace('"is_valid":true', '"is_valid":false', 1))
+    result = CliRunner().invoke(main, arguments)
+    assert result.exit_code == 1
+    assert "the audit failed at round 1: the entries do not match" in result.output
