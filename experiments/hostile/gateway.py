@@ -1,0 +1,304 @@
+"""A gateway with the product's replica, relays and registrar, and a script for a scheduler.
+
+It knows which nodes are its accomplices, but holds no node's or signer's key: every signature
+comes from another process.
+"""
+
+import asyncio
+import logging
+import secrets
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import count, islice
+
+import msgspec
+
+from venire.config import load_config
+from venire.gateway.answers import AnswerReader
+from venire.gateway.config import GatewayConfig
+from venire.gateway.follower import Follower, read_clock_ms
+from venire.gateway.links import RelayConnection, deliver_message
+from venire.gateway.registrar import Registrar
+from venire.gateway.relay import run_relay
+from venire.gateway.vault import Vault
+from venire.node.config import Identity
+from venire.protocol import bls, entries, messages, requests
+from venire.protocol.committee import encode_bitmap, rank_committee
+from venire.protocol.errors import VerificationError
+from venire.protocol.evidence import Draw, Evidence, compute_commitment
+from venire.protocol.limits import MAX_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.policy import decode_genesis
+from venire.protocol.verifier import Verifier
+from venire.replica.processes import fork_child
+from venire.replica.replica import VerifierPools
+from venire.runtime import BackgroundTasks
+from venire.service import run_service
+
+HOSTILE_GATEWAY_NAME = "gateway-1"
+TENANT_ID = bytes(16)
+TEXT = b"This Agreement is governed by the laws of the State of Delaware."
+FORGED_SEGMENT = SEGMENT_COUNT - 1
+TIMEOUT_S = 60
+
+
+@dataclass(frozen=True)
+class Request:
+    tenant_id: bytes
+    request_id: str
+    text: bytes
+    key: bytes
+    salt: bytes
+    input_commitment: bytes
+    input_root: bytes
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One executed request. `values` holds the input of each segment, and then the output."""
+
+    request: Request
+    model_id: bytes
+    values: tuple
+    roots: tuple
+    worker_keys: tuple
+    worker_signatures: tuple
+    nonce: bytes = b""
+    commitment: bytes = b""
+
+    def renew_nonce(self):
+        nonce = secrets.token_bytes(32)
+        commitment = compute_commitment(
+            nonce=nonce,
+            model_id=self.model_id,
+            roots=self.roots,
+            worker_signatures=self.worker_signatures,
+        )
+        return replace(self, nonce=nonce, commitment=commitment)
+
+
+class HostileGateway:
+    def __init__(self, config, pools):
+        self.follower = Follower(config, pools)
+        self.ledger = self.follower.ledger
+        self.tasks = BackgroundTasks()
+        self.registrar = Registrar(self.follower, self.tasks, lambda *_: None)
+        self.dishonest_keys = set()
+        self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()
+        self._vault = Vault(config.secret_path.read_bytes())
+        self._reader = AnswerReader(self.ledger, self._vault)
+        self._task_ids = count()
+        self._replies = {}
+        self._verdicts = {}
+        self.follower.round_listeners.append(self._handle_round)
+        # Otherwise an honest gateway would take the pending requests over.
+        self.follower.extend_status = partial(msgspec.structs.replace, is_serving=True)
+
+    @property
+    def roster(self):
+        return self.ledger.membership.epoch.roster
+
+    def handle_events(self, events):
+        for link, message in events:
+            if isinstance(message, messages.TaskReply):
+                self._replies.pop((message.task_id, link.join.public_key)).set_result(message)
+            else:
+                self.registrar.handle_message(link, message)
+
+    def _handle_round(self, completed):
+        for logged in completed.entries:
+            if future := self._verdicts.pop(logged.entry, None):
+                future.set_result(logged)
+
+    async def append_entries(self, records):
+        """Append distinct (entry, payload) records, and return them with the signers' verdicts."""
+        futures = [self._verdicts.setdefault(entry, asyncio.Future()) for entry, _ in records]
+        async with asyncio.timeout(TIMEOUT_S):
+            await asyncio.gather(*(self.follower.append_entry(*record) for record in records))
+            await self.follower.append_entry(entries.Sync(secrets.token_bytes(32)))
+            return await asyncio.gather(*futures)
+
+    async def append_entry(self, entry, payload=b""):
+        return (await self.append_entries([(entry, payload)]))[0]
+
+    def create_request(self, request_id, *, text=TEXT, tenant_id=TENANT_ID):
+        key = requests.compute_request_key(tenant_id, request_id)
+        _, salt, commitment = self._reader.commit_input(key, text)
+        tree = requests.build_input_tree(request_keys=[key], input_commitments=[commitment])
+        return Request(tenant_id, request_id, text, key, salt, commitment, tree.root)
+
+    async def bind_request(self, request, model_id=None):
+        payload = self._vault.encrypt_items([request.text])
+        accept = entries.Accept(
+            gateway=HOSTILE_GATEWAY_NAME,
+            model_id=model_id or self.model_id,
+            request_keys=(request.key,),
+            input_commitments=(request.input_commitment,),
+            deadlines_ms=(self.ledger.time_ms + MAX_DEADLINE_MS,),
+            payload_hash=entries.hash_payload(payload),
+        )
+        await self.append_entry(accept, payload)
+        return request
+
+    def choose_node(self, *, is_dishonest):
+        while ((key := secrets.choice(self.roster)) in self.dishonest_keys) != is_dishonest:
+            pass
+        return key
+
+    async def ask_nodes(self, public_keys, request, **task_fields):
+        task = messages.Task(
+            task_id=next(self._task_ids),
+            sent_ms=read_clock_ms(),
+            ttl_ms=TIMEOUT_S * 1000,
+            keyed_salts=(request.key + request.salt,),
+            **task_fields,
+        )
+        futures = [
+            self._replies.setdefault((task.task_id, key), asyncio.Future()) for key in public_keys
+        ]
+        deliver_message(task, [self.registrar.links[key] for key in public_keys])
+        return await asyncio.wait_for(asyncio.gather(*futures), TIMEOUT_S)
+
+    async def execute_request(self, request, *, is_forged, model_id=None):
+        model_id = model_id or self.model_id
+        values, roots, worker_keys, signatures = [(request.text,)], [request.input_root], [], []
+        for index in range(SEGMENT_COUNT):
+            key = self.choose_node(is_dishonest=is_forged and index == FORGED_SEGMENT)
+            (claim,) = await self.ask_nodes(
+                [key], request, model_id=model_id, segment_index=index, draw=None, inputs=values[-1]
+            )
+            tree = requests.build_activation_tree(
+                keyed_salts=[request.key + request.salt], activations=claim.outputs
+            )
+            values.append(claim.outputs)
+            roots.append(tree.root)
+            worker_keys.append(key)
+            signatures.append(claim.signature)
+        fields = map(tuple, (values, roots, worker_keys, signatures))
+        return Attempt(request, model_id, *fields).renew_nonce()
+
+    async def prepare_forgery(self, request_id=None):
+        request = await self.bind_request(self.create_request(request_id or secrets.token_hex(8)))
+        return await self.execute_request(request, is_forged=True)
+
+    async def commit_attempts(self, attempts):
+        """Return (attempt, draw) for each commit that the signers accept."""
+        verdicts = await self.append_entries(
+            [(entries.Commit(item.commitment), b"") for item in attempts]
+        )
+        tables = self.ledger.tables
+        return [
+            (
+                item,
+                Draw(
+                    item.commitment,
+                    tables.signatures[tables.open_commits.rows[item.commitment].round],
+                ),
+            )
+            for item, logged in zip(attempts, verdicts, strict=True)
+            if logged.is_valid
+        ]
+
+    def list_members(self, seed, segment_index=FORGED_SEGMENT, rank_count=None):
+        roster = self.roster
+        ranking = rank_committee(**seed, segment_index=segment_index, roster_size=len(roster))
+        return [roster[index] for index in islice(ranking, rank_count)]
+
+    def list_ranks(self, members, *, is_dishonest):
+        return [
+            rank for rank, key in enumerate(members) if (key in self.dishonest_keys) == is_dishonest
+        ]
+
+    async def build_settlement(self, attempt, draw, *, last_ranks=None, seed=None):
+        """Collect honest quorums, except that `last_ranks` vote on the last segment if given."""
+        request, rule = attempt.request, self.ledger.header.get_quorum_rule()
+
+        async def collect_votes(index):
+            members = self.list_members(seed or msgspec.structs.asdict(draw), index)
+            ranks = rule.find_quorum(self.list_ranks(members, is_dishonest=False))
+            if last_ranks and index == FORGED_SEGMENT:
+                ranks = last_ranks
+            votes = await self.ask_nodes(
+                [members[rank] for rank in ranks],
+                request,
+                model_id=attempt.model_id,
+                segment_index=index,
+                draw=draw,
+                inputs=attempt.values[index],
+            )
+            assert {vote.output_root for vote in votes} == {attempt.roots[index + 1]}
+            return encode_bitmap(ranks), bls.aggregate_signatures(vote.signature for vote in votes)
+
+        results = await asyncio.gather(*map(collect_votes, range(SEGMENT_COUNT)))
+        bitmaps, aggregates = zip(*results, strict=True)
+        payload = self._vault.encrypt_items([attempt.values[-1], request.salt])
+        evidence = Evidence(
+            nonce=attempt.nonce,
+            model_id=attempt.model_id,
+            roots=attempt.roots,
+            workers=tuple(map(self.roster.index, attempt.worker_keys)),
+            worker_signatures=attempt.worker_signatures,
+            bitmaps=bitmaps,
+            aggregates=aggregates,
+        )
+        settle = entries.Settle(
+            evidence=evidence,
+            randomness=draw.randomness,
+            request_keys=(request.key,),
+            input_commitments=(request.input_commitment,),
+            payload_hash=entries.hash_payload(payload),
+        )
+        return settle, payload
+
+    async def settle_attempt(self, attempt, draw, **options):
+        return await self.append_entry(*await self.build_settlement(attempt, draw, **options))
+
+    def get_reply(self, request):
+        state = self.ledger.requests.get_state(request.key)
+        stored = self._reader.read_input(request.key, state)
+        return self._reader.build_reply(
+            state, stored, tenant_id=request.tenant_id, request_id=request.request_id
+        )
+
+    def find_verification_error(self, reply):
+        try:
+            Verifier(self.ledger.genesis, self.ledger.tables.epochs.get).verify_reply(reply)
+        except VerificationError as error:
+            return error
+        return None
+
+
+def read_dishonest_keys(cluster):
+    names = [item.name for item in cluster.list_processes("node") if item.strategy]
+    paths = map(cluster.layout.get_identity_path, names)
+    return {msgspec.json.decode(path.read_bytes(), type=Identity).join.public_key for path in paths}
+
+
+def run_hostile_gateway(cluster, script):
+    """Be the cluster's hostile gateway in this process until `script(gateway)` returns."""
+    config = load_config(GatewayConfig, cluster.layout.get_config_path(HOSTILE_GATEWAY_NAME))
+    genesis = decode_genesis(config.genesis_path.read_bytes())
+    model_id, node_count = genesis.policy.models[0].compute_model_id(), genesis.policy.planned_size
+    pools = VerifierPools(config)
+    serve_relay = partial(run_relay, config, genesis.compute_network_id(), model_id)
+    relay_sockets = [fork_child(serve_relay, name="relay") for _ in range(config.relay_count)]
+
+    async def serve():
+        logging.getLogger().setLevel(logging.ERROR)
+        gateway = HostileGateway(config, pools)
+        follower = gateway.follower
+        relays = [RelayConnection(gateway).run(end) for end in relay_sockets]
+        loops = (
+            gateway.tasks.run,
+            follower.append_barriers,
+            follower.track_currency,
+            gateway.registrar.run,
+        )
+        async with asyncio.TaskGroup() as group:
+            replica = group.create_task(follower.run(*relays, *(run() for run in loops)))
+            while gateway.registrar.count_serving_nodes(model_id) < node_count:
+                await asyncio.sleep(0.5)
+            gateway.dishonest_keys = read_dishonest_keys(cluster)
+            await script(gateway)
+            replica.cancel()
+
+    run_service(serve(), name=config.name)

@@ -1,0 +1,54 @@
+"""Runs an altered signer: `python -m experiments.hostile.signer CONFIG BEHAVIOUR`.
+
+`withhold` and `corrupt` give valid shares to the hostile gateway alone. Any other behaviour names
+a seeding of `designs.py`, which the signer then follows honestly with a quorum of 6 of 9.
+"""
+
+import sys
+from pathlib import Path
+from unittest.mock import patch
+
+from experiments.hostile.designs import use_weak_design
+from experiments.hostile.gateway import HOSTILE_GATEWAY_NAME
+from venire.config import load_config
+from venire.protocol import bls
+from venire.protocol.entries import Settle
+from venire.signer.config import SignerConfig
+from venire.signer.main import run_signer
+from venire.signer.signer import Signer
+
+
+class WithholdingSigner(Signer):
+    def _send_shares(self, peer):
+        if peer.name == HOSTILE_GATEWAY_NAME:
+            super()._send_shares(peer)
+
+
+class CorruptingSigner(Signer):
+    def _send_shares(self, peer):
+        self._is_accomplice = peer.name == HOSTILE_GATEWAY_NAME
+        self._get_share_frame.cache_clear()
+        super()._send_shares(peer)
+
+    def _get_secret_share(self, share_key):
+        if self._is_accomplice:
+            return super()._get_secret_share(share_key)
+        return bls.generate_secret_key()
+
+
+class WeakSigner(Signer):
+    seeding = "beacon"
+
+    def _start_checks(self, entry, verdicts):
+        if not isinstance(entry, Settle):
+            return super()._start_checks(entry, verdicts)
+        with use_weak_design(self.seeding, entry.evidence, self.ledger):
+            return super()._start_checks(entry, verdicts)
+
+
+if __name__ == "__main__":
+    config_path, behaviour = sys.argv[1:]
+    WeakSigner.seeding = behaviour
+    classes = {"withhold": WithholdingSigner, "corrupt": CorruptingSigner}
+    with patch("venire.signer.main.Signer", classes.get(behaviour, WeakSigner)):
+        run_signer(load_config(SignerConfig, Path(config_path)))
