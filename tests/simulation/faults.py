@@ -6,7 +6,7 @@ from contextlib import ExitStack, contextmanager
 
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME, DiskStore
-from venire.node.node import LEAVE_SIGNAL
+from venire.node.signals import LEAVE_SIGNAL
 from venire.signer.trimming import compute_trim_position
 
 FAULT_NAMES = (

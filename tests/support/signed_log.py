@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from tests.support.keys import START_TIME_MS
+from tests.support.fakes import FAKE_MANIFEST
+from tests.support.keys import START_TIME_MS, NetworkKeys
 from tests.support.store import MemoryStore
 from venire.ledger.ledger import Ledger
 from venire.ledger.validation import is_valid_entry
@@ -38,6 +39,25 @@ class SignedLog:
     def append_entry(self, entry, payload=b""):
         return self.append_record(encode_record(entry, payload))
 
+    def read_state(self):
+        """Return every row that an invalid entry must leave unchanged, flushed or not."""
+        tables = self.ledger.tables
+        history = (tables.entries, tables.rounds, tables.signatures, tables.signed_round)
+        prefixes = tuple(table.encode_key(b"") for table in (*history, tables.counters))
+        rows = self.store.items | tables.buffer.changes
+        return (
+            {key: row for key, row in rows.items() if row and not key.startswith(prefixes)},
+            replace(self.ledger.counters, round=0),
+            self.ledger.time_ms,
+        )
+
+    def assert_rejected(self, entry, payload=b""):
+        """Append `entry`, which must be well formed, invalid and a no-op."""
+        state = self.read_state()
+        assert decode_record(encode_record(entry, payload)) == (entry, payload)
+        assert not self.append_entry(entry, payload), f"{entry} is valid"
+        assert self.read_state() == state
+
     def append_tick(self, signer_index, time_ms):
         round_number = self.ledger.header.round
         return self.append_entry(
@@ -71,3 +91,9 @@ class SignedLog:
         latest = self.ledger.membership.get_latest_policy()
         policy = replace(latest, **{"sequence": latest.sequence + 1, **fields})
         return self.append_entry(self.keys.sign_policy(policy))
+
+
+def create_log(node_count=10, *, store=None, **fields):
+    """`fields` are those of `NetworkKeys` and of the policy."""
+    keys = NetworkKeys(FAKE_MANIFEST, **{"planned_size": 10} | fields)
+    return SignedLog(keys, node_count=node_count, store=store)

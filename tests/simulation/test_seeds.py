@@ -1,0 +1,43 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.scenario import Scenario, generate_scenario, run_scenario
+from venire.cluster.dishonest import STRATEGY_NAMES
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_generated_scenario_violates_nothing(seed):
+    result = run_scenario(generate_scenario(seed))
+    assert result.violations == {}
+    assert result.counts["certified"] > 0
+
+
+@pytest.mark.parametrize("strategy", STRATEGY_NAMES)
+def test_strategy_with_every_fault_violates_nothing(strategy):
+    scenario = Scenario(seed=STRATEGY_NAMES.index(strategy), strategy=strategy)
+    assert run_scenario(scenario).violations == {}
+
+
+def test_real_curve_and_model_violate_nothing():
+    result = run_scenario(Scenario(seed=1, strategy="equivocate", is_real=True))
+    assert result.violations == {}
+
+
+def test_seed_reproduces_every_frame_across_processes_and_hash_seeds():
+    outputs = {
+        subprocess.run(
+            [sys.executable, "-m", "tests.simulation", "--seed", "0", "--count", "2"],
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+            capture_output=True,
+            text=True,
+            check=True,
+        ).stdout
+        for hash_seed in ("1", "2")
+    }
+    assert len(outputs) == 1
+    assert run_scenario(generate_scenario(1)).trace_hash[:16] in outputs.pop()

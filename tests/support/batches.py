@@ -1,0 +1,121 @@
+"""Builds the entries of a batch step by step, with every choice that a gateway has."""
+
+from itertools import islice
+
+from tests.support.network import TENANT_ID
+from venire.protocol import bls
+from venire.protocol.committee import encode_bitmap, rank_committee
+from venire.protocol.entries import Accept, Commit, Evict, Settle, hash_payload
+from venire.protocol.evidence import Draw, Evidence, Execution, compute_commitment
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.requests import build_input_tree, compute_input_commitment, compute_request_key
+
+PAYLOAD = b"ciphertext"
+
+
+class ManualBatch:
+    """Its activation roots are random: the ledger never sees what they stand for."""
+
+    def __init__(
+        self, log, request_ids=("a",), *, text=b"text", tenant_id=TENANT_ID, model_id=None
+    ):
+        self._log, self._keys = log, log.keys
+        random = log.keys.random
+        self.model_id = model_id or log.keys.model_id
+        self.request_keys = tuple(compute_request_key(tenant_id, item) for item in request_ids)
+        self.inputs = {
+            "request_keys": self.request_keys,
+            "input_commitments": tuple(
+                compute_input_commitment(salt=key, text=text) for key in self.request_keys
+            ),
+        }
+        self.roots = (
+            build_input_tree(**self.inputs).root,
+            *(random.randbytes(32) for _ in range(SEGMENT_COUNT)),
+        )
+        self._worker_key = log.ledger.membership.epoch.roster[0]
+        self._opening = {
+            "nonce": random.randbytes(32),
+            "model_id": self.model_id,
+            "roots": self.roots,
+            "worker_signatures": tuple(
+                self._sign_execution(self._worker_key, self.build_execution(index), None)
+                for index in range(SEGMENT_COUNT)
+            ),
+        }
+        self.commitment = compute_commitment(**self._opening)
+        self.draw_round = None
+
+    def get_states(self):
+        return [self._log.ledger.requests.get_state(key) for key in self.request_keys]
+
+    def accept(self, *, deadline_ms=DEFAULT_DEADLINE_MS, gateway="gateway-0"):
+        entry = Accept(
+            gateway=gateway,
+            model_id=self.model_id,
+            deadlines_ms=(self._log.ledger.time_ms + deadline_ms,) * len(self.request_keys),
+            payload_hash=hash_payload(PAYLOAD),
+            **self.inputs,
+        )
+        return self._log.append_entry(entry, PAYLOAD)
+
+    def commit(self):
+        draw_round = self._log.ledger.header.round + 1
+        if is_valid := self._log.append_entry(Commit(self.commitment)):
+            self.draw_round = draw_round
+        return is_valid
+
+    def settle(self, **options):
+        return self._log.append_entry(self.build_settle(**options), PAYLOAD)
+
+    def build_settle(self, *, ranks=None, randomness=None):
+        """The members at `ranks` of every committee sign. The default is the shortest quorum."""
+        ledger = self._log.ledger
+        header = ledger.tables.rounds[self.draw_round].header
+        roster = ledger.epochs.get_epoch(header.epoch).roster
+        draw = Draw(self.commitment, randomness or ledger.tables.signatures[header.round])
+        ranks = ranks or range(header.get_quorum_rule().compute_quorum_size(0))
+        aggregates = []
+        for index in range(SEGMENT_COUNT):
+            ranking = rank_committee(
+                randomness=draw.randomness,
+                commitment=draw.commitment,
+                segment_index=index,
+                roster_size=len(roster),
+            )
+            members, execution = list(islice(ranking, max(ranks) + 1)), self.build_execution(index)
+            votes = [self._sign_execution(roster[members[rank]], execution, draw) for rank in ranks]
+            aggregates.append(bls.aggregate_signatures(map(bls.uncompress_signature, votes)))
+        evidence = Evidence(
+            workers=(roster.index(self._worker_key),) * SEGMENT_COUNT,
+            bitmaps=(encode_bitmap(ranks),) * SEGMENT_COUNT,
+            aggregates=tuple(aggregates),
+            **self._opening,
+        )
+        return Settle(
+            evidence=evidence,
+            randomness=draw.randomness,
+            payload_hash=hash_payload(PAYLOAD),
+            **self.inputs,
+        )
+
+    def build_execution(self, segment_index, **fields):
+        defaults = {
+            "model_id": self.model_id,
+            "input_root": self.roots[segment_index],
+            "output_root": self.roots[segment_index + 1],
+        }
+        return Execution(segment_index=segment_index, **defaults | fields)
+
+    def build_eviction(self, public_key, execution, *, settle_position, draw=None):
+        return Evict(
+            public_key=public_key,
+            settle_position=settle_position,
+            execution=execution,
+            draw=draw,
+            signature=self._sign_execution(public_key, execution, draw),
+        )
+
+    def _sign_execution(self, public_key, execution, draw):
+        message = execution.compute_message(self._keys.network_id, draw)
+        return bls.sign_message(self._keys.nodes[public_key].secret_key, message)
