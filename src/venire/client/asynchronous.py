@@ -9,12 +9,14 @@ from urllib.parse import quote
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from venire.client.bulk import ChunkSubmitter, split_submissions
 from venire.client.config import ClientConfigError, load_client_config
 from venire.client.endpoint import Endpoint, create_session, parse_gateway_url
 from venire.client.errors import UnavailableError
 from venire.client.failover import GatewayPool
+from venire.client.hedging import HedgedCall
 from venire.client.verification import OnlineVerifier
 from venire.protocol import api
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
@@ -48,6 +50,9 @@ class AsyncClient:
         if isinstance(gateway_urls, str) or not gateway_urls:
             raise ClientConfigError("gateway_urls must be a list of at least one URL")
         self.gateway_urls = [parse_gateway_url(url) for url in gateway_urls]
+        for url in map(URL, self.gateway_urls):
+            if url.scheme == "http" and not api.is_loopback_host(url.host or ""):
+                raise ClientConfigError(f"{url} is not a loopback address, so it must use https")
         self.tenant_id = api.parse_tenant_id(api_key)
         self.genesis = decode_genesis(Path(genesis_path).read_bytes())
         self._api_key = api_key
@@ -84,7 +89,7 @@ class AsyncClient:
             return reply
 
         timeout_s = (deadline_ms or DEFAULT_DEADLINE_MS) / 1000 + self._retry_timeout_s
-        return await self._pool.call_with_failover(submit_request, timeout_s=timeout_s)
+        return await HedgedCall(self._pool, submit_request).run(timeout_s)
 
     async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
         """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
@@ -99,7 +104,7 @@ class AsyncClient:
             return reply
 
         timeout_s = wait_ms / 1000 + self._retry_timeout_s
-        return await self._pool.call_with_failover(read_request, timeout_s=timeout_s)
+        return await HedgedCall(self._pool, read_request).run(timeout_s)
 
     async def infer_many(
         self,
@@ -154,7 +159,7 @@ class AsyncClient:
             return await verifier.collect_records(replies)
 
         timeout_s = _EPOCH_FETCH_TIMEOUT_S + self._retry_timeout_s
-        return await self._pool.call_with_failover(collect_records, timeout_s=timeout_s)
+        return await HedgedCall(self._pool, collect_records).run(timeout_s)
 
     # aiohttp needs a running loop, which the constructor's caller may not have.
     @cached_property

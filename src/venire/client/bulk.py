@@ -11,7 +11,7 @@ import msgspec
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import OverloadedError, UnavailableError, build_status_error
-from venire.client.failover import HEDGE_DELAY_S, GatewayPool, cancel_tasks, compute_backoff_s
+from venire.client.failover import GatewayPool, cancel_tasks, compute_backoff_s
 from venire.errors import VenireError
 from venire.protocol.api import BulkSubmission, Problem, Submission
 from venire.protocol.certificate import Reply
@@ -22,6 +22,8 @@ from venire.protocol.limits import MAX_REQUEST_ID_SIZE_BYTES
 # Chunks far below the route's limits spread a job evenly over the gateways.
 _CHUNK_SIZE: Final = 256
 _CHUNK_SIZE_BYTES: Final = 512 * 1024
+# A gateway that sends no result for this long is probed.
+_SILENCE_TIMEOUT_S: Final = 0.25
 _RESUBMISSION_SUFFIX: Final = "~retry"
 
 
@@ -104,7 +106,7 @@ class ChunkSubmitter:
         try:
             while time.monotonic() < end_time_s:
                 line_count = self._line_count
-                await asyncio.wait([task], timeout=HEDGE_DELAY_S / 2)
+                await asyncio.wait([task], timeout=_SILENCE_TIMEOUT_S)
                 # Silence alone is normal: a chunk can wait in the bulk lane for many seconds.
                 is_live = (
                     task.done()
@@ -128,6 +130,7 @@ class ChunkSubmitter:
         async with aclosing(endpoint.stream_lines("/v1/bulk", body)) as lines:
             async for line in lines:
                 self._line_count += 1
+                await asyncio.sleep(0)  # Verifying a backlog must not make probes time out.
                 result = _decode_result(endpoint, line)
                 item = unanswered.pop(result.request_id or "", None)
                 if item is None:

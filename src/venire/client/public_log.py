@@ -87,7 +87,7 @@ def iterate_rounds(log_directory: Path) -> Iterator[PublicRound]:
         path = ROUNDS.get_page_path(log_directory, numbers.start)
         lines = read_page(path)
         if len(lines) < len(numbers):
-            raise PublicLogError(f"{path} lacks round {numbers[len(lines)]}; export the log again")
+            raise PublicLogError(f"{path} is truncated; delete it and export the log again")
         for number, line in zip(numbers, lines, strict=False):
             yield ROUNDS.decode_record(line, number, path)
 

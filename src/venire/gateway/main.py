@@ -25,6 +25,6 @@ def run_gateway(config: GatewayConfig) -> None:
 
     async def serve() -> None:
         gateway = Gateway(config, pools, relay_sockets)
-        await run_with_drain(gateway, gateway.run(serve_api(gateway)))
+        await run_with_drain(gateway, gateway.run(serve_api(gateway, shipped_model_id)))
 
     run_service(serve(), name=config.name)

@@ -1,5 +1,6 @@
 """The bodies and limits of a gateway's HTTP API, apart from `Reply`."""
 
+import ipaddress
 import re
 from typing import Annotated, Final
 
@@ -71,10 +72,6 @@ class Policies(Struct, frozen=True, kw_only=True):
 
     latest: Policy
     in_force: Policy
-    # What a change must respect: pending requests by model ID in hex, and the highest
-    # `pruned_round` that would delete none of their texts.
-    model_pending_counts: dict[str, int]
-    prunable_round: Uint
 
 
 class EvictionProof(Struct, frozen=True, kw_only=True):
@@ -123,6 +120,9 @@ class GatewayStatus(Struct, frozen=True, kw_only=True):
     quorum_size: int | None
     eviction_count: int
     pending_count: int
+    model_pending_counts: dict[str, int]  # By model ID in hex.
+    # The highest `pruned_round` that would delete no text of a pending request.
+    prunable_round: int
     certified_count: int
     refused_count: int
     commit_count: int
@@ -134,6 +134,7 @@ class GatewayStatus(Struct, frozen=True, kw_only=True):
     # Connected roster members that run the model of new requests, and by model ID in hex.
     serving_node_count: int
     model_node_counts: dict[str, int]
+    installed_model_ids: list[str]  # The models that nodes can download, in hex.
     counters: BatchCounters
     # By stage, and "total" for the sum of the stages.
     stage_durations: dict[str, DurationHistogram]
@@ -145,6 +146,14 @@ def check_request_id(request_id: str) -> None:
     if not request_id:
         raise InvalidRequestError("request_id must not be empty")
     _check_size("request_id", request_id, MAX_REQUEST_ID_SIZE_BYTES)
+
+
+def is_loopback_host(host: str) -> bool:
+    """Plain HTTP may carry API keys and texts only to such a host."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def format_api_key(tenant_id: bytes, secret: bytes) -> str:

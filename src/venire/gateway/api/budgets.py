@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from typing import Final
+from typing import Final, Self
 
 from venire.gateway.api.problems import HttpError
 from venire.gateway.errors import OverloadedError
@@ -54,6 +54,26 @@ class MemoryBudget:
     def release_bytes(self, tenant_id: bytes, size_bytes: int) -> None:
         self._reserved_bytes[tenant_id] -= size_bytes
         self._free_bytes += size_bytes
+
+
+class Reservation:
+    """The share of a `MemoryBudget` that one call holds until it leaves the `with` block."""
+
+    def __init__(self, budget: MemoryBudget, tenant_id: bytes) -> None:
+        self._budget = budget
+        self._tenant_id = tenant_id
+        self._size_bytes = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._budget.release_bytes(self._tenant_id, self._size_bytes)
+
+    def add_bytes(self, size_bytes: int) -> None:
+        if size_bytes:
+            self._budget.reserve_bytes(self._tenant_id, size_bytes)
+            self._size_bytes += size_bytes
 
 
 class CpuBudget:

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from venire.gateway.api.authentication import Account
-from venire.gateway.api.budgets import CpuBudget
+from venire.gateway.api.budgets import CpuBudget, Reservation
 from venire.protocol.api import InvalidRequestError
 
 Body = TypeVar("Body")
@@ -27,6 +27,7 @@ class Call(NamedTuple):
     request: web.BaseRequest
     account: Account
     cpu_budget: CpuBudget
+    reservation: Reservation
     path_arguments: tuple[str, ...]  # Still percent-encoded.
     body: bytes
 
@@ -82,9 +83,13 @@ async def stream_lines(call: Call, chunks: AsyncGenerator[bytes, None]) -> web.S
     async with aclosing(chunks):
         await response.prepare(call.request)
         async for chunk in chunks:
-            try:
-                async with asyncio.timeout(_WRITE_TIMEOUT_S):
-                    await response.write(chunk)
-            except TimeoutError:
-                raise ConnectionAbortedError("the client stopped reading") from None
+            await write_chunk(response, chunk)
     return response
+
+
+async def write_chunk(response: web.StreamResponse, chunk: bytes) -> None:
+    try:
+        async with asyncio.timeout(_WRITE_TIMEOUT_S):
+            await response.write(chunk)
+    except TimeoutError:
+        raise ConnectionAbortedError("the client stopped reading") from None

@@ -79,7 +79,6 @@ class InferenceRoutes:
                 "Submit many requests and stream one line for each, in order of completion",
                 body_type=BulkSubmission,
                 max_body_size_bytes=api.MAX_BULK_BODY_SIZE_BYTES,
-                memory_bytes=api.MAX_BULK_REQUEST_COUNT * _BULK_ITEM_MEMORY_BYTES,
                 response_type=(Reply, Problem),
                 content_type=calls.NDJSON_TYPE,
             ),
@@ -106,6 +105,7 @@ class InferenceRoutes:
 
     async def _submit_bulk(self, call: Call) -> web.StreamResponse:
         submissions = calls.decode_body(_BULK_DECODER, call.body).requests
+        call.reservation.add_bytes(len(submissions) * _BULK_ITEM_MEMORY_BYTES)
         return await calls.stream_lines(call, self._generate_results(call, submissions))
 
     async def _generate_results(

@@ -8,7 +8,14 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from venire.gateway.api.calls import JSON_TYPE, Call, Route, build_json_response, parse_integer
+from venire.gateway.api.calls import (
+    JSON_TYPE,
+    Call,
+    Route,
+    build_json_response,
+    parse_integer,
+    write_chunk,
+)
 from venire.gateway.api.inference import BULK_SLICE_SIZE, admit_submission
 from venire.gateway.api.problems import HttpError
 from venire.gateway.api.tensors import (
@@ -64,7 +71,6 @@ class OpenInferenceRoutes:
                 "Submit a tensor of texts and wait until all are certified",
                 body_type=InferenceRequest,
                 max_body_size_bytes=api.MAX_BULK_BODY_SIZE_BYTES,
-                memory_bytes=api.MAX_BULK_REQUEST_COUNT * _ITEM_MEMORY_BYTES,
                 response_type=InferenceResponse,
             ),
             *(
@@ -94,12 +100,13 @@ class OpenInferenceRoutes:
             raise UnavailableError(error)
         return build_json_response(ModelReadiness(_MODEL_NAME, True))
 
-    async def _infer_tensor(self, call: Call) -> web.Response:
+    async def _infer_tensor(self, call: Call) -> web.StreamResponse:
         size_bytes = len(call.body)
         json_size_bytes = parse_integer(
             call.request.headers, _JSON_SIZE_HEADER, default=size_bytes, maximum=size_bytes
         )
         request, inputs = decode_inference_request(call.body, json_size_bytes)
+        call.reservation.add_bytes(len(inputs["text"]) * _ITEM_MEMORY_BYTES)
         call_id = request.id or secrets.token_hex(16)
         queries: list[Query] = []
         is_bulk = len(inputs["text"]) > _MAX_INTERACTIVE_COUNT
@@ -112,11 +119,16 @@ class OpenInferenceRoutes:
         outputs = [t for t in await self._collect_outputs(queries) if t.name in is_binary]
         binary_parts = [tensor.take_binary_data() for tensor in outputs if is_binary[tensor.name]]
         header = msgspec.json.encode(InferenceResponse(_MODEL_NAME, call_id, outputs))
-        if not binary_parts:
-            return web.Response(body=header, content_type=JSON_TYPE)
-        return web.Response(
-            body=b"".join([header, *binary_parts]), headers={_JSON_SIZE_HEADER: str(len(header))}
-        )
+        response = web.StreamResponse()
+        response.content_length = len(header) + sum(map(len, binary_parts))
+        if binary_parts:
+            response.headers[_JSON_SIZE_HEADER] = str(len(header))
+        else:
+            response.content_type = JSON_TYPE
+        # Writing here keeps the reservation until a slow client has read the response.
+        await response.prepare(call.request)
+        await write_chunk(response, b"".join([header, *binary_parts]))
+        return response
 
     async def _collect_outputs(self, queries: list[Query]) -> list[Tensor]:
         labels: list[str] = []

@@ -2,10 +2,7 @@
 
 import asyncio
 import time
-from bisect import bisect_left
-from collections import Counter
 from collections.abc import AsyncGenerator, Callable
-from operator import attrgetter
 from typing import Final
 
 from aiohttp import web
@@ -97,25 +94,11 @@ class PublicLogRoutes:
         return calls.build_json_response(head)
 
     async def _get_policies(self, call: Call) -> web.Response:
-        membership, pending = self._ledger.membership, self._ledger.tables.pending.rows
+        membership = self._ledger.membership
         async with call.cpu_budget.acquire_slice():
-            counts = Counter(map(attrgetter("model_id"), pending.values()))
-            policies = Policies(
-                latest=membership.get_latest_policy(),
-                in_force=membership.epoch.policy,
-                model_pending_counts={model_id.hex(): count for model_id, count in counts.items()},
-                prunable_round=self._find_prunable_round(),
+            return calls.build_json_response(
+                Policies(latest=membership.get_latest_policy(), in_force=membership.epoch.policy)
             )
-            return calls.build_json_response(policies)
-
-    def _find_prunable_round(self) -> int:
-        tables, header = self._ledger.tables, self._follower.signed_header
-        positions = map(attrgetter("accept_position"), tables.pending.rows.values())
-        return bisect_left(
-            range(1, header.round + 1),
-            min(positions, default=header.log_position + 1),
-            key=lambda number: tables.rounds[number].header.log_position,
-        )
 
     async def _list_rounds(self, call: Call) -> web.StreamResponse:
         available = range(1, self._follower.signed_header.round + 1)

@@ -11,11 +11,11 @@ from aiohttp.http import HttpProcessingError
 
 from venire.errors import VenireError
 from venire.gateway.api.authentication import ANONYMOUS_ACCOUNT, Authenticator
-from venire.gateway.api.budgets import CpuBudget, MemoryBudget
-from venire.gateway.api.calls import Call, Route
+from venire.gateway.api.budgets import CpuBudget, MemoryBudget, Reservation
+from venire.gateway.api.calls import NDJSON_TYPE, Call, Route
 from venire.gateway.api.problems import HttpError, build_error_response
 
-# One tenant can reserve half: about 8,000 waiting requests or 100 bulk calls.
+# One tenant can reserve half: about 8,000 waiting requests or 100,000 bulk items.
 _TENANT_MEMORY_BYTES: Final = 1024 * 1024 * 1024
 _ANONYMOUS_MEMORY_BYTES: Final = 64 * 1024 * 1024
 # A body is held as bytes, as decoded strings and as UTF-8 texts.
@@ -39,6 +39,8 @@ class Router:
         self._static_routes: dict[str, dict[str, Route]] = {}
         for route in routes:
             self._static_routes.setdefault(route.path, {})[route.method] = route
+            if route.method == "GET" and route.content_type != NDJSON_TYPE:
+                self._static_routes[route.path]["HEAD"] = route
         self._template_routes = [
             (_compile_template(path), self._static_routes.pop(path))
             for path in list(self._static_routes)
@@ -83,14 +85,11 @@ class Router:
         else:
             raise HttpError(401, "the Authorization header must be 'Bearer <valid API key>'")
         body_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
-        reserved_bytes = route.memory_bytes + _BODY_COPY_COUNT * body_size_bytes
-        if reserved_bytes:
-            memory_budget.reserve_bytes(account.tenant_id, reserved_bytes)
-        try:
+        with Reservation(memory_budget, account.tenant_id) as reservation:
+            reservation.add_bytes(route.memory_bytes + _BODY_COPY_COUNT * body_size_bytes)
             body = await _read_body(request, body_size_bytes) if body_size_bytes else b""
-            return await route.handle_call(Call(request, account, cpu_budget, arguments, body))
-        finally:
-            memory_budget.release_bytes(account.tenant_id, reserved_bytes)
+            call = Call(request, account, cpu_budget, reservation, arguments, body)
+            return await route.handle_call(call)
 
 
 def _compile_template(path: str) -> re.Pattern[str]:

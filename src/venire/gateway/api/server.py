@@ -1,7 +1,6 @@
 """Assembles the client API and serves it."""
 
 import asyncio
-import ipaddress
 from typing import Final
 
 from venire.config import ConfigError
@@ -18,6 +17,7 @@ from venire.gateway.api.public_log import PublicLogRoutes
 from venire.gateway.api.router import Router
 from venire.gateway.api.statistics import Statistics
 from venire.gateway.gateway import Gateway
+from venire.protocol.api import is_loopback_host
 from venire.runtime import run_together
 from venire.transport.dialing import parse_address
 
@@ -27,8 +27,8 @@ _HANDSHAKE_TIMEOUT_S: Final = 10.0
 _SHUTDOWN_TIMEOUT_S: Final = 1.0
 
 
-async def serve_api(gateway: Gateway) -> None:
-    config, statistics = gateway.config, Statistics(gateway)
+async def serve_api(gateway: Gateway, shipped_model_id: bytes) -> None:
+    config, statistics = gateway.config, Statistics(gateway, shipped_model_id)
     authenticator = Authenticator(config.tenants_path)
     https = HttpsContext(config.https) if config.https else None
     public_log = PublicLogRoutes(gateway.follower)
@@ -69,7 +69,7 @@ async def start_listener(
     server: HttpServer, address: str, https: HttpsContext | None
 ) -> asyncio.Server:
     host, port = parse_address(address)
-    if https is None and not _is_loopback(host):
+    if https is None and not is_loopback_host(host):
         raise ConfigError(
             f"api_listen_address={address!r} is not a loopback address, so API keys and texts "
             "need TLS: set https.certificate_path and https.key_path"
@@ -82,10 +82,3 @@ async def start_listener(
         ssl=https.context if https else None,
         ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S if https else None,
     )
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import Counter
+from operator import attrgetter
 from typing import Final
 
 from venire.gateway.gateway import Gateway
@@ -15,7 +16,8 @@ _BOUNDS_MS: Final = (1, 2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 300, 500, 1
 
 
 class Statistics:
-    def __init__(self, gateway: Gateway) -> None:
+    def __init__(self, gateway: Gateway, shipped_model_id: bytes) -> None:
+        self._shipped_model_id = shipped_model_id
         self._gateway = gateway
         self._counters = BatchCounters()
         self._stage_durations = {
@@ -37,6 +39,7 @@ class Statistics:
         policy, live_peers = membership.epoch.policy, follower.peers.get_live_peers()
         names = {spec.name for spec in policy.signers} | {spec.name for spec in policy.gateways}
         capture_probability = counters.commit_count * SEGMENT_COUNT / 2**SECURITY_BITS
+        pending_counts = Counter(map(attrgetter("model_id"), ledger.tables.pending.rows.values()))
         return GatewayStatus(
             name=follower.name,
             is_ready=readiness_error is None,
@@ -52,7 +55,9 @@ class Statistics:
                 header.get_quorum_rule().compute_quorum_size(0) if membership.can_draw() else None
             ),
             eviction_count=counters.eviction_count,
-            pending_count=len(ledger.tables.pending.rows),
+            pending_count=pending_counts.total(),
+            model_pending_counts={key.hex(): count for key, count in pending_counts.items()},
+            prunable_round=self._find_prunable_round(),
             certified_count=counters.certified_count,
             refused_count=counters.refused_count,
             commit_count=counters.commit_count,
@@ -61,10 +66,26 @@ class Statistics:
             unreachable_peers=sorted(names - {follower.name, *live_peers}),
             serving_node_count=next(iter(node_counts.values())),
             model_node_counts=node_counts,
+            installed_model_ids=self._list_installed_models(),
             counters=self._counters,
             stage_durations=self._stage_durations,
             response_counts=dict(self.response_counts),
         )
+
+    def _find_prunable_round(self) -> int:
+        tables, header = self._gateway.follower.ledger.tables, self._gateway.follower.signed_header
+        if not tables.pending.rows:
+            return header.round
+        return bisect_left(
+            range(1, header.round + 1),
+            min(map(attrgetter("accept_position"), tables.pending.rows.values())),
+            key=lambda number: tables.rounds[number].header.log_position,
+        )
+
+    def _list_installed_models(self) -> list[str]:
+        directory = self._gateway.config.model_directory
+        paths = directory.glob("*.model") if directory else ()
+        return sorted({self._shipped_model_id.hex(), *(path.stem for path in paths)})
 
     def _record_batch(self, report: BatchReport) -> None:
         counters = self._counters

@@ -71,7 +71,7 @@ def create_api_key(
 ) -> str:
     """Return a new key, creating the tenant if needed. None keeps an existing rate limit."""
     with _edit_tenants(tenants_path) as tenants:
-        tenant = next((tenant for tenant in tenants if tenant.name == tenant_name), None)
+        tenant = _find_tenant(tenants, tenant_name)
         if tenant is None:
             tenant = Tenant(tenant_name, secrets.token_bytes(TENANT_ID_SIZE_BYTES), [])
             tenants.append(tenant)
@@ -92,6 +92,18 @@ def revoke_api_key(tenants_path: Path, key: str) -> None:
                     tenant.keys.remove(record)
                     return
         raise TenantsError(f"{tenants_path} has no such API key or key ID")
+
+
+def set_rate_limit(tenants_path: Path, tenant_name: str, requests_per_minute: int | None) -> None:
+    with _edit_tenants(tenants_path) as tenants:
+        tenant = _find_tenant(tenants, tenant_name)
+        if tenant is None:
+            raise TenantsError(f"{tenants_path} has no tenant named {tenant_name!r}")
+        tenant.requests_per_minute = requests_per_minute
+
+
+def _find_tenant(tenants: list[Tenant], tenant_name: str) -> Tenant | None:
+    return next((tenant for tenant in tenants if tenant.name == tenant_name), None)
 
 
 @contextmanager

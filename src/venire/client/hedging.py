@@ -1,0 +1,89 @@
+"""Completes one idempotent call on whichever gateway answers first."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, Final, Generic, TypeVar
+
+from venire.client.endpoint import Endpoint
+from venire.client.errors import OverloadedError, UnavailableError
+from venire.client.failover import GatewayPool, cancel_tasks, compute_backoff_s
+from venire.errors import VenireError
+from venire.protocol.errors import VerificationError
+
+Result = TypeVar("Result")
+
+# Another gateway is called after this much silence. By then a live gateway has bound the
+# request, so the hedge causes no second execution.
+_HEDGE_DELAY_S: Final = 0.5
+# A gateway that answers other calls is merely slow, and early hedges would add to the overload.
+_MAX_HEDGE_DELAY_S: Final = 1.5
+
+
+class HedgedCall(Generic[Result]):
+    def __init__(
+        self, pool: GatewayPool, call_gateway: Callable[[Endpoint], Coroutine[Any, Any, Result]]
+    ) -> None:
+        self._pool = pool
+        self._call_gateway = call_gateway
+        # The gateways without an attempt in progress, and when each may be called.
+        self._retry_times_s = dict.fromkeys(pool.order_endpoints(), 0.0)
+        # The gateway and the start time of each attempt in progress.
+        self._attempts: dict[asyncio.Task[Result], tuple[Endpoint, float]] = {}
+        self._failure_count = 0
+        self._error: VenireError | None = None
+
+    async def run(self, timeout_s: float) -> Result:
+        end_time_s = time.monotonic() + timeout_s
+        try:
+            while (self._attempts or self._retry_times_s) and time.monotonic() < end_time_s:
+                wake_time_s = min(self._start_due_attempt(), end_time_s)
+                for task in await self._wait_for_attempts(wake_time_s - time.monotonic()):
+                    endpoint, _ = self._attempts.pop(task)
+                    if isinstance(error := task.exception(), UnavailableError | VerificationError):
+                        self._handle_failure(endpoint, error)
+                    else:
+                        self._pool.success_times_s[endpoint] = time.monotonic()
+                        return task.result()
+            raise self._error or UnavailableError(f"no gateway replied within {timeout_s:g} s")
+        finally:
+            if self._attempts:
+                await cancel_tasks(*self._attempts)
+
+    def _start_due_attempt(self) -> float:
+        """Return the time at which to call this method again."""
+        if not self._retry_times_s:
+            return float("inf")
+        now_s = time.monotonic()
+        candidate = min(self._retry_times_s, key=self._retry_times_s.__getitem__)
+        due_time_s = self._retry_times_s[candidate]
+        for endpoint, start_time_s in self._attempts.values():
+            hedge_time_s = max(start_time_s, self._pool.success_times_s[endpoint]) + _HEDGE_DELAY_S
+            if hedge_time_s <= now_s:
+                self._pool.mark_unhealthy(endpoint)
+            due_time_s = max(due_time_s, min(hedge_time_s, start_time_s + _MAX_HEDGE_DELAY_S))
+        if due_time_s > now_s:
+            return due_time_s
+        del self._retry_times_s[candidate]
+        self._attempts[asyncio.create_task(self._call_gateway(candidate))] = candidate, now_s
+        return now_s + _HEDGE_DELAY_S
+
+    async def _wait_for_attempts(self, timeout_s: float) -> set[asyncio.Task[Result]]:
+        if not self._attempts:
+            await asyncio.sleep(timeout_s)
+            return set()
+        finished, _ = await asyncio.wait(
+            self._attempts, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+        )
+        return finished
+
+    def _handle_failure(self, endpoint: Endpoint, error: VenireError) -> None:
+        """A gateway whose reply failed verification is not asked again."""
+        if isinstance(error, UnavailableError):
+            backoff_s = compute_backoff_s(error, self._failure_count)
+            self._retry_times_s[endpoint] = time.monotonic() + backoff_s
+        if not isinstance(error, OverloadedError):
+            self._pool.mark_unhealthy(endpoint)
+        if not isinstance(self._error, VerificationError):
+            self._error = error
+        self._failure_count += 1
