@@ -4,7 +4,7 @@ import signal
 import sys
 from collections.abc import Callable
 from dataclasses import fields
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 from threading import Event
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -13,6 +13,7 @@ import click
 import msgspec
 from click.core import ParameterSource
 
+from venire.cli._client_options import EXISTING_FILE
 from venire.cluster.bench.scenarios import SCENARIO_DEFAULTS, Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.dishonest import STRATEGY_NAMES
@@ -25,7 +26,6 @@ _Decorator: TypeAlias = Callable[[Callable[..., None]], Callable[..., None]]
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
 _EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
-_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 def _combine_options(*options: _Decorator) -> _Decorator:
@@ -56,7 +56,7 @@ _add_load_options = _combine_options(
     click.option(
         "--texts",
         "texts_path",
-        type=_EXISTING_FILE,
+        type=EXISTING_FILE,
         show_default="generated clauses",
         help='JSON Lines with a "text" member.',
     ),
@@ -115,7 +115,7 @@ _add_client_config = click.option(
     "--config",
     "config_path",
     required=True,
-    type=_EXISTING_FILE,
+    type=EXISTING_FILE,
     help="The client configuration, such as cluster.json.",
 )
 
@@ -185,11 +185,12 @@ def command(
     """
     if sys.platform != "linux":
         raise click.ClickException("the benchmark needs Linux")
+    context = click.get_current_context()
     # An interruption resumes paused nodes and stops a started cluster.
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(signal_number) == signal.SIG_DFL:
             signal.signal(signal_number, signal.default_int_handler)
-    context = click.get_current_context()
+            context.call_on_close(partial(signal.signal, signal_number, signal.SIG_DFL))
     if context.invoked_subcommand:
         _reject_options(context.params, "cannot precede a subcommand")
         return
@@ -251,14 +252,24 @@ def inject_faults(
 
 @command.command("check")
 @_add_client_config
+@click.option(
+    "--model",
+    "model_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="A model file that the network runs, besides the shipped one.",
+)
 @click.argument("directory", type=_EXISTING_DIRECTORY)
-def check_directory(config_path: Path, directory: Path) -> None:
+def check_directory(config_path: Path, model_paths: tuple[Path, ...], directory: Path) -> None:
     """Check one machine's results against the running network's log."""
     from venire.client.config import load_client_config
     from venire.cluster.bench.check import check_results
+    from venire.model.weights import DEFAULT_MODEL_PATH
 
-    if violations := check_results(load_client_config(config_path), directory).violations:
-        raise click.ClickException("\n".join(violations))
+    client = load_client_config(config_path)
+    result = check_results(client, directory, [DEFAULT_MODEL_PATH, *model_paths])
+    if result.violations:
+        raise click.ClickException("\n".join(result.violations))
 
 
 @command.command("report")

@@ -1,13 +1,14 @@
 """Checks stored replies: each verifies offline, matches its request and has the right output."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
 
+from venire.cluster.bench.results import BenchError
 from venire.model.interface import BaseEngine
-from venire.protocol.certificate import Reply, decode_reply
+from venire.protocol.certificate import Certificate, Reply, decode_reply
 from venire.protocol.errors import VerificationError
 from venire.protocol.verifier import Verifier
 
@@ -20,9 +21,11 @@ class AnswerFindings:
 
 
 class AnswerChecker:
-    def __init__(self, verifier: Verifier, engine: BaseEngine, tenant_id: bytes) -> None:
+    def __init__(
+        self, verifier: Verifier, engines: Mapping[bytes, BaseEngine], tenant_id: bytes
+    ) -> None:
         self._verifier = verifier
-        self._engine = engine
+        self._engines = engines
         self._tenant_id = tenant_id
 
     def check_replies(self, items: Iterable[tuple[str, str, bytes]]) -> AnswerFindings:
@@ -48,6 +51,14 @@ class AnswerChecker:
         if (reply.request_id, reply.text) != (request_id, text):
             raise VerificationError("the reply is for another request ID or text")
         self._verifier.verify_reply(reply, tenant_id=self._tenant_id)
-        if reply.output and [reply.output.logits] != self._engine.run_model([text.encode()]):
+        if reply.output is None or not isinstance(reply.certificate, Certificate):
+            return reply
+        model_id = reply.certificate.evidence.model_id
+        if model_id not in self._engines:
+            raise BenchError(
+                f"cannot recompute the outputs of model {model_id.hex()}: "
+                "pass its file to `venire bench check --model`"
+            )
+        if [reply.output.logits] != self._engines[model_id].run_model([text.encode()]):
             raise VerificationError("the certified logits differ from the locally computed ones")
         return reply

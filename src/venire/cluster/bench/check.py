@@ -3,6 +3,7 @@
 import asyncio
 import os
 from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 from pathlib import Path
@@ -22,9 +23,10 @@ from venire.cluster.bench.public_log import (
     summarise_log,
 )
 from venire.cluster.bench.results import BenchError, CheckResult, NodeCensus
+from venire.model.weights import load_model
 from venire.protocol.api import parse_tenant_id
 
-_MAX_LISTED_REPLY_VIOLATION_COUNT: Final = 100
+_MAX_LISTED_REPLY_VIOLATION_COUNT: Final = 10
 # Starting a process costs about as much as checking this many seconds of replies.
 _REPLY_DIRECTORIES_PER_PROCESS: Final = 4
 
@@ -36,22 +38,25 @@ def _export_log(client: ClientConfig, url: str, log_directory: Path) -> LogSumma
 
 
 @cache
-def _load_checker(log_directory: Path, genesis_path: Path, tenant_id: bytes) -> AnswerChecker:
-    from venire.node.engines import load_shipped_engine
+def _load_checker(
+    log_directory: Path, genesis_path: Path, tenant_id: bytes, *model_paths: Path
+) -> AnswerChecker:
+    from venire.model.engine import Engine
 
-    verifier = load_verifier(log_directory, genesis_path)
-    return AnswerChecker(verifier, load_shipped_engine()[1], tenant_id)
+    engines = {model.model_id: Engine(model) for model in map(load_model, model_paths)}
+    return AnswerChecker(load_verifier(log_directory, genesis_path), engines, tenant_id)
 
 
 def _check_replies(
-    client: ClientConfig, log_directory: Path, reply_directory: Path
+    load_checker: Callable[[], AnswerChecker], reply_directory: Path
 ) -> AnswerFindings:
-    checker = _load_checker(log_directory, client.genesis_path, parse_tenant_id(client.api_key))
     files = results.iterate_results([reply_directory], results.Replies)
-    return checker.check_replies(item for replies in files for item in replies.items)
+    return load_checker().check_replies(item for replies in files for item in replies.items)
 
 
-def check_results(client: ClientConfig, directory: Path) -> CheckResult:
+def check_results(
+    client: ClientConfig, directory: Path, model_paths: Sequence[Path]
+) -> CheckResult:
     """Check the replies and the nodes that `directory` describes, and save the result there."""
     reply_directories = results.list_reply_directories(directory)
     log_directories = {
@@ -74,8 +79,14 @@ def check_results(client: ClientConfig, directory: Path) -> CheckResult:
         if not logs:
             raise BenchError(f"no gateway exported the public log: {'; '.join(errors)}")
         longest_url = max(logs, key=lambda url: len(logs[url].round_hashes))
-        check_replies = partial(_check_replies, client, log_directories[longest_url])
-        findings = list(executor.map(check_replies, reply_directories))
+        load_checker = partial(
+            _load_checker,
+            log_directories[longest_url],
+            client.genesis_path,
+            parse_tenant_id(client.api_key),
+            *model_paths,
+        )
+        findings = list(executor.map(partial(_check_replies, load_checker), reply_directories))
 
     censuses = results.iterate_results([directory], NodeCensus)
     nodes = [node for census in censuses for node in census.nodes]

@@ -1,5 +1,6 @@
 """A whole run on one machine: start a cluster, load it under faults, check, and stop it."""
 
+import shutil
 import time
 from collections.abc import Mapping
 from contextlib import ExitStack
@@ -21,6 +22,7 @@ from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.texts import load_texts
 from venire.cluster.launcher import LocalCluster
+from venire.model.weights import DEFAULT_MODEL_PATH
 
 # For the load processes to start and draw their arrival times.
 _START_DELAY_S: Final = 3.0
@@ -54,6 +56,9 @@ def run_benchmark(
             stack.callback(cluster.down)
             cluster.up()
             start_duration_s = time.monotonic() - start_time_s
+        # The copy keeps the results checkable if the installed model is replaced.
+        directory.mkdir(parents=True, exist_ok=True)
+        model_path = shutil.copyfile(DEFAULT_MODEL_PATH, directory / DEFAULT_MODEL_PATH.name)
         host_run = HostRun(cluster, faults, scenario=workload.scenario)
         client = load_client_config(cluster.config_path)
         schedule = Schedule(start_time_s=time.time() + _START_DELAY_S, phases=phases)
@@ -62,5 +67,7 @@ def run_benchmark(
             partial(host_run.run, schedule, directory, start_duration_s=start_duration_s),
         ]
         run_threads(parts, Event())
-        check_results(client, directory)
+        check_results(
+            client, directory, [model_path, *cluster.layout.model_directory.glob("*.model")]
+        )
         return build_report([directory])

@@ -1,0 +1,75 @@
+"""The load generator against mock gateways on loopback."""
+
+import asyncio
+import time
+from contextlib import AsyncExitStack
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from venire.client.config import ClientConfig
+from venire.cluster.bench.generator import LoadConfig, LoadGenerator
+from venire.cluster.bench.results import Outcome, Samples, iterate_results
+from venire.cluster.bench.schedule import Phase, Schedule
+
+PHASE = Phase(name="test", duration_s=0.105, rate_per_minute=6000, is_poisson=False)
+REQUEST_COUNT = 10
+
+
+def create_handler(behaviour, submissions):
+    async def handle_request(request):
+        submissions.append(await request.json())
+        if behaviour == "disconnect":
+            request.transport.abort()
+        elif behaviour == "silent":
+            await asyncio.Event().wait()
+        elif isinstance(behaviour, int):
+            return web.Response(status=behaviour)
+        return web.json_response({"status": behaviour})
+
+    return handle_request
+
+
+async def run_generator(directory, behaviours, *, start_delay_s=0.1, **options):
+    """Return the samples, and the submissions that each gateway received."""
+    submissions, urls = [[] for _ in behaviours], []
+    async with AsyncExitStack() as stack:
+        for behaviour, received in zip(behaviours, submissions, strict=True):
+            server = RawTestServer(create_handler(behaviour, received))
+            urls.append(str((await stack.enter_async_context(server)).make_url("")))
+        config = LoadConfig(client=ClientConfig(urls, "key", directory), **options)
+        schedule = Schedule(start_time_s=time.time() + start_delay_s, phases=(PHASE,))
+        generator = LoadGenerator(config, schedule)
+        await generator.run()
+    generator.save_results(directory)
+    return next(iterate_results([directory], Samples)), submissions
+
+
+@pytest.mark.parametrize("behaviour", ["disconnect", "silent", 503, 202])
+async def test_failed_gateway_causes_resubmission_under_the_same_id(tmp_path, behaviour):
+    samples, (failed, served) = await run_generator(tmp_path, [behaviour, "certified"])
+    assert list(samples.outcomes) == [Outcome.CERTIFIED] * REQUEST_COUNT
+    assert failed
+    assert all(submission in served for submission in failed)
+
+
+@pytest.mark.parametrize(
+    ("behaviour", "expected_outcome"),
+    [(429, Outcome.REJECTED), (401, Outcome.ERROR), ("refused", Outcome.REFUSED)],
+)
+async def test_final_failure_is_not_retried(tmp_path, behaviour, expected_outcome):
+    samples, _ = await run_generator(tmp_path, [behaviour, "certified"], silence_timeout_s=10)
+    assert list(samples.outcomes) == [expected_outcome, Outcome.CERTIFIED] * (REQUEST_COUNT // 2)
+    assert samples.retry_count == 0
+
+
+async def test_requests_time_out_if_no_gateway_serves(tmp_path):
+    samples, _ = await run_generator(tmp_path, ["silent", 503], request_timeout_s=0.6)
+    assert list(samples.outcomes) == [Outcome.TIMEOUT] * REQUEST_COUNT
+
+
+async def test_latency_includes_the_lag_of_the_generator(tmp_path):
+    samples, _ = await run_generator(tmp_path, ["certified"], start_delay_s=-2.2)
+    assert list(samples.outcomes) == [Outcome.CERTIFIED] * REQUEST_COUNT
+    assert min(samples.latencies_s) > min(samples.lags_s) > 2

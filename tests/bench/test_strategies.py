@@ -1,0 +1,154 @@
+"""What each dishonest node sends for a task."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.keys import NetworkKeys
+from venire.cluster.dishonest import STRATEGY_NAMES, create_dishonest_node
+from venire.cluster.dishonest.forgeries import read_forgeries
+from venire.deploy.operator import OperatorDirectory
+from venire.gateway.scheduling.verification import verify_reply
+from venire.node.config import Identity, NodeConfig, save_identity
+from venire.node.engines import load_shipped_engine
+from venire.node.execution import run_task
+from venire.node.node import Node
+from venire.protocol import bls
+from venire.protocol.errors import InvalidPointError
+from venire.protocol.evidence import Draw, Execution
+from venire.protocol.messages import Task
+
+
+class RecordingSession:
+    gateway_name = "gateway-0"
+
+    def __init__(self):
+        self.messages = []
+        self.send_message = self.messages.append
+
+    def measure_age_ms(self, sent_ms):
+        return 0.0
+
+
+@pytest.fixture
+def create_node(tmp_path):
+    keys = NetworkKeys(load_shipped_engine()[1].model.manifest, planned_size=10)
+    operator = OperatorDirectory(tmp_path / "operator")
+    operator.create_keys()
+    (tmp_path / "switch").touch()
+
+    def create(strategy):
+        node_keys = keys.create_node()
+        identity = Identity(
+            version=1,
+            network_id=keys.network_id,
+            ca_pem=operator.read_keys().authority.certificate_pem,
+            secret_key=node_keys.secret_key.to_bytes(32),
+            join=node_keys.join,
+            gateways={},
+        )
+        config = NodeConfig(identity_path=tmp_path / "identity.json", data_directory=tmp_path)
+        save_identity(config.identity_path, identity)
+        return create_dishonest_node(config, strategy, switch_path=tmp_path / "switch")
+
+    return create
+
+
+@pytest.fixture
+def task():
+    return Task(
+        task_id=0,
+        sent_ms=0.0,
+        ttl_ms=3000,
+        model_id=load_shipped_engine()[0],
+        segment_index=0,
+        draw=Draw(bytes(32), bytes(48)),
+        keyed_salts=(bytes(64),),
+        inputs=(b"The Supplier shall maintain insurance.",),
+    )
+
+
+def collect_replies(node, task):
+    session = RecordingSession()
+    node.answer_task(session, task)
+    return session.messages
+
+
+def compute_honest_reply(node, task):
+    session = RecordingSession()
+    Node.answer_task(node, session, task)
+    return session.messages[0]
+
+
+def is_valid_vote(node, task, vote):
+    input_root, _ = run_task(load_shipped_engine()[1], task)
+    execution = Execution(
+        model_id=task.model_id, segment_index=0, input_root=input_root, output_root=vote.output_root
+    )
+    message = execution.compute_message(node.identity.network_id, task.draw)
+    return bool(verify_reply(node.identity.join.public_key, message, vote.signature, True))
+
+
+@pytest.mark.parametrize("strategy", STRATEGY_NAMES)
+def test_node_is_honest_without_the_switch(create_node, task, tmp_path, strategy):
+    node = create_node(strategy)
+    (tmp_path / "switch").unlink()
+    assert collect_replies(node, task) == [compute_honest_reply(node, task)]
+
+
+def test_withholding_node_sends_nothing(create_node, task):
+    assert collect_replies(create_node("withhold"), task) == []
+
+
+def test_workers_forge_one_common_output(create_node, task, tmp_path):
+    task = replace(task, draw=None)
+    nodes = [create_node(strategy) for strategy in ("forge", "forge-worker", "equivocate")]
+    (forged_outputs,) = {collect_replies(node, task)[0].outputs for node in nodes}
+    input_root, outputs = run_task(load_shipped_engine()[1], task)
+    assert forged_outputs != outputs
+    assert len(forged_outputs) == len(outputs)
+    assert read_forgeries(tmp_path) == {(0, input_root)}
+
+
+@pytest.mark.parametrize(
+    ("strategy", "task_id", "expected_correctness"),
+    [
+        ("forge", 0, [False]),
+        ("forge-worker", 0, [True]),
+        ("equivocate", 0, [False, True]),
+        ("equivocate", 1, [True, False]),
+    ],
+)
+def test_votes_are_validly_signed(create_node, task, strategy, task_id, expected_correctness):
+    node, task = create_node(strategy), replace(task, task_id=task_id)
+    votes = collect_replies(node, task)
+    assert [vote == compute_honest_reply(node, task) for vote in votes] == expected_correctness
+    assert all(is_valid_vote(node, task, vote) for vote in votes)
+
+
+def test_bad_signatures_are_mostly_well_formed(create_node, task):
+    node, malformed_count = create_node("bad-signature"), 0
+    for task_id in range(8):
+        (vote,) = collect_replies(node, replace(task, task_id=task_id))
+        assert vote.output_root == compute_honest_reply(node, task).output_root
+        assert not is_valid_vote(node, task, vote)
+        try:
+            bls.aggregate_signatures([vote.signature])
+        except InvalidPointError:
+            malformed_count += 1
+    assert malformed_count == 1
+
+
+async def test_delaying_node_is_late_only_without_strikes(create_node, task, monkeypatch):
+    node, timers = create_node("delay"), []
+    with monkeypatch.context() as patch:
+        patch.setattr("time.monotonic", lambda: 0.0)
+        patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
+        assert [collect_replies(node, task) for _ in range(4)] == [[]] * 4
+    assert [delay_s for delay_s, _, _ in timers] == [0.45, 0.008, 0.008, 0.45]
+    assert {reply for _, _, reply in timers} == {compute_honest_reply(node, task)}
+
+
+async def test_mixed_nodes_follow_different_strategies(create_node, task):
+    assert {len(collect_replies(create_node("mixed"), task)) for _ in range(30)} == {0, 1, 2}
