@@ -8,6 +8,7 @@ import time
 from collections import deque
 from dataclasses import dataclass
 from functools import partial
+from heapq import heappop, heappush
 from pathlib import Path
 from random import Random
 from typing import Final
@@ -16,7 +17,6 @@ import msgspec
 import uvloop
 
 from venire.client.config import ClientConfig
-from venire.client.failover import HEDGE_DELAY_S
 from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
 from venire.cluster.bench.schedule import Schedule
@@ -40,8 +40,10 @@ _SAVE_DELAY_S: Final = 1.0
 class LoadConfig:
     client: ClientConfig
     texts_path: Path | None = None
-    # An attempt that is unanswered for this long stays open, and another gateway is tried too.
-    silence_timeout_s: float = HEDGE_DELAY_S
+    # As in the client library, an attempt stays open and another gateway is tried too once its
+    # gateway has answered nothing for `silence_timeout_s`, and after `hedge_delay_s` in any case.
+    silence_timeout_s: float = 0.5
+    hedge_delay_s: float = 1.5
     request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
 
 
@@ -61,7 +63,7 @@ class LoadGenerator:
             ConnectionPool(url, client.api_key, ssl_context) for url in client.gateway_urls
         ]
         self._avoided_until_s = [_HEALTHY] * len(self._pools)
-        self._response_offsets_s = [0.0] * len(self._pools)
+        self._answer_offsets_s = [0.0] * len(self._pools)
         self._random = Random()
         self._offsets_s = schedule.generate_arrivals(self._random, rate_share=rate_share)
         self._lags_s: list[float] = []
@@ -71,9 +73,8 @@ class LoadGenerator:
         self._retry_count = 0
         # The (gateway index, exchange) pairs of each unfinished request, in ascending order.
         self._attempts: dict[int, list[tuple[int, Exchange]]] = {}
-        # (due offset, request index, attempt count)
-        self._silence_timers: deque[tuple[float, int, int]] = deque()
-        self._backoff_timers: deque[tuple[float, int, int]] = deque()
+        # A heap of (due offset, latest due offset, request index, attempt count).
+        self._retry_timers: list[tuple[float, float, int, int]] = []
         self._origin_s = time.monotonic() - schedule.measure_offset()
 
     async def run(self) -> None:
@@ -137,12 +138,14 @@ class LoadGenerator:
         handle_response = partial(self._handle_response, index, gateway_index)
         exchange = self._pools[gateway_index].post_request(body, handle_response)
         attempts.append((gateway_index, exchange))
-        self._silence_timers.append((now_s + self._config.silence_timeout_s, index, len(attempts)))
+        due_s, latest_s = now_s + self._config.silence_timeout_s, now_s + self._config.hedge_delay_s
+        heappush(self._retry_timers, (due_s, latest_s, index, len(attempts)))
 
     def _handle_response(self, index: int, gateway_index: int, status: int, body: bytes) -> None:
-        now_s = self._response_offsets_s[gateway_index] = self._measure_offset()
+        now_s = self._measure_offset()
         self._avoided_until_s[gateway_index] = _HEALTHY
         if status == 200:
+            self._answer_offsets_s[gateway_index] = now_s
             self._bodies[index] = body
             self._finish_request(index, Outcome.CERTIFIED)
         elif status in (CONNECTION_ERROR, 202) or status >= 500:
@@ -151,7 +154,8 @@ class LoadGenerator:
             if attempt_count < len(self._pools):
                 self._start_attempt(index)
             else:
-                self._backoff_timers.append((now_s + _BACKOFF_S, index, attempt_count))
+                due_s = now_s + _BACKOFF_S
+                heappush(self._retry_timers, (due_s, due_s, index, attempt_count))
         elif not self._list_awaited_gateways(index):
             self._finish_request(index, Outcome.REJECTED if status == 429 else Outcome.ERROR)
 
@@ -161,15 +165,19 @@ class LoadGenerator:
             if now_s < self._offsets_s[index] + self._config.request_timeout_s:
                 break
             self._finish_request(index, Outcome.TIMEOUT)
-        silence_start_s = now_s - self._config.silence_timeout_s
-        for timers in (self._silence_timers, self._backoff_timers):
-            while timers and timers[0][0] <= now_s:
-                _, index, attempt_count = timers.popleft()
-                if len(self._attempts.get(index, ())) == attempt_count:
-                    for gateway_index in self._list_awaited_gateways(index):
-                        if self._response_offsets_s[gateway_index] <= silence_start_s:
-                            self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
-                    self._start_attempt(index)
+        while self._retry_timers and self._retry_timers[0][0] <= now_s:
+            due_s, latest_s, index, attempt_count = heappop(self._retry_timers)
+            if len(self._attempts.get(index, ())) != attempt_count:
+                continue
+            for gateway_index in self._list_awaited_gateways(index):
+                silent_s = self._answer_offsets_s[gateway_index] + self._config.silence_timeout_s
+                due_s = max(due_s, min(silent_s, latest_s))
+                if silent_s <= now_s:
+                    self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
+            if due_s <= now_s:
+                self._start_attempt(index)
+            else:
+                heappush(self._retry_timers, (due_s, latest_s, index, attempt_count))
 
     def _finish_request(self, index: int, outcome: Outcome) -> None:
         self._latencies_s[index] = self._measure_offset() - self._offsets_s[index]
