@@ -115,21 +115,23 @@ class Administrator:
         return self._change_policy(policy, models=tuple(dict.fromkeys((manifest, *policy.models))))
 
     def retire_model(self, model_id: str) -> Policy:
-        policies = self.network.fetch_policies()
-        policy = policies.in_force
+        policy = self.network.fetch_policy()
         manifest = _find_manifest(policy, model_id)
         if manifest == policy.models[0]:
             raise DeploymentError(f"model {model_id} is the default; make another the default")
-        if pending_count := policies.model_pending_counts.get(model_id):
-            raise DeploymentError(f"{pending_count} pending requests are bound to the model")
+        for status in self.network.fetch_statuses():
+            if pending_count := status.model_pending_counts.get(model_id):
+                raise DeploymentError(f"{pending_count} pending requests are bound to the model")
         models = tuple(model for model in policy.models if model != manifest)
         return self._change_policy(policy, models=models)
 
     def prune_answers(self, *, age_s: float) -> Policy:
         """Delete texts and outputs older than `age_s`, up to the oldest pending request."""
-        last_old_round = self.network.find_last_round_before(int(age_s * 1000))
-        policies = self.network.fetch_policies()
-        policy, pruned_round = policies.in_force, min(last_old_round, policies.prunable_round)
+        policy = self.network.fetch_policy()
+        pruned_round = min(
+            self.network.find_last_round_before(age_s),
+            *(status.prunable_round for status in self.network.fetch_statuses()),
+        )
         return self._change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
 
     def _fetch_all_statuses(self, policy: Policy) -> list[GatewayStatus]:

@@ -7,6 +7,7 @@ signed or deleted because of it.
 import asyncio
 import time
 from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -15,6 +16,7 @@ import msgspec
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import UnavailableError
 from venire.client.failover import GatewayPool
+from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
 from venire.deploy.storage import DeploymentError
 from venire.protocol import bls
@@ -26,7 +28,9 @@ from venire.protocol.policy import Genesis, Policy
 
 Result = TypeVar("Result")
 
-_CALL_TIMEOUT_S: Final = 10.0
+_CALL_TIMEOUT_S: Final = 30.0
+# Replicas sync beacon signatures to disk every 2 s.
+_DURABILITY_DELAY_S: Final = 3.0
 # Longer than the longest epoch that a policy allows.
 _EPOCH_TIMEOUT_S: Final = 75.0
 _POLL_INTERVAL_S: Final = 0.2
@@ -42,16 +46,26 @@ class RemoteNetwork:
         self._ca_path = ca_path
 
     def fetch_policy(self) -> Policy:
-        return self.fetch_policies().in_force
-
-    def fetch_policies(self) -> Policies:
-        """Wait for any change that is under way. Only the policies themselves are verified."""
+        """Return the policy in force, after waiting for any change that is under way."""
         deadline_s = time.monotonic() + _EPOCH_TIMEOUT_S
         while time.monotonic() < deadline_s:
-            if policies := self._call_gateways(self._fetch_settled_policies):
-                return policies
+            if policy := self._call_gateways(self._fetch_settled_policy):
+                return policy
             time.sleep(_POLL_INTERVAL_S)
         raise DeploymentError("the latest policy is not in force; check `venire status`")
+
+    def fetch_durable_policy(self) -> Policy:
+        """Return the policy in force, once its predecessor's signers cannot be needed again.
+
+        After a power cut, the rounds whose signatures were not on disk are signed a second time.
+        """
+        while True:
+            policy = self.fetch_policy()
+            round_number = max(self.find_last_round_before(_DURABILITY_DELAY_S), 1)
+            header = self._call_gateways(partial(self._fetch_header, round_number=round_number))
+            if header.policy_hash == policy.compute_hash():
+                return policy
+            time.sleep(_POLL_INTERVAL_S)
 
     def fetch_statuses(self) -> list[GatewayStatus]:
         """Return the status of each gateway that responds."""
@@ -61,8 +75,8 @@ class RemoteNetwork:
             raise DeploymentError("; ".join(map(str, results)))
         return statuses
 
-    def find_last_round_before(self, age_ms: int) -> int:
-        """Return the last round that is at least `age_ms` older than the latest, or 0."""
+    def find_last_round_before(self, age_s: float) -> int:
+        """Return the last round that is at least `age_s` older than the latest, or 0."""
 
         async def search_rounds(endpoint: Endpoint) -> int:
             latest = await self._fetch_latest_header(endpoint)
@@ -70,7 +84,7 @@ class RemoteNetwork:
             while low < high:
                 middle = (low + high + 1) // 2
                 header = await self._fetch_header(endpoint, middle)
-                if header.time_ms <= latest.time_ms - age_ms:
+                if header.time_ms <= latest.time_ms - age_s * 1000:
                     low = middle
                 else:
                     high = middle - 1
@@ -87,13 +101,13 @@ class RemoteNetwork:
             async with create_session(ca_path=self._ca_path) as session:
                 pool = GatewayPool([Endpoint(session, url) for url in self._gateway_urls])
                 try:
-                    return await pool.call_with_failover(call, timeout_s=_CALL_TIMEOUT_S)
+                    return await HedgedCall(pool, call).run(_CALL_TIMEOUT_S)
                 finally:
                     await pool.close()
 
         return asyncio.run(run_call())
 
-    async def _fetch_settled_policies(self, endpoint: Endpoint) -> Policies | None:
+    async def _fetch_settled_policy(self, endpoint: Endpoint) -> Policy | None:
         header = await self._fetch_latest_header(endpoint)
         policies = await endpoint.fetch_value("/v1/log/policy", Policies)
         if policies.latest != policies.in_force:
@@ -101,7 +115,7 @@ class RemoteNetwork:
         if policies.in_force.compute_hash() != header.policy_hash:
             # An epoch may have started between the two calls, so the gateway is asked again.
             raise UnavailableError(f"{endpoint.url} sent a policy that the beacon has not signed")
-        return policies
+        return policies.in_force
 
     async def _fetch_latest_header(self, endpoint: Endpoint) -> Header:
         head = await endpoint.fetch_value("/v1/log/head", LogHead)

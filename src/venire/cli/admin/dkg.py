@@ -121,7 +121,8 @@ def delete_old_shares(
     """Delete the share that a resharing in force has replaced. Run by each previous signer."""
     from venire.deploy.network import RemoteNetwork
 
-    policy = RemoteNetwork(read_json(genesis_path, Genesis), gateway_urls, ca_path).fetch_policy()
+    network = RemoteNetwork(read_json(genesis_path, Genesis), gateway_urls, ca_path)
+    policy = network.fetch_durable_policy()
     click.echo(f"Old shares deleted: {ceremony.delete_old_shares(keys_path, policy.signers)}")
 
 
