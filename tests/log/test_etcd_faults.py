@@ -9,7 +9,7 @@ import pytest
 
 from tests.log.harness import LogCluster, WriteLoad, read_records, wait_until
 from venire.log.client import LOG_IDENTITY
-from venire.log.etcd.channel import messages
+from venire.log.etcd.channel import MemberChannel, create_channel_context, messages
 from venire.log.etcd.command import build_command, build_environment
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.etcd.layout import RECORD_KEY
@@ -41,7 +41,12 @@ async def test_leader_pause_and_crash_lose_and_repeat_nothing(cluster):
         await load.wait_for_progress()
         cluster.signal_members(signal.SIGCONT, leader_index)
         await cluster.wait_for_voters(leader_index)
-        cluster.kill_members(await cluster.find_leader())
+        # Only etcd is killed. Its monitor must exit by itself and release the state directory.
+        leader_index = await cluster.find_leader()
+        cluster.signal_members(signal.SIGKILL, leader_index)
+        await load.wait_for_progress()
+        cluster.start_members(leader_index)
+        await cluster.wait_for_voters(leader_index)
 
 
 async def test_read_through_raft_adds_no_revision(cluster):
@@ -50,6 +55,20 @@ async def test_read_through_raft_adds_no_revision(cluster):
     expected = await cluster.call_member(0, read)
     assert (await cluster.log._read_through_raft(read)).kvs == expected.kvs
     assert (await cluster.call_member(0, read)).header.revision == expected.header.revision
+
+
+async def test_cancellation_survives_a_simultaneous_connection_loss(cluster):
+    context = create_channel_context(cluster.client_tls)
+    channel = MemberChannel(cluster.peers[0].client_address, context)
+    await channel.send_request(messages.StatusRequest())
+    cluster.signal_members(signal.SIGSTOP, 0)
+    await asyncio.sleep(0.1)
+    caller = asyncio.create_task(channel.send_request(messages.StatusRequest()))
+    await asyncio.sleep(0.05)
+    channel.close()
+    caller.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await caller
 
 
 async def test_majority_with_intact_disks_restarts_without_the_rest(cluster):

@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION: Final = 1
 COUNTER_INTERVAL_S: Final = 1.0
 # The processes of the previous run may take this long to exit.
-_LOCK_TIMEOUT_S: Final = 3.0
+_LOCK_TIMEOUT_S: Final = 10.0
 # Format version, marker ctime in nanoseconds, counter. It fits one sector, so a write is atomic.
 _STAMP: Final = struct.Struct(">BQQ")
 

@@ -49,6 +49,7 @@ def start_call(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]
 
     grpclib reports a lost connection by cancelling the current task and replacing the exception.
     In the caller's task, that would break `asyncio.timeout` and could swallow a real cancellation.
+    Awaiting the task directly has the same effect, so use `asyncio.wait`.
     """
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda _: task.cancelled() or task.exception())
@@ -62,8 +63,16 @@ class MemberChannel:
         self.address = address
         self._channel = Channel(*parse_address(address), ssl=context, config=_CONFIGURATION)
 
-    def send_request(self, request: Any) -> asyncio.Task[Any]:
+    async def send_request(self, request: Any) -> Any:
         """Call the unary method that takes the type of `request`."""
+        call = self.start_request(request)
+        try:
+            await asyncio.wait((call,))
+            return call.result()
+        finally:
+            call.cancel()
+
+    def start_request(self, request: Any) -> asyncio.Task[Any]:
         return start_call(self._call_method(request))
 
     def open_stream(self, request: Any, cardinality: Cardinality) -> Stream[Any, Any]:

@@ -92,7 +92,7 @@ class Router:
         resend_timeout_s = 10 * self._config.attempt_timeout_s
         while True:
             route_change = self.route_change
-            call = self.channel.send_request(request)
+            call = self.channel.start_request(request)
             try:
                 await self._wait_for_call(call, route_change, resend_timeout_s)
                 if call.done():
