@@ -2,6 +2,8 @@
 
 import asyncio
 import ssl
+import time
+from collections import deque
 from collections.abc import Callable
 from typing import Final, TypeAlias, cast
 from urllib.parse import urlsplit
@@ -10,6 +12,8 @@ from httptools import HttpParserError, HttpResponseParser
 
 # The status with which a connection error is reported.
 CONNECTION_ERROR: Final = 0
+# Connecting costs several requests' CPU time, so without a bound one stall causes a longer one.
+_MAX_CONNECTING_COUNT: Final = 32
 
 ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 
@@ -17,10 +21,11 @@ ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 class Exchange:
     """One request. `handle_response` is called once, unless the exchange is cancelled first."""
 
-    __slots__ = ("handle_response", "message", "transport")
+    __slots__ = ("handle_response", "message", "send_time_s", "transport")
 
     def __init__(self, message: bytes, handle_response: ResponseHandler) -> None:
         self.message = message
+        self.send_time_s = float("inf")  # On the monotonic clock.
         self.handle_response: ResponseHandler | None = handle_response
         self.transport: asyncio.Transport | None = None
 
@@ -36,8 +41,8 @@ class Exchange:
 
 
 class _Connection(asyncio.Protocol):
-    def __init__(self, idle_connections: dict["_Connection", None]) -> None:
-        self._idle_connections = idle_connections
+    def __init__(self, pool: "ConnectionPool") -> None:
+        self._pool = pool
         self._chunks: list[bytes] = []
         self.on_body = self._chunks.append
         self._parser = HttpResponseParser(self)
@@ -45,10 +50,12 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._pool.open_count += 1
 
     def start_exchange(self, exchange: Exchange) -> None:
         self._exchange, exchange.transport = exchange, self.transport
         self.transport.write(exchange.message)
+        exchange.send_time_s = time.monotonic()
 
     def data_received(self, data: bytes) -> None:
         try:
@@ -61,22 +68,24 @@ class _Connection(asyncio.Protocol):
         body = b"".join(self._chunks)
         self._chunks.clear()
         if self._parser.should_keep_alive():
-            self._idle_connections[self] = None
+            self._pool.release_connection(self)
         else:
             self.transport.close()
         if exchange is not None:
             exchange.finish(self._parser.get_status_code(), body)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._idle_connections.pop(self, None)
+        self._pool.remove_connection(self)
         if self._exchange is not None:
             self._exchange.finish(CONNECTION_ERROR, b"")
 
 
 class ConnectionPool:
-    """Posts requests to one gateway, on a new connection whenever none is idle."""
+    """Posts requests to one gateway, each on the first connection that is idle or new."""
 
-    def __init__(self, gateway_url: str, api_key: str, ssl_context: ssl.SSLContext) -> None:
+    def __init__(
+        self, gateway_url: str, api_key: str, ssl_context: ssl.SSLContext, *, max_size: int
+    ) -> None:
         url = urlsplit(gateway_url)
         self._ssl_context = ssl_context if url.scheme == "https" else None
         self._host = url.hostname or ""
@@ -86,6 +95,9 @@ class ConnectionPool:
             f"Authorization: Bearer {api_key}\r\nContent-Type: application/json\r\n"
         ).encode()
         self._idle_connections: dict[_Connection, None] = {}
+        self._max_size = max_size
+        self.open_count = 0
+        self._waiting: deque[Exchange] = deque()
         self._connect_tasks: set[asyncio.Task[None]] = set()
 
     def post_request(self, body: bytes, handle_response: ResponseHandler) -> Exchange:
@@ -96,31 +108,51 @@ class ConnectionPool:
             if not connection.transport.is_closing():
                 connection.start_exchange(exchange)
                 return exchange
-        task = asyncio.create_task(self._connect(exchange))
-        self._connect_tasks.add(task)
-        task.add_done_callback(self._connect_tasks.discard)
+        self._waiting.append(exchange)
+        self._open_connections()
         return exchange
 
+    def release_connection(self, connection: _Connection) -> None:
+        if connection.transport.is_closing():
+            return
+        while self._waiting:
+            exchange = self._waiting.popleft()
+            if exchange.handle_response is not None:
+                connection.start_exchange(exchange)
+                return
+        self._idle_connections[connection] = None
+
+    def remove_connection(self, connection: _Connection) -> None:
+        self._idle_connections.pop(connection, None)
+        self.open_count -= 1
+        self._open_connections()
+
     def close(self) -> None:
+        self._waiting.clear()
         for task in self._connect_tasks:
             task.cancel()
         for connection in list(self._idle_connections):
             connection.transport.abort()
 
-    async def _connect(self, exchange: Exchange) -> None:
+    def _open_connections(self) -> None:
+        limit = min(len(self._waiting), _MAX_CONNECTING_COUNT, self._max_size - self.open_count)
+        while len(self._connect_tasks) < limit:
+            task = asyncio.create_task(self._connect())
+            self._connect_tasks.add(task)
+            task.add_done_callback(self._finish_connect)
+
+    def _finish_connect(self, task: asyncio.Task[None]) -> None:
+        self._connect_tasks.remove(task)
+        self._open_connections()
+
+    async def _connect(self) -> None:
         try:
-            transport, connection = await asyncio.get_running_loop().create_connection(
-                lambda: _Connection(self._idle_connections),
-                self._host,
-                self._port,
-                ssl=self._ssl_context,
+            _, connection = await asyncio.get_running_loop().create_connection(
+                lambda: _Connection(self), self._host, self._port, ssl=self._ssl_context
             )
         except OSError:
-            exchange.finish(CONNECTION_ERROR, b"")
-            return
-        if transport.is_closing():
-            exchange.finish(CONNECTION_ERROR, b"")
-        elif exchange.handle_response is None:
-            self._idle_connections[connection] = None
+            failed, self._waiting = self._waiting, deque()
+            for exchange in failed:
+                exchange.finish(CONNECTION_ERROR, b"")
         else:
-            connection.start_exchange(exchange)
+            self.release_connection(connection)

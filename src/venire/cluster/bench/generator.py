@@ -32,6 +32,11 @@ _BACKOFF_S: Final = 0.2
 # uvloop's timer resolution, below which a sleep would spin, and the resolution of timeouts.
 _MIN_SLEEP_S: Final = 0.001
 _MAX_SLEEP_S: Final = 0.02
+# For all processes of a machine. Linux's search for a free ephemeral port becomes linear once
+# half of the default 28,232 are in use.
+_MAX_CONNECTIONS_PER_GATEWAY: Final = 12_000
+# A backlog is sent in bursts of this size, between which responses free their connections.
+_MAX_BURST_SIZE: Final = 128
 # Keeps the saving of results out of the last phase's CPU time and latencies.
 _SAVE_DELAY_S: Final = 1.0
 
@@ -59,33 +64,36 @@ class LoadGenerator:
         self._texts = load_texts(config.texts_path)
         client = config.client
         ssl_context = ssl.create_default_context(cafile=client.ca_path)
+        pool_size = round(_MAX_CONNECTIONS_PER_GATEWAY * rate_share)
         self._pools = [
-            ConnectionPool(url, client.api_key, ssl_context) for url in client.gateway_urls
+            ConnectionPool(url, client.api_key, ssl_context, max_size=pool_size)
+            for url in client.gateway_urls
         ]
         self._avoided_until_s = [_HEALTHY] * len(self._pools)
         self._answer_offsets_s = [0.0] * len(self._pools)
         self._random = Random()
         self._offsets_s = schedule.generate_arrivals(self._random, rate_share=rate_share)
-        self._lags_s: list[float] = []
+        self._lags_s = [0.0] * len(self._offsets_s)
         self._latencies_s = [config.request_timeout_s] * len(self._offsets_s)
         self._outcomes = bytearray([Outcome.TIMEOUT]) * len(self._offsets_s)
         self._bodies: dict[int, bytes] = {}
         self._retry_count = 0
         # The (gateway index, exchange) pairs of each unfinished request, in ascending order.
         self._attempts: dict[int, list[tuple[int, Exchange]]] = {}
-        # A heap of (due offset, latest due offset, request index, attempt count).
-        self._retry_timers: list[tuple[float, float, int, int]] = []
+        # A heap of (due offset, request index, attempt count).
+        self._retry_timers: list[tuple[float, int, int]] = []
         self._origin_s = time.monotonic() - schedule.measure_offset()
 
     async def run(self) -> None:
         pending = deque(enumerate(self._offsets_s))
         while pending or self._attempts:
             now_s = self._measure_offset()
-            while pending and pending[0][1] <= now_s:
-                index, offset_s = pending.popleft()
+            for _ in range(_MAX_BURST_SIZE):
+                if not pending or pending[0][1] > now_s:
+                    break
+                index, _ = pending.popleft()
                 self._attempts[index] = []
                 self._start_attempt(index)
-                self._lags_s.append(self._measure_offset() - offset_s)
             self._handle_timers(now_s)
             delay_s = pending[0][1] - self._measure_offset() if pending else _MAX_SLEEP_S
             await asyncio.sleep(min(max(delay_s, _MIN_SLEEP_S), _MAX_SLEEP_S))
@@ -116,15 +124,18 @@ class LoadGenerator:
         request_id = f"{self._id_prefix}-{index}"
         return request_id, derive_text(self._texts, request_id)
 
-    def _list_awaited_gateways(self, index: int) -> list[int]:
-        attempts = self._attempts[index]
-        return [gateway_index for gateway_index, exchange in attempts if exchange.handle_response]
+    def _get_open_exchanges(self, index: int) -> dict[int, Exchange]:
+        return {
+            gateway_index: exchange
+            for gateway_index, exchange in self._attempts[index]
+            if exchange.handle_response
+        }
 
     def _start_attempt(self, index: int) -> None:
         now_s, attempts = self._measure_offset(), self._attempts[index]
         gateway_index = index % len(self._pools)
         if attempts or self._avoided_until_s[gateway_index] > now_s:
-            awaited = self._list_awaited_gateways(index)
+            awaited = self._get_open_exchanges(index)
             candidates = [other for other in range(len(self._pools)) if other not in awaited]
             if not candidates:
                 return
@@ -138,8 +149,8 @@ class LoadGenerator:
         handle_response = partial(self._handle_response, index, gateway_index)
         exchange = self._pools[gateway_index].post_request(body, handle_response)
         attempts.append((gateway_index, exchange))
-        due_s, latest_s = now_s + self._config.silence_timeout_s, now_s + self._config.hedge_delay_s
-        heappush(self._retry_timers, (due_s, latest_s, index, len(attempts)))
+        due_s = now_s + self._config.silence_timeout_s
+        heappush(self._retry_timers, (due_s, index, len(attempts)))
 
     def _handle_response(self, index: int, gateway_index: int, status: int, body: bytes) -> None:
         now_s = self._measure_offset()
@@ -154,9 +165,8 @@ class LoadGenerator:
             if attempt_count < len(self._pools):
                 self._start_attempt(index)
             else:
-                due_s = now_s + _BACKOFF_S
-                heappush(self._retry_timers, (due_s, due_s, index, attempt_count))
-        elif not self._list_awaited_gateways(index):
+                heappush(self._retry_timers, (now_s + _BACKOFF_S, index, attempt_count))
+        elif not self._get_open_exchanges(index):
             self._finish_request(index, Outcome.REJECTED if status == 429 else Outcome.ERROR)
 
     def _handle_timers(self, now_s: float) -> None:
@@ -166,24 +176,28 @@ class LoadGenerator:
                 break
             self._finish_request(index, Outcome.TIMEOUT)
         while self._retry_timers and self._retry_timers[0][0] <= now_s:
-            due_s, latest_s, index, attempt_count = heappop(self._retry_timers)
+            due_s, index, attempt_count = heappop(self._retry_timers)
             if len(self._attempts.get(index, ())) != attempt_count:
                 continue
-            for gateway_index in self._list_awaited_gateways(index):
+            for gateway_index, exchange in self._get_open_exchanges(index).items():
                 silent_s = self._answer_offsets_s[gateway_index] + self._config.silence_timeout_s
-                due_s = max(due_s, min(silent_s, latest_s))
+                hedge_s = exchange.send_time_s - self._origin_s + self._config.hedge_delay_s
+                due_s = max(due_s, min(silent_s, hedge_s))
                 if silent_s <= now_s:
                     self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
             if due_s <= now_s:
                 self._start_attempt(index)
             else:
-                heappush(self._retry_timers, (due_s, latest_s, index, attempt_count))
+                heappush(self._retry_timers, (due_s, index, attempt_count))
 
     def _finish_request(self, index: int, outcome: Outcome) -> None:
         self._latencies_s[index] = self._measure_offset() - self._offsets_s[index]
         self._outcomes[index] = outcome
+        send_time_s = time.monotonic()
         for _, exchange in self._attempts.pop(index):
+            send_time_s = min(send_time_s, exchange.send_time_s)
             exchange.cancel()
+        self._lags_s[index] = send_time_s - self._origin_s - self._offsets_s[index]
 
 
 def _read_outcome(body: bytes) -> Outcome:

@@ -35,7 +35,7 @@ class Samples(Result, kw_only=True):
 
     schedule: Schedule
     offsets_s: list[float]
-    # From the scheduled time to the first attempt, and to the outcome.
+    # From the scheduled time to the first write to a connection, and to the outcome.
     lags_s: list[float]
     latencies_s: list[float]
     outcomes: bytes
