@@ -38,6 +38,9 @@ class Registrar:
         # By public key: the admitted links, and the subset that is not simply active.
         self.links: dict[bytes, Link] = {}
         self._unsettled: dict[bytes, Link] = {}
+        # By invite key: links admitted before their join. Their holder can mint any number of
+        # keys, so each invite keeps only its latest.
+        self._applicants: dict[bytes, Link] = {}
         self._epoch = self._ledger.membership.epoch
         self._roster_keys = set(self._epoch.roster)
         self._append_slots = asyncio.Semaphore(_MAX_CONCURRENT_APPEND_COUNT)
@@ -64,11 +67,14 @@ class Registrar:
             return
         if message is None:
             del self.links[public_key]
+            if self._applicants.get(link.join.invite.invite_key) is link:
+                del self._applicants[link.join.invite.invite_key]
             self._unsettled.pop(public_key, None)
             self._set_node_models(public_key, ())
         elif isinstance(message, messages.Ready):
-            link.model_ids = message.model_ids
-            self._set_node_models(public_key, message.model_ids)
+            # A node without a listed model gets no task, and must count as absent.
+            link.model_ids = tuple(filter(self._epoch.manifests.__contains__, message.model_ids))
+            self._set_node_models(public_key, link.model_ids)
             self._schedule_append(link)
         elif link.leave is None and message.leave.public_key == public_key:
             link.leave = message.leave
@@ -89,19 +95,24 @@ class Registrar:
             )
 
     async def _admit_node(self, link: Link) -> None:
-        public_key = link.join.public_key
-        if public_key not in self._ledger.membership.members and not await self._verify_entry(
-            link.join
-        ):
+        public_key, invite_key = link.join.public_key, link.join.invite.invite_key
+        is_member = public_key in self._ledger.membership.members
+        if not is_member and not await self._verify_entry(link.join):
             deliver_message(Standing("rejected", "the invite has an invalid signature"), [link])
             link.close()
         elif link.is_open:
-            if previous := self.links.get(public_key):
-                previous.close()
-                self.handle_message(previous, None)
+            self._drop_link(self.links.get(public_key))
+            if not is_member:
+                self._drop_link(self._applicants.get(invite_key))
+                self._applicants[invite_key] = link
             self.links[public_key] = link
             self._update_link(link)
             deliver_message(self._build_directory(), [link])
+
+    def _drop_link(self, link: Link | None) -> None:
+        if link is not None:
+            link.close()
+            self.handle_message(link, None)
 
     def _build_directory(self) -> messages.Directory:
         policy = self._epoch.policy

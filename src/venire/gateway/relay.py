@@ -31,6 +31,8 @@ _HANDSHAKE_TIMEOUT_S: Final = 20.0
 _MAX_HELLO_SIZE_BYTES: Final = 1024
 # A paused node costs at most this much, after which its tasks are dropped.
 _MAX_NODE_BUFFER_SIZE_BYTES: Final = 2 * MAX_MESSAGE_SIZE_BYTES
+# While the gateway is this far behind, replies are dropped and their senders count as late.
+_MAX_BACKLOG_SIZE_BYTES: Final = 32 * 1024 * 1024
 # Per connection: a download of each of a policy's 8 models.
 _MAX_MODEL_CHUNK_COUNT: Final = 8 * (MAX_MODEL_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1)
 
@@ -76,7 +78,10 @@ class _NodeLink(MessageConnection[NodeMessage]):
         self.send_message(self._challenge)
 
     def handle_message(self, message: NodeMessage) -> None:
-        if isinstance(message, messages.Hello):
+        if self._relay.is_backlogged():
+            if not isinstance(message, messages.TaskReply):
+                raise PeerError("the gateway is too far behind to take this message")
+        elif isinstance(message, messages.Hello):
             self._authenticate_node(message)
         elif not self.is_admitted or self.credit_count == 0:
             raise PeerError(f"the node sent an unsolicited {type(message).__name__}")
@@ -124,6 +129,7 @@ class Relay(MessageConnection[RelayCommand]):
         self._shipped_model_id = shipped_model_id
         self.links: dict[int, _NodeLink] = {}
         self._events: RelayEvents = []
+        self._claim_size_bytes = 0
 
     def handle_message(self, message: RelayCommand) -> None:
         if isinstance(message, CloseLink):
@@ -137,7 +143,13 @@ class Relay(MessageConnection[RelayCommand]):
                 link.credit_count = min(link.credit_count + 2, 4096)
                 link.send_frame(message.frame)
 
+    def is_backlogged(self) -> bool:
+        size_bytes = self._claim_size_bytes + self.transport.get_write_buffer_size()
+        return size_bytes > _MAX_BACKLOG_SIZE_BYTES
+
     def add_event(self, link_id: int, message: NodeMessage | None) -> None:
+        if isinstance(message, messages.Claim):
+            self._claim_size_bytes += len(message.outputs)
         if not self._events:
             self._loop.call_soon(self._flush_events)
         self._events.append((link_id, message))
@@ -160,6 +172,7 @@ class Relay(MessageConnection[RelayCommand]):
         if not self.send_message(self._events):
             self.abort()
         self._events.clear()
+        self._claim_size_bytes = 0
 
 
 def run_relay(

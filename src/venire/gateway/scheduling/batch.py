@@ -86,6 +86,9 @@ class Batch:
     def get_commitment(self) -> bytes | None:
         return self._attempt.commitment if self._attempt else None
 
+    def is_drawn(self) -> bool:
+        return bool(self._attempt and self._attempt.checks)
+
     def retry_asks(self) -> bool:
         """Ask nodes that have become available. Return whether every committee has enough."""
         if self._attempt is None:

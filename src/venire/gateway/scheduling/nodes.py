@@ -28,6 +28,8 @@ class NodeRecord:
     connect_time_ms: float = 0.0
     is_in_roster: bool = False
     is_overdue: bool = False
+    # A node that returns from a suspension is reported again only after a new failure.
+    has_failed_in_roster: bool = False
     strike_count: int = 0
     probe_time_ms: float = 0.0
     report_time_ms: float = 0.0
@@ -57,6 +59,7 @@ class NodeRecord:
             self.probe_time_ms = 0.0
 
     def record_failure(self, now_ms: float) -> None:
+        self.has_failed_in_roster = True
         if not self.is_overdue:
             self.strike_count = min(self.strike_count + 2, _MAX_STRIKE_COUNT)
         if self.failing_since_ms is None:
@@ -69,6 +72,7 @@ class NodeRecord:
         return (
             self.failing_since_ms is not None
             and now_ms - self.failing_since_ms >= ABSENCE_TIMEOUT_MS
+            and (self.has_failed_in_roster or not self.model_ids)
             and (self.is_overdue or not self.model_ids or self.strike_count == _MAX_STRIKE_COUNT)
         )
 
@@ -91,8 +95,7 @@ class NodePool:
         for public_key in sorted(set(roster).symmetric_difference(self._roster)):
             record = self.get_record(public_key, now_ms)
             record.is_in_roster = not record.is_in_roster
-            if record.failing_since_ms is not None and record.model_ids and not record.is_overdue:
-                record.failing_since_ms = now_ms  # It had no task while it was suspended.
+            record.has_failed_in_roster = False
         self._roster = roster
 
     def set_models(self, public_key: bytes, model_ids: Collection[bytes], now_ms: float) -> None:

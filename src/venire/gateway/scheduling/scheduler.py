@@ -201,7 +201,8 @@ class Scheduler:
             self._close_batch(batch)
         elif logged.is_valid and batch.get_commitment() in completed.commitments:
             batch.handle_draw(SignedHeader(completed.header, signature))
-        else:
+        elif isinstance(logged.entry, Settle) or not batch.is_drawn():
+            # The rejection of a copy of a drawn commit, which any signer can append, is ignored.
             self._abandon_batch(batch)
 
     def _expire_tasks(self) -> None:
