@@ -15,6 +15,7 @@ from tests.simulation.environment import simulate_environment
 from tests.simulation.loop import CURRENT_PROCESS, Process
 from tests.simulation.sockets import NetworkLoop
 from tests.simulation.storage import DiskStore, LogService
+from tests.support.connections import ScriptedConnection
 from tests.support.keys import NetworkKeys, NodeKeys
 from venire.cluster.dishonest import create_dishonest_node
 from venire.gateway.config import GatewayConfig
@@ -26,6 +27,7 @@ from venire.node.config import Identity, NodeConfig
 from venire.node.node import MembershipEndedError, Node
 from venire.signer.config import SignerConfig, SignerKeys
 from venire.signer.main import run_signer
+from venire.transport.dialing import parse_address
 from venire.transport.tls import TlsFiles
 
 
@@ -142,6 +144,18 @@ class SimulatedCluster:
 
     def read_signed_round(self, name):
         return self.read_tables(name).signed_round.get(0) or 0
+
+    def read_header(self, name="gateway-0"):
+        return self.read_tables(name).rounds[self.read_signed_round(name)].header
+
+    def connect(self, process, address, message_type):
+        """Return a `ScriptedConnection` from `process`, once the server's greeting has arrived."""
+        create_protocol = partial(ScriptedConnection, message_type)
+        task = process.start_task(
+            self.loop.create_connection(create_protocol, *parse_address(address))
+        )
+        self.loop.run_for(0.1)
+        return task.result()[1]
 
     def _write_file(self, name, data):
         (self.directory / name).write_bytes(data)

@@ -75,7 +75,7 @@ def simulate_environment(cluster, *, is_real):
     """Yield the nodes' engine. `is_real` keeps BLS12-381 and the shipped model."""
     engine = load_shipped_engine()[1] if is_real else FakeEngine()
 
-    async def publish_gateway(gateway):
+    async def publish_gateway(gateway, *arguments, **options):
         cluster.gateways[CURRENT_PROCESS.get()] = gateway
         await _wait_forever()
 

@@ -5,7 +5,10 @@ from collections import Counter
 from hashlib import sha256
 from types import SimpleNamespace
 
+import msgspec
+
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop
+from venire.transport.messaging import encode_message
 from venire.transport.tls import format_identity
 
 # The kernel's keepalive ends a connection to a machine without power within this time.
@@ -48,6 +51,9 @@ class Endpoint(asyncio.Transport):
 
     def set_write_buffer_limits(self, high=None, low=None):
         pass
+
+    def get_write_buffer_size(self):
+        return 0
 
     def is_closing(self):
         return self._is_closing
@@ -137,6 +143,29 @@ class NetworkLoop(SimulatedLoop):
                     for result, extra_delay_s in filter_frame(source, destination, item)
                 ]
         return frames
+
+    def intercept_messages(self, message_type, rewrite):
+        """Replace each such message with the list `rewrite(source, destination, message)`."""
+
+        def filter_frame(source, destination, frame):
+            if read_message_type(frame) != message_type.__name__:
+                return [(frame, 0.0)]
+            message = msgspec.msgpack.decode(frame[4:], type=message_type)
+            return [(encode_message(item), 0.0) for item in rewrite(source, destination, message)]
+
+        self.frame_filters.append(filter_frame)
+
+    def record_messages(self, message_type, source_name):
+        """Return a list that receives each such message that `source_name` sends from now on."""
+
+        def record_message(source, destination, message):
+            if source.name == source_name:
+                messages.append(message)
+            return [message]
+
+        messages = []
+        self.intercept_messages(message_type, record_message)
+        return messages
 
     def create_endpoints(self, first_process, second_process):
         first, second = (

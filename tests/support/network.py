@@ -45,12 +45,14 @@ def build_accept(requests, vault, *, gateway="gateway-0"):
 
 
 class InMemoryNetwork:
-    def __init__(self, *, node_count=20, seed=0, engine=None, scheduling=None, **policy_fields):
+    def __init__(
+        self, *, node_count=20, seed=0, engine=None, scheduling=None, store=None, **policy_fields
+    ):
         self.engine = engine or load_shipped_engine()[1]
         policy_fields.setdefault("planned_size", node_count)
         self.keys = NetworkKeys(self.engine.model.manifest, seed=seed, **policy_fields)
         self.genesis = self.keys.genesis
-        self.log = SignedLog(self.keys)
+        self.log = SignedLog(self.keys, store=store)
         self.ledger = self.log.ledger
         self.vault = Vault(self.keys.vault_secret, Random(seed).randbytes)
         self.reader = AnswerReader(self.ledger, self.vault)
@@ -78,11 +80,12 @@ class InMemoryNetwork:
         """Join nodes, which starts an epoch."""
         nodes = self.log.add_nodes(node_count)
         for node in nodes:
-            self.scheduler.set_node_models(
-                node.public_key, (self.keys.model_id,), now_ms=self.now_ms
-            )
+            self.connect_node(node)
         self.nodes += nodes
         return nodes
+
+    def connect_node(self, node):
+        self.scheduler.set_node_models(node.public_key, (self.keys.model_id,), now_ms=self.now_ms)
 
     def remove_nodes(self, nodes):
         """Make `nodes` leave, which starts an epoch."""
@@ -161,6 +164,16 @@ class InMemoryNetwork:
 
     def create_verifier(self):
         return Verifier(self.genesis, self.ledger.tables.epochs.get)
+
+    def assert_certified(self, replies):
+        verifier = self.create_verifier()
+        for reply in replies:
+            assert reply.status == "certified"
+            verifier.verify_reply(reply)
+            assert [reply.output.logits] == self.engine.run_model([reply.text.encode()])
+
+    def list_effects(self, effect_type):
+        return [effect for effect in self.effects if isinstance(effect, effect_type)]
 
     def list_rounds(self):
         numbers = range(1, self.ledger.header.round + 1)

@@ -27,14 +27,17 @@ class SignedLog:
         self.records.append(data)
         entry, payload = decode_record(data)
         is_valid = is_valid_entry(self.ledger, entry)
-        logged = LoggedEntry(len(self.records), entry, is_valid)
+        self.apply_entry(entry, payload, is_valid=is_valid)
+        return is_valid
+
+    def apply_entry(self, entry, payload=b"", *, is_valid=True):
+        logged = LoggedEntry(self.ledger.position + 1, entry, is_valid)
         if completed := self.ledger.apply_entry(logged, payload):
             header = completed.header
             signature = bls.sign_message(self.keys.beacon_secret, header.compute_hash())
             self.ledger.tables.write_signature(header.round, signature, with_round=True)
             for listener in self.round_listeners:
                 listener(completed, signature)
-        return is_valid
 
     def append_entry(self, entry, payload=b""):
         return self.append_record(encode_record(entry, payload))

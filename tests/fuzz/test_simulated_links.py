@@ -1,0 +1,78 @@
+"""Mutates the traffic of a simulated cluster, so that mutants reach handlers in valid states."""
+
+from random import Random
+
+import pytest
+
+from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message, mutate_record
+from tests.simulation.checks import check_agreement, check_answers, check_sanctions
+from venire.transport.framing import encode_frame
+
+pytestmark = pytest.mark.parametrize("seed", SEEDS)
+
+
+def mutate_traffic(cluster, seed, is_hostile_link):
+    """Return the list of mutants sent so far."""
+    random, frames, mutants = Random(seed), [], []
+
+    def filter_frame(source, destination, frame):
+        if not is_hostile_link(source, destination):
+            return [(frame, 0.0)]
+        frames.append(frame)
+        if random.random() < 0.7:
+            return [(frame, 0.0)]
+        mutant = encode_frame(mutate_message(frame[4:], random))
+        mutants.append(
+            random.choice([mutant] * 6 + [random.choice(frames), mutate_bytes(frame, random)])
+        )
+        return [(item, 0.0) for item in random.sample([mutants[-1], frame], random.randint(1, 2))]
+
+    cluster.loop.frame_filters.append(filter_frame)
+    return mutants
+
+
+def assert_continuous_service(cluster, clients, prepare_step=lambda: None):
+    for _ in range(15):
+        prepare_step()
+        cluster.loop.run_for(0.3)
+        assert clients.wait_for_service(timeout_s=10)
+    for check in (check_agreement, check_answers):
+        assert list(check(cluster, clients.history)) == []
+
+
+def test_messages_of_hostile_nodes_disturb_no_gateway(cluster, clients, seed):
+    def restart_nodes():
+        for machine in machines.values():
+            machine.strategy = "fuzz"
+            machine.process.crash()
+            cluster.start_machine(machine)
+
+    machines = {name: cluster.machines[name] for name in ("node-0", "node-1")}
+    mutants = mutate_traffic(cluster, seed, lambda source, _: source.name in machines)
+    assert_continuous_service(cluster, clients, restart_nodes)
+    assert list(check_sanctions(cluster, clients.history)) == []
+    assert len(mutants) > 20
+
+
+def test_messages_of_two_hostile_signers_disturb_no_replica(cluster, clients, seed):
+    names = ("signer-0", "signer-1")
+    mutants = mutate_traffic(cluster, seed, lambda source, _: source.name in names)
+    assert_continuous_service(cluster, clients)
+    assert len(mutants) > 20
+
+
+def test_messages_of_a_defective_gateway_stop_no_node(cluster, clients, seed):
+    links = [("gateway-0", "node-0"), ("gateway-1", "node-1"), ("gateway-2", "node-2")]
+    mutants = mutate_traffic(cluster, seed, lambda source, node: (source.name, node.name) in links)
+    assert_continuous_service(cluster, clients)
+    assert all(machine.process.is_alive for machine in cluster.list_machines("node"))
+    assert mutants
+
+
+def test_hostile_log_records_disturb_no_replica(cluster, clients, seed):
+    def append_mutants():
+        for record in random.choices(records, k=40):
+            cluster.log.append_record(mutate_record(record.data, random))
+
+    random, records = Random(seed), list(cluster.log.records)
+    assert_continuous_service(cluster, clients, append_mutants)

@@ -1,0 +1,119 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.checks import check_agreement, check_answers, check_termination
+from tests.simulation.storage import DiskStore
+from venire.protocol import bls
+from venire.protocol.entries import encode_record
+from venire.replica.messages import Response, Share, Status, TakeSnapshot, Transfer
+
+CORRUPT_NAMES = ("signer-0", "signer-1")
+LIES = {
+    "silence": lambda rounds: None,
+    "gap": lambda rounds: rounds[1:],
+    "payloads": lambda rounds: [(signed, [b""] * len(payloads)) for signed, payloads in rounds],
+    "entries": lambda rounds: [(replace(signed, entries=()), []) for signed, _ in rounds],
+    "signatures": lambda rounds: [
+        (replace(signed, signature=other.signature), payloads)
+        for (signed, payloads), (other, _) in zip(rounds, rounds[::-1], strict=True)
+    ],
+}
+
+
+def restart_without_disk(cluster, name):
+    machine = cluster.machines[name]
+    machine.process.crash()
+    machine.store = DiskStore()
+    cluster.log.trimmed_position = cluster.read_header("gateway-1").log_position - 1
+    cluster.start_machine(machine)
+
+
+@pytest.mark.parametrize("lie_name", LIES)
+@pytest.mark.parametrize("name", ["gateway-0", "signer-4"])
+def test_empty_replica_stores_nothing_false_from_lying_peers(cluster, clients, name, lie_name):
+    def alter_transfer(source, destination, transfer):
+        rounds = LIES[lie_name](transfer.rounds) if source.name in liars else transfer.rounds
+        return [] if rounds is None else [replace(transfer, rounds=rounds)]
+
+    liars, target_round = list(cluster.machines), cluster.read_signed_round(name)
+    cluster.loop.intercept_messages(Transfer, alter_transfer)
+    restart_without_disk(cluster, name)
+    cluster.loop.run_for(1.5)
+    assert cluster.read_signed_round(name) == 0
+    liars = CORRUPT_NAMES
+    assert cluster.loop.run_until(
+        lambda: cluster.read_signed_round(name) > target_round, timeout_s=30
+    )
+    assert clients.wait_for_service(timeout_s=30)
+    clients.read_outcomes(timeout_s=10)
+    for check in (check_agreement, check_answers, check_termination):
+        assert list(check(cluster, clients.history)) == []
+
+
+def test_peers_that_overstate_their_round_do_not_prevent_catch_up(cluster, clients):
+    cluster.loop.intercept_messages(
+        Status,
+        lambda source, _, status: [
+            replace(status, signed_round=2**50) if source.name in CORRUPT_NAMES else status
+        ],
+    )
+    cluster.loop.intercept_messages(
+        Transfer, lambda source, _, transfer: [transfer] * (source.name not in CORRUPT_NAMES)
+    )
+    restart_without_disk(cluster, "gateway-0")
+    assert clients.wait_for_service(timeout_s=30)
+
+
+@pytest.mark.parametrize(
+    "alter_share",
+    [
+        lambda share: [],
+        lambda share: [replace(share, signature=bls.sign_message(1, b""))],
+        lambda share: [replace(share, signature=b"\xff" * 48)],
+        lambda share: [
+            replace(
+                share,
+                proposal=replace(
+                    share.proposal, invalid_positions=(share.proposal.header.log_position,)
+                ),
+            )
+        ],
+    ],
+    ids=["withheld", "wrong", "malformed", "false_verdict"],
+)
+def test_two_corrupt_signers_neither_stop_nor_change_the_beacon(cluster, clients, alter_share):
+    cluster.loop.intercept_messages(
+        Share,
+        lambda source, _, share: alter_share(share) if source.name in CORRUPT_NAMES else [share],
+    )
+    assert clients.wait_for_service(timeout_s=1)
+    header = cluster.read_header()
+    expected = bls.sign_message(cluster.keys.beacon_secret, header.compute_hash())
+    assert cluster.read_tables("gateway-0").signatures[header.round] == expected
+    assert list(check_agreement(cluster, clients.history)) == []
+
+
+def test_empty_gateway_catches_up_after_pruning_and_keeps_bindings(cluster, clients):
+    cluster.loop.run_for(0.5)
+    request_id, policy = clients.history[-1].request_id, cluster.keys.genesis.policy
+    change = replace(policy, sequence=1, pruned_round=cluster.read_header().round)
+    cluster.log.append_record(encode_record(cluster.keys.sign_policy(change)))
+    cluster.loop.run_for(5)
+    for machine in cluster.list_machines("gateway", "signer"):
+        assert list(cluster.read_tables(machine.name).payloads.scan()) == []
+    restart_without_disk(cluster, "gateway-0")
+    assert clients.wait_for_service(timeout_s=10)
+    operations = [
+        clients.start_operation(cluster.machines["gateway-0"], request_id, text, wait_ms=0)
+        for text in (None, "other text")
+    ]
+    clients.wait_for_results(operations)
+    assert [item.get_status() for item in operations] == ["PrunedError", "ConflictError"]
+
+
+def test_another_replica_cannot_request_a_snapshot(cluster):
+    address = cluster.keys.genesis.policy.gateways[0].peer_address
+    connection = cluster.connect(cluster.create_process("signer-9", "signer"), address, Response)
+    connection.send_message(TakeSnapshot())
+    cluster.loop.run_for(0.1)
+    assert (connection.is_open, connection.messages) == (False, [])

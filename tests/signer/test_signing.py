@@ -1,0 +1,73 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.checks import ShareMonitor
+from tests.simulation.storage import LOG_NAME, DiskStore
+from venire.replica.messages import Share
+
+
+@pytest.mark.parametrize("damage", ["truncated", "rewritten"])
+def test_signer_halts_if_the_log_contradicts_its_store(cluster, damage):
+    monitor, log, signers = ShareMonitor(cluster), cluster.log, cluster.list_machines("signer")
+    record_count = len(log.records)
+    cluster.loop.run_for(2)
+    for machine in cluster.list_machines("gateway", "signer"):
+        machine.process.crash()
+    cluster.loop.run_for(0.1)
+    rewritten = [replace(record, data=b"other") for record in log.records[record_count:]]
+    log.records[record_count:] = rewritten if damage == "rewritten" else []
+    shares = [cluster.loop.record_messages(Share, machine.name) for machine in signers]
+    for machine in signers:
+        cluster.start_machine(machine)
+    cluster.loop.run_for(5)
+    assert ["LogContradictionError" in error for error in cluster.loop.errors] == [True] * 5
+    assert not any(shares) and not monitor.violations
+    cluster.loop.errors.clear()
+
+
+@pytest.mark.parametrize("peer_names", [[LOG_NAME], ["signer-1", "signer-2", "signer-3"]])
+def test_signer_with_an_empty_disk_signs_only_after_it_is_current(cluster, peer_names):
+    machine = cluster.machines["signer-0"]
+    machine.process.crash()
+    machine.store = DiskStore()
+    links = [(name, machine.name) for name in peer_names]
+    cluster.loop.block_links(links)
+    shares = cluster.loop.record_messages(Share, machine.name)
+    cluster.start_machine(machine)
+    cluster.loop.run_for(3)
+    assert shares == []
+    cluster.loop.unblock_links(links)
+    assert cluster.loop.run_until(lambda: shares, timeout_s=5)
+
+
+def test_power_loss_at_each_operation_never_yields_two_headers(cluster, clients):
+    monitor, signers = ShareMonitor(cluster), cluster.list_machines("signer")
+    for operation_count in range(20):
+        for machine in signers:
+            machine.process.remaining_operation_count = operation_count
+        clients.start_operation(cluster.machines["gateway-0"], str(operation_count), "text")
+        cluster.loop.run_for(0.3)
+        for machine in signers:
+            assert not machine.process.is_alive
+            machine.store = machine.store.copy(lost_write_count=len(machine.store.undo_batches))
+            cluster.start_machine(machine)
+        assert clients.wait_for_service(timeout_s=10)
+    assert not monitor.violations
+
+
+def test_wall_clock_jump_of_every_running_signer_does_not_move_log_time(cluster):
+    start_ms = cluster.read_header().time_ms
+    for machine in cluster.list_machines("signer"):
+        machine.process.wall_clock_error_s = 86_400
+    cluster.loop.run_for(3)
+    assert cluster.read_header().time_ms - start_ms == pytest.approx(3_000, abs=1_000)
+
+
+def test_log_time_advances_after_all_signers_restart_with_slow_clocks(cluster):
+    start_ms = cluster.read_header().time_ms
+    for machine in cluster.list_machines("signer"):
+        machine.process.crash()
+        machine.wall_clock_error_s = -86_400
+        cluster.start_machine(machine)
+    cluster.loop.run_for(3)
+    assert cluster.read_header().time_ms - start_ms == pytest.approx(3_000, abs=1_000)
