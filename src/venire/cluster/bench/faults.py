@@ -75,13 +75,16 @@ class FaultMix:
         try:
             while not stop.wait(_PAUSE_INTERVAL_S) and schedule.measure_delay(schedule.duration_s):
                 now_s = schedule.measure_offset()
-                for name in [name for name, due_s in resume_offsets_s.items() if due_s <= now_s]:
-                    send_signal(name, signal.SIGCONT)
-                    del resume_offsets_s[name]
-                for name in self._sample_names(self._paused_count - len(resume_offsets_s)):
+                due_names = [name for name, due_s in resume_offsets_s.items() if due_s <= now_s]
+                # Pausing first keeps a node from being chosen as its own successor.
+                missing_count = self._paused_count - len(resume_offsets_s) + len(due_names)
+                for name in self._sample_names(missing_count):
                     if name not in resume_offsets_s and send_signal(name, signal.SIGSTOP):
                         resume_offsets_s[name] = now_s + self._random.uniform(*_PAUSE_RANGE_S)
                         self._counts["pauses"] += 1
+                for name in due_names:
+                    send_signal(name, signal.SIGCONT)
+                    del resume_offsets_s[name]
         finally:
             for name in resume_offsets_s:
                 send_signal(name, signal.SIGCONT)
