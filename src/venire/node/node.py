@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import random
+import sys
 import time
 from dataclasses import dataclass, field
 from typing import Final
@@ -69,6 +70,9 @@ class Node:
         loop.add_signal_handler(LEAVE_SIGNAL, self.leave_network)
         loop.add_signal_handler(STATUS_SIGNAL, self._write_status)
         os.nice(self._config.niceness)
+        if sys.platform == "linux" and self._config.niceness > 0:
+            # A node that wakes up then waits for its turn instead of preempting another process.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self._update_dialers()
         try:
             while not self._finished.done():
