@@ -23,7 +23,10 @@ def main(first_seed, count, jobs, is_real):
         for result in pool.imap_unordered(run_scenario, scenarios):
             totals += result.counts
             verdict = "FAILED" if result.violations else "passed"
-            click.echo(f"seed {result.scenario.seed} {verdict}, trace {result.trace_hash[:16]}")
+            click.echo(
+                f"seed {result.scenario.seed} {verdict}, trace {result.trace_hash[:16]}, "
+                f"recovery {result.recovery_s:.1f} s"
+            )
             if result.violations:
                 failed_seeds.append(result.scenario.seed)
                 click.echo(f"  {result.scenario}")

@@ -4,9 +4,12 @@ import asyncio
 from collections import Counter
 from contextlib import ExitStack, contextmanager
 
+from msgspec.structs import replace
+
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME, DiskStore
 from venire.node.signals import LEAVE_SIGNAL
+from venire.protocol.entries import encode_record
 from venire.signer.trimming import compute_trim_position
 
 FAULT_NAMES = (
@@ -24,6 +27,7 @@ FAULT_NAMES = (
     "jump_clock",
     "remove_node",
     "corrupt_signer",
+    "change_policy",
 )
 # The trimming rule leaves three honest copies of a trimmed round in a network with one gateway.
 _MAX_LOST_DISK_COUNT = 2
@@ -37,6 +41,7 @@ class FaultInjector:
         self._random = cluster.loop.create_random("faults")
         self._replicas = cluster.list_machines("gateway", "signer")
         self._corrupt_signers = self._random.sample(cluster.list_machines("signer"), 2)
+        self._policy = cluster.keys.genesis.policy
         self._backups = {}
         self._crashed_machines = set()
         self._retired_nodes = set()
@@ -155,6 +160,17 @@ class FaultInjector:
         process = machine.process
         if process.is_alive and (leave := process.signal_handlers.get(LEAVE_SIGNAL)):
             process.call_soon(leave)
+        yield
+
+    @contextmanager
+    def change_policy(self):
+        self._policy = replace(
+            self._policy,
+            sequence=self._policy.sequence + 1,
+            epoch_duration_ms=self._random.randint(200, 2_000),
+            gateways=self._policy.gateways[::-1],
+        )
+        self._cluster.log.append_record(encode_record(self._cluster.keys.sign_policy(self._policy)))
         yield
 
     async def replace_departed_nodes(self):

@@ -43,6 +43,8 @@ class Result:
     # By checker name. A checker that found nothing is absent.
     violations: dict[str, list[str]]
     trace_hash: str
+    # From the end of the faults until every gateway has certified a new request.
+    recovery_s: float
     counts: Counter
 
 
@@ -87,9 +89,11 @@ def run_scenario(scenario):
         if scenario.has_warm_up and not clients.wait_for_service(timeout_s=RECOVERY_TIMEOUT_S):
             stalls.append(f"no service after the start: {clients.history[-1]}")
         counts = _apply_load(scenario, cluster, clients)
+        fault_end_s = loop.now_s
         if not clients.wait_for_service(timeout_s=RECOVERY_TIMEOUT_S):
             probes = "; ".join(map(str, clients.history[-scenario.gateway_count :]))
             stalls.append(f"no service {RECOVERY_TIMEOUT_S} s after the last fault: {probes}")
+        recovery_s = loop.now_s - fault_end_s
         if not clients.wait_for_calls(timeout_s=RECOVERY_TIMEOUT_S):
             stalls.append("a call to a live gateway never returned")
         clients.read_outcomes(timeout_s=RECOVERY_TIMEOUT_S)
@@ -109,7 +113,7 @@ def run_scenario(scenario):
         )
         counts["simulated seconds"] = round(loop.now_s)
         found = {name: messages for name, messages in violations.items() if messages}
-        return Result(scenario, found, loop.trace_hash.hexdigest(), counts)
+        return Result(scenario, found, loop.trace_hash.hexdigest(), recovery_s, counts)
 
 
 def _apply_load(scenario, cluster, clients):
