@@ -1,6 +1,8 @@
 """Time the engine's segments with hot and cold CPU caches, against the instruction roofline.
 
-Usage: python benchmarks/engine.py TEXTS.jsonl [--backend NAME]
+Usage: python benchmarks/engine.py TEXTS.jsonl
+
+Numba's target selects the back end, for example NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2.
 """
 
 import argparse
@@ -14,7 +16,6 @@ import numpy as np
 from venire.model.architecture import LAYERS_PER_SEGMENT, MACS_PER_LAYER
 from venire.model.datasets import TextRecord, read_records
 from venire.model.engine import Engine
-from venire.model.kernels.backends import list_supported_backends
 from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
 from venire.model.kernels.vectors import LANE_COUNT, VECTOR_SIZE_BYTES
 from venire.model.known_answers import check_known_answers
@@ -81,19 +82,17 @@ def measure_segment_us(engine, texts, segment_index, batch_size, repeat_count, e
 
 
 def main():
-    backends = {backend.name: backend for backend in list_supported_backends()}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("texts_path", type=Path)
-    parser.add_argument("--backend", choices=backends, default=next(iter(backends)))
     parser.add_argument("--repeat-count", type=int, default=101)
     arguments = parser.parse_args()
     texts = itertools.cycle(
         [record.text.encode() for record in read_records(arguments.texts_path, TextRecord)]
     )
     start = time.perf_counter()
-    engine = Engine(load_model(), backends[arguments.backend])
+    engine = Engine(load_model())
     check_known_answers(engine)
-    print(f"{arguments.backend}: load, compile and self-test {time.perf_counter() - start:.2f} s")
+    print(f"{engine.backend.name}: load, compile and self-test {time.perf_counter() - start:.2f} s")
     print(f"roofline {measure_roofline_us(engine.backend, arguments.repeat_count):.1f} us")
     print(f"median us per request at batch sizes {BATCH_SIZES}")
     for cache_state, buffer in (("hot", None), ("cold", np.ones(EVICTION_SIZE_BYTES, np.uint8))):

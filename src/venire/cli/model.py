@@ -1,13 +1,23 @@
 """`venire model`: run or train a model on this machine."""
 
 import itertools
+import tempfile
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 import click
 import msgspec
 
-from venire.model.datasets import TextRecord, read_records
+from venire.errors import VenireError
+from venire.files import write_file_atomically
+from venire.model.datasets import (
+    Example,
+    TextRecord,
+    collect_labels,
+    read_records,
+    read_validation_examples,
+)
 
 RUN_BATCH_SIZE: Final = 64
 INPUT_FILE: Final = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -58,3 +68,62 @@ def run_model(texts_path: Path, use_reference: bool, model_path: Path | None) ->
             for logits in engine.run_model(batch)
         ]
         click.echo(encoder.encode_lines(outputs), nl=False)
+
+
+@command.command("train")
+@click.argument("examples_path", metavar="EXAMPLES", type=INPUT_FILE)
+@click.option(
+    "--output",
+    "output_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    required=True,
+    help="The model file to create.",
+)
+@click.option(
+    "--validation",
+    "validation_path",
+    type=INPUT_FILE,
+    help="Examples on which to report accuracy. They do not influence the model.",
+)
+@click.option(
+    "--epochs",
+    "epoch_count",
+    type=click.IntRange(min=1),
+    show_default="8, or more for a small dataset",
+    help="Passes over the examples.",
+)
+@click.option("--seed", type=click.IntRange(min=0), default=0, help="The random seed.")
+def create_model(
+    examples_path: Path,
+    output_path: Path,
+    validation_path: Path | None,
+    epoch_count: int | None,
+    seed: int,
+) -> None:
+    """Train a classifier, and print its model ID.
+
+    EXAMPLES is JSON Lines with "text" and "label" members, or a .csv or .tsv file with those
+    columns.
+    """
+    from venire.model.training.evaluation import count_correct_labels
+    from venire.model.training.trainer import train_model
+    from venire.model.weights import encode_model
+
+    if output_path.exists():
+        raise VenireError(f"{output_path} already exists: delete it or choose another --output")
+    examples = list(read_records(examples_path, Example))
+    labels = collect_labels(examples)
+    validation = read_validation_examples(validation_path, labels) if validation_path else None
+    # An unwritable directory fails here instead of after minutes of training.
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    tempfile.TemporaryFile(dir=output_path.parent).close()
+
+    report_progress = partial(click.echo, err=True)
+    model = train_model(
+        examples, epoch_count=epoch_count, seed=seed, report_progress=report_progress
+    )
+    write_file_atomically(output_path, encode_model(model), mode=0o644)
+    if validation:
+        accuracy = count_correct_labels(model, validation) / len(validation)
+        report_progress(f"validation accuracy: {accuracy:.2%} of {len(validation)} examples")
+    click.echo(model.model_id.hex())

@@ -26,7 +26,9 @@ MACS_PER_LAYER: Final = ACTIVATION_SIZE_BYTES * (TOKEN_COUNT + 2 * HIDDEN_CHANNE
 # 4 / sqrt(feature_count). The variance of a token is therefore independent of the text's length.
 POOLING_NUMERATOR: Final = 1 << 28
 POOLING_SHIFT: Final = 12
-# Normalisation scales each token to a mean absolute value of 32.
+# Normalisation multiplies a token by 32 * CHANNEL_COUNT / (L1 norm + NORMALISATION_EPSILON). The
+# epsilon limits that gain to 3; gradients overflow when 96 much larger gains compound.
+NORMALISATION_EPSILON: Final = 1024
 NORMALISATION_SHIFT: Final = 12
 NORMALISATION_NUMERATOR: Final = 32 * CHANNEL_COUNT << NORMALISATION_SHIFT
 TOKEN_SHIFT: Final = 11
@@ -36,5 +38,6 @@ PROJECT_SHIFT: Final = 12
 # A dot product is at most 192 * 2**14 < 2**22 in magnitude, so with this bound every accumulator
 # of a layer is below 2**24: exact in int32, and in the float32 arithmetic of training.
 MAX_BIAS_MAGNITUDE: Final = 1 << 23
-# Training minimises the cross-entropy of softmax(logits / LOGIT_SCALE).
-LOGIT_SCALE: Final = 1 << 16
+# softmax(logits / LOGIT_SCALE) approximates the probability of each label. No engine uses it.
+# training/cross_validate.py fits the value.
+LOGIT_SCALE: Final = 73_728

@@ -56,6 +56,18 @@ def collect_labels(examples: Sequence[Example]) -> list[str]:
     return labels
 
 
+def read_validation_examples(path: Path, labels: Sequence[str]) -> list[Example]:
+    """Return at least one example, each with one of the training examples' `labels`."""
+    examples = list(read_records(path, Example))
+    if not examples:
+        raise DatasetError(f"{path} has no examples")
+    if unknown_labels := {example.label for example in examples}.difference(labels):
+        raise DatasetError(
+            f"{path} has the label {min(unknown_labels)!r}, but no training example does"
+        )
+    return examples
+
+
 def _parse_json_lines(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:
     decoder = msgspec.json.Decoder(record_type)
     for line_number, line in enumerate(lines, start=1):

@@ -15,6 +15,7 @@ from venire.model.architecture import (
     CHANNEL_COUNT,
     EXPAND_SHIFT,
     LAYERS_PER_SEGMENT,
+    NORMALISATION_EPSILON,
     NORMALISATION_NUMERATOR,
     NORMALISATION_SHIFT,
     POOLING_NUMERATOR,
@@ -57,7 +58,8 @@ def embed_text(embeddings: Tensor, text: bytes) -> Tensor:
 
 def normalise_tokens(state: Tensor) -> Tensor:
     norms = np.abs(state).sum(axis=-1, keepdims=True, dtype=np.int32)
-    return saturate_int8(state * (NORMALISATION_NUMERATOR // (norms + 1)) >> NORMALISATION_SHIFT)
+    scales = NORMALISATION_NUMERATOR // (norms + NORMALISATION_EPSILON)
+    return saturate_int8(state * scales >> NORMALISATION_SHIFT)
 
 
 def run_layer(weights: Weights, layer_index: int, state: Tensor) -> Tensor:

@@ -12,6 +12,7 @@ from venire.model.architecture import (
     EXPAND_SHIFT,
     HIDDEN_CHANNEL_COUNT,
     LAYERS_PER_SEGMENT,
+    NORMALISATION_EPSILON,
     NORMALISATION_NUMERATOR,
     NORMALISATION_SHIFT,
     PROJECT_SHIFT,
@@ -89,7 +90,7 @@ class LayerEmitter:
 
     def normalise_state(self, *, interleave: bool) -> None:
         backend, builder = self.backend, self.builder
-        divisors = builder.add(builder.load(self.norms), create_constant(1))
+        divisors = builder.add(builder.load(self.norms), create_constant(NORMALISATION_EPSILON))
         builder.store(create_constant(0), self.norms)
         scales = builder.udiv(create_constant(NORMALISATION_NUMERATOR), divisors)
         with backend.emit_loop(CHANNEL_COUNT // backend.group_size) as group_index:

@@ -15,6 +15,7 @@ from venire.model.architecture import (
     CHANNEL_COUNT,
     EXPAND_SHIFT,
     LAYER_COUNT,
+    NORMALISATION_EPSILON,
     NORMALISATION_NUMERATOR,
     NORMALISATION_SHIFT,
     POOLING_SHIFT,
@@ -39,12 +40,13 @@ def clamp_values(values: Array, minimum: int = -128) -> tuple[Array, NDArray[np.
 
 
 def normalise_tokens(state: Array) -> tuple[Array, BackwardFunction]:
-    divisors = np.einsum("rc->r", np.abs(state))[:, None] + 1
+    divisors = np.einsum("rc->r", np.abs(state))[:, None] + NORMALISATION_EPSILON
     scales = NORMALISATION_NUMERATOR // divisors * 2.0**-NORMALISATION_SHIFT
     normalised, mask = clamp_values(np.floor(state * scales))
 
     def propagate_gradient(gradient: Array) -> Array:
         gradient *= mask
+        # For integers `clip` equals `np.sign`, which is five times slower.
         gradient -= state.clip(-1, 1) * (np.vecdot(gradient, state)[:, None] / divisors)
         gradient *= scales
         return gradient

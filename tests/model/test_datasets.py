@@ -1,0 +1,44 @@
+import pytest
+
+from venire.model.datasets import DatasetError, Example, read_records
+
+
+@pytest.mark.parametrize(
+    ("file_name", "content"),
+    [
+        ("a.jsonl", '{"text": "é, b", "label": "x"}\n{"text": "c\u2028d", "label": "1"}'),
+        (
+            "a.jsonl",
+            '\ufeff{"text":"é, b","label":"x","id":1}\r\n \r\n{"label":"1","text":"c\u2028d"}\r\n',
+        ),
+        ("a.csv", 'text,label\n"é, b",x\nc\u2028d,1\n'),
+        ("a.CSV", "\ufeff\r\nID;Label ;Text\r\n1;x ;é, b\r\n;;\r\n2;1;c\u2028d\r\n"),
+        ("a.tsv", "text\tlabel\né, b\tx\nc\u2028d\t1"),
+    ],
+)
+def test_read_records_accepts_files_as_users_save_them(tmp_path, file_name, content):
+    path = tmp_path / file_name
+    path.write_bytes(content.encode())
+    assert list(read_records(path, Example)) == [Example("é, b", "x"), Example("c\u2028d", "1")]
+
+
+@pytest.mark.parametrize(
+    ("file_name", "content", "expected_message"),
+    [
+        ("a.jsonl", b'\n{"text": "a"}', "line 2: .*missing required field `label`"),
+        ("a.jsonl", b'{"text": 1, "label": "x"}', "line 1: Expected `str`"),
+        ("a.jsonl", b'{"text": "\\ud800", "label": "x"}', "line 1: .*surrogate"),
+        ("a.jsonl", b"plain text", "line 1: JSON is malformed"),
+        ("a.jsonl", "{}".encode("utf-16"), "is not UTF-8"),
+        ("a.csv", b"", "one 'text' column"),
+        ("a.csv", b"text,category\na,x", "one 'label' column"),
+        ("a.csv", b"text,label\na, unquoted,x", "line 2: row has 3 fields, expected 2"),
+        ("a.csv", b'text,label\n"a,x\nb,y', "unexpected end of data"),
+        ("a.csv", b"text,label\na,", "line 2: .*must not be empty"),
+    ],
+)
+def test_read_records_names_file_line_and_cause(tmp_path, file_name, content, expected_message):
+    path = tmp_path / file_name
+    path.write_bytes(content)
+    with pytest.raises(DatasetError, match=f"{file_name}.*{expected_message}"):
+        list(read_records(path, Example))

@@ -1,0 +1,60 @@
+import numpy as np
+import pytest
+from threadpoolctl import threadpool_limits
+
+from tests.model.samples import CLAUSES, generate_model
+from venire.model.architecture import NORMALISATION_NUMERATOR
+from venire.model.datasets import Example
+from venire.model.features import extract_buckets
+from venire.model.reference import ReferenceEngine
+from venire.model.training import network
+from venire.model.training.network import NetworkPass
+from venire.model.training.optimiser import initialise_parameters
+from venire.model.training.trainer import train_model
+
+
+@pytest.fixture(autouse=True)
+def limit_blas_threads():
+    with threadpool_limits(1):
+        yield
+
+
+@pytest.mark.parametrize("pattern", ["shipped", "random", "extreme"])
+def test_training_forward_pass_equals_integer_reference(model, pattern):
+    model = model if pattern == "shipped" else generate_model(pattern)
+    texts = [b"", *CLAUSES.values()]
+    tensors = {name: tensor.astype(np.float32) for name, tensor in model.weights._asdict().items()}
+    inputs = [np.array(extract_buckets(text), np.intp) for text in texts]
+    assert np.array_equal(
+        NetworkPass(tensors, inputs).logits, ReferenceEngine(model).run_model(texts)
+    )
+
+
+def test_gradients_match_finite_differences_without_rounding(monkeypatch):
+    class ExactNumerator:
+        def __floordiv__(self, divisors):
+            return NORMALISATION_NUMERATOR / divisors
+
+    monkeypatch.setattr(network, "NORMALISATION_NUMERATOR", ExactNumerator())
+    monkeypatch.setattr(np, "floor", np.positive)
+    random = np.random.default_rng(0)
+    parameters = initialise_parameters(random, row_count=40, label_count=3)
+    tensors = {name: tensor.astype(np.float64) for name, tensor in parameters.items()}
+    # Large enough to saturate some activations.
+    tensors["embeddings"] *= 120
+    inputs = [np.arange(40), np.arange(5, 30)]
+    logit_gradient = random.normal(size=(2, 3))
+    gradients = NetworkPass(tensors, inputs).compute_gradients(logit_gradient)
+    for name, tensor in tensors.items():
+        step = random.normal(0, 1e-5, tensor.shape)
+        upper = NetworkPass(tensors | {name: tensor + step}, inputs).logits
+        lower = NetworkPass(tensors | {name: tensor - step}, inputs).logits
+        expected = ((upper - lower) * logit_gradient).sum() / 2
+        # The tolerance covers unrounded states in (-1, 1), where `clip` is not the sign.
+        assert (gradients[name] * step).sum() == pytest.approx(expected, rel=1e-2), name
+
+
+def test_seed_determines_model():
+    examples = [Example(f"word{index}", f"label_{index % 2}") for index in range(40)]
+    first, second, third = (train_model(examples, epoch_count=2, seed=seed) for seed in (1, 1, 2))
+    assert first.model_id == second.model_id != third.model_id
