@@ -108,7 +108,7 @@ def test_separate_parts_inject_real_faults_and_merge(start_cluster, tmp_path):
 
 
 def test_failover_scenario_starts_and_stops_its_own_cluster(tmp_path):
-    options = "--scenario failover --nodes 10 --signers 3 --dishonest 0 --rate 600 --duration 3"
+    options = "--scenario failover --nodes 5 --signers 3 --dishonest 0 --rate 600 --duration 3"
     output = run_bench(options + " --warm-up 0 --timeline --output", tmp_path)
     for expected in ("(100.0000%)", "kills of log-", "compared 2, unavailable 1", "passed"):
         assert expected in output
