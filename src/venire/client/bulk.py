@@ -13,7 +13,7 @@ from venire.client.endpoint import Endpoint
 from venire.client.errors import OverloadedError, UnavailableError, build_status_error
 from venire.client.failover import GatewayPool, cancel_tasks, compute_backoff_s
 from venire.errors import VenireError
-from venire.protocol.api import BulkSubmission, Problem, Submission
+from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.encoding import hash_fields
 from venire.protocol.errors import VerificationError
@@ -51,7 +51,10 @@ def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, I
     chunk: dict[str, Item] = {}
     size_bytes = 0
     for index, submission in enumerate(submissions):
-        submission.check_limits()
+        try:
+            submission.check_limits()
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"request at index {index}: {error}") from None
         is_full = len(chunk) == _CHUNK_SIZE or size_bytes >= _CHUNK_SIZE_BYTES
         if is_full or submission.request_id in chunk:
             yield chunk

@@ -1,7 +1,6 @@
 """Completes one idempotent call on whichever gateway answers first."""
 
 import asyncio
-import time
 from collections.abc import Callable, Coroutine
 from typing import Any, Final, Generic, TypeVar
 
@@ -25,6 +24,7 @@ class HedgedCall(Generic[Result]):
         self, pool: GatewayPool, call_gateway: Callable[[Endpoint], Coroutine[Any, Any, Result]]
     ) -> None:
         self._pool = pool
+        self._loop = asyncio.get_running_loop()
         self._call_gateway = call_gateway
         # The gateways without an attempt in progress, and when each may be called.
         self._retry_times_s = dict.fromkeys(pool.order_endpoints(), 0.0)
@@ -34,16 +34,16 @@ class HedgedCall(Generic[Result]):
         self._error: VenireError | None = None
 
     async def run(self, timeout_s: float) -> Result:
-        end_time_s = time.monotonic() + timeout_s
+        end_time_s = self._loop.time() + timeout_s
         try:
-            while (self._attempts or self._retry_times_s) and time.monotonic() < end_time_s:
+            while (self._attempts or self._retry_times_s) and self._loop.time() < end_time_s:
                 wake_time_s = min(self._start_due_attempt(), end_time_s)
-                for task in await self._wait_for_attempts(wake_time_s - time.monotonic()):
+                for task in await self._wait_for_attempts(wake_time_s - self._loop.time()):
                     endpoint, _ = self._attempts.pop(task)
                     if isinstance(error := task.exception(), UnavailableError | VerificationError):
                         self._handle_failure(endpoint, error)
                     else:
-                        self._pool.success_times_s[endpoint] = time.monotonic()
+                        self._pool.success_times_s[endpoint] = self._loop.time()
                         return task.result()
             raise self._error or UnavailableError(f"no gateway replied within {timeout_s:g} s")
         finally:
@@ -54,7 +54,7 @@ class HedgedCall(Generic[Result]):
         """Return the time at which to call this method again."""
         if not self._retry_times_s:
             return float("inf")
-        now_s = time.monotonic()
+        now_s = self._loop.time()
         candidate = min(self._retry_times_s, key=self._retry_times_s.__getitem__)
         due_time_s = self._retry_times_s[candidate]
         for endpoint, start_time_s in self._attempts.values():
@@ -81,7 +81,7 @@ class HedgedCall(Generic[Result]):
         """A gateway whose reply failed verification is not asked again."""
         if isinstance(error, UnavailableError):
             backoff_s = compute_backoff_s(error, self._failure_count)
-            self._retry_times_s[endpoint] = time.monotonic() + backoff_s
+            self._retry_times_s[endpoint] = self._loop.time() + backoff_s
         if not isinstance(error, OverloadedError):
             self._pool.mark_unhealthy(endpoint)
         if not isinstance(self._error, VerificationError):

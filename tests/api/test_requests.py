@@ -1,0 +1,94 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.api.harness import CLAUSE, assert_problem, generate_id
+from venire.client import Client
+
+OPAQUE_IDS = ["a/b", "/", "%", "%2F", ".", "..", "../status", "a\0b", "é条🙂", " ?#+&\n", "é" * 128]
+
+
+def test_answer_is_identical_at_every_gateway_and_verifies(callers, verify_documents):
+    request_id = generate_id()
+    response = callers[0].submit_text(request_id)
+    assert response.status == 200
+    for caller in callers:
+        assert caller.read_reply(request_id).body == response.body
+        assert caller.submit_text(request_id).body == response.body
+        assert_problem(caller.submit_text(request_id, "Another text."), 409)
+    [reply] = verify_documents([response.body])
+    assert (reply.request_id, reply.text, reply.status) == (request_id, CLAUSE, "certified")
+
+
+def test_acknowledged_request_is_readable_at_another_gateway(callers):
+    request_id = generate_id()
+    assert_problem(callers[1].read_reply(request_id), 404)
+    for response in (
+        callers[0].submit_text(request_id, is_async=True),
+        callers[1].read_reply(request_id),
+    ):
+        state = (response.status, response.decode_json()["status"])
+        assert state in {(202, "pending"), (200, "certified")}
+    assert callers[2].read_reply(request_id, wait_ms=30_000).decode_json()["status"] == "certified"
+
+
+@pytest.mark.parametrize("request_id", OPAQUE_IDS, ids=range(len(OPAQUE_IDS)))
+def test_opaque_id_round_trips_through_the_path(shared_cluster, callers, request_id):
+    text = f"The clause of {request_id}"
+    body = callers[0].submit_text(request_id, text).body
+    assert callers[1].read_reply(request_id).body == body
+    with Client.from_config(shared_cluster.config_path) as client:
+        reply = client.get_reply(request_id)
+    assert (reply.request_id, reply.text) == (request_id, text)
+
+
+@pytest.mark.parametrize("text", ["", "\0" * 65_536], ids=["empty", "largest"])
+def test_text_at_the_limits_is_certified(caller, text):
+    reply = caller.submit_text(generate_id(), text).decode_json()
+    assert (reply["status"], reply["text"]) == ("certified", text)
+
+
+def test_many_retries_of_one_id_cost_one_execution(callers):
+    def count_executions():
+        for caller in callers:
+            caller.count_bound_requests()
+        return sum(caller.get_status()["counters"]["requests"] for caller in callers)
+
+    request_id, initial_count = generate_id(), count_executions()
+
+    def retry_request(index):
+        callers[0].submit_text(request_id, is_async=True)
+        return callers[index % 3].submit_text(request_id).body
+
+    with ThreadPoolExecutor(30) as executor:
+        assert len(set(executor.map(retry_request, range(90)))) == 1
+    assert count_executions() == initial_count + 1
+
+
+def test_bulk_call_gives_each_item_its_own_result(caller, verify_documents):
+    bound_id = generate_id()
+    caller.submit_text(bound_id)
+    items = [{"request_id": generate_id(), "text": f"Clause {index}."} for index in range(100)]
+    items[3]["text"] = "x" * 65_537
+    items[7]["request_id"] = bound_id
+    items[9] = items[8]
+    response = caller.send_request("POST", "/v1/bulk", {"requests": items})
+    lines = response.decode_lines()
+    problems = {line["index"]: line["status"] for line in lines if "index" in line}
+    assert problems == {3: 400, 7: 409}
+    replies = verify_documents(d for d in response.body.splitlines() if b'"certificate"' in d)
+    assert sorted((reply.request_id, reply.text) for reply in replies) == sorted(
+        (item["request_id"], item["text"])
+        for index, item in enumerate(items)
+        if index not in problems
+    )
+
+
+def test_asynchronous_bulk_call_acknowledges_each_item(callers):
+    items = [{"request_id": generate_id(), "text": CLAUSE} for _ in range(5)]
+    response = callers[0].send_request(
+        "POST", "/v1/bulk", {"requests": items}, {"Prefer": "respond-async"}
+    )
+    assert len(response.decode_lines()) == len(items)
+    for item in items:
+        assert callers[1].read_reply(item["request_id"], wait_ms=30_000).status == 200

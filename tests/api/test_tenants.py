@@ -1,0 +1,102 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.api.harness import Caller, assert_problem, generate_id, wait_until
+from venire.gateway.api import tenants
+from venire.gateway.api.authentication import Authenticator
+from venire.protocol.api import parse_tenant_id
+
+
+def is_authenticated(caller):
+    return caller.send_request("POST", "/v1/requests", b"").status != 401
+
+
+def create_caller(cluster, tenant_name, **options):
+    api_key = tenants.create_api_key(cluster.layout.tenants_path, tenant_name, **options)
+    caller = Caller(cluster.gateway_urls[0], api_key)
+    wait_until(lambda: is_authenticated(caller))
+    return caller, api_key
+
+
+def test_invalid_credentials_are_rejected(shared_cluster):
+    caller, api_key = Caller(shared_cluster.gateway_urls[0]), shared_cluster.api_key
+    for value in (
+        "",
+        "Bearer",
+        f"Bearer {api_key}0",
+        api_key,
+        "Basic !",
+        "Basic \xff",
+        "Bearer \xff",
+    ):
+        response = caller.send_request("GET", "/v1/requests/a", headers={"Authorization": value})
+        assert_problem(response, 401)
+        assert response.headers["WWW-Authenticate"] == "Bearer"
+    for path in ("/v1/requests", "/v1/bulk", "/v2/models/venire/infer"):
+        assert_problem(caller.send_request("POST", path, {}), 401)
+
+
+def test_tenant_can_neither_read_nor_bind_another_tenants_id(shared_cluster, caller):
+    other_caller, _ = create_caller(shared_cluster, "isolated")
+    request_id = generate_id()
+    body = caller.submit_text(request_id, "A confidential clause.").body
+    assert_problem(other_caller.read_reply(request_id), 404)
+    assert other_caller.submit_text(request_id, "Its own clause.").status == 200
+    assert caller.read_reply(request_id).body == body
+
+
+def test_rotated_key_keeps_the_tenants_requests(shared_cluster):
+    old_caller, old_key = create_caller(shared_cluster, "rotating")
+    body = old_caller.submit_text("kept").body
+    new_caller, _ = create_caller(shared_cluster, "rotating")
+    tenants.revoke_api_key(shared_cluster.layout.tenants_path, old_key)
+    wait_until(lambda: not is_authenticated(old_caller))
+    assert new_caller.read_reply("kept").body == body
+
+
+def test_rate_limit_counts_bulk_items_and_spares_other_tenants(shared_cluster, caller):
+    limited_caller, _ = create_caller(shared_cluster, "limited", requests_per_minute=1)
+    items = [{"request_id": str(index), "text": "a"} for index in range(2)]
+    lines = limited_caller.send_request("POST", "/v1/bulk", {"requests": items}).decode_lines()
+    assert {line["request_id"]: line["status"] for line in lines} == {"0": "certified", "1": 429}
+    response = limited_caller.submit_text("1")
+    assert_problem(response, 429, "1 requests per minute")
+    assert 1 < int(response.headers["Retry-After"]) <= 60
+    assert_problem(limited_caller.read_reply("1"), 404)
+    assert caller.submit_text(generate_id()).status == 200
+
+
+def test_concurrent_edits_keep_every_key_and_store_none(tmp_path):
+    path = tmp_path / "tenants.json"
+    with ThreadPoolExecutor(8) as executor:
+        api_keys = list(executor.map(tenants.create_api_key, [path] * 8, ["acme"] * 8))
+    [tenant] = tenants.list_tenants(path)
+    assert {record.key_hash for record in tenant.keys} == set(map(tenants.hash_api_key, api_keys))
+    assert set(map(parse_tenant_id, api_keys)) == {tenant.tenant_id}
+    assert not any(api_key[-32:] in path.read_text() for api_key in api_keys)
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_invalid_edit_leaves_the_file_unchanged(tmp_path):
+    path = tmp_path / "tenants.json"
+    tenants.create_api_key(path, "acme")
+    content = path.read_bytes()
+    for edit_file, arguments in (
+        (tenants.create_api_key, ["Not A Name"]),
+        (tenants.set_rate_limit, ["acme", 0]),
+        (tenants.set_rate_limit, ["unknown", 1]),
+        (tenants.revoke_api_key, ["unknown"]),
+    ):
+        with pytest.raises(tenants.TenantsError):
+            edit_file(path, *arguments)
+    assert path.read_bytes() == content
+
+
+def test_corrupt_file_keeps_the_loaded_keys(tmp_path):
+    path = tmp_path / "tenants.json"
+    api_key = tenants.create_api_key(path, "acme")
+    authenticator = Authenticator(path)
+    path.write_text("{")
+    authenticator.reload_accounts()
+    assert authenticator.find_account(f"bearer {api_key}").tenant_id == parse_tenant_id(api_key)

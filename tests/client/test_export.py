@@ -1,0 +1,57 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.client.fake_gateway import serve_gateways
+from tests.support.network import InMemoryNetwork
+from venire.client import export, public_log
+from venire.client.export import export_public_log
+
+
+@pytest.fixture(autouse=True)
+def use_small_pages(monkeypatch):
+    series = public_log.Series(**vars(public_log.ROUNDS) | {"page_size": 3})
+    for module in (public_log, export):
+        monkeypatch.setattr(module, "ROUNDS", series)
+
+
+async def test_second_export_downloads_only_new_records(network, genesis_path, tmp_path):
+    network.infer("Before.")
+    async with serve_gateways(network, 1) as [gateway]:
+        await export_public_log(gateway.url, tmp_path)
+        network.add_nodes(1)
+        replies = [network.infer(f"After {index}.") for index in range(3)]
+        manifest = await export_public_log(gateway.url, tmp_path)
+    record_count = sum(int(t.rpartition("=")[2]) for t in gateway.targets if "count=" in t)
+    assert record_count == manifest.round + manifest.epoch + 1
+    assert list(public_log.iterate_rounds(tmp_path)) == network.list_rounds()
+    public_log.load_verifier(tmp_path, genesis_path).verify_reply(replies[-1])
+
+
+async def test_export_completes_missing_pages_despite_a_failing_gateway(network, tmp_path):
+    async with serve_gateways(network, 2) as gateways:
+        urls = [gateway.url for gateway in gateways]
+        assert (await export_public_log(urls, tmp_path, include_rounds=False)).round == 0
+        gateways[0].error_statuses = [503] * 100
+        await export_public_log(urls, tmp_path)
+        public_log.ROUNDS.get_page_path(tmp_path, 1).unlink()
+        with pytest.raises(public_log.PublicLogError, match="truncated"):
+            list(public_log.iterate_rounds(tmp_path))
+        await export_public_log(urls, tmp_path)
+    assert list(public_log.iterate_rounds(tmp_path)) == network.list_rounds()
+
+
+async def test_export_never_mixes_networks(network, tmp_path):
+    async with serve_gateways(network, 1) as [gateway]:
+        manifest = await export_public_log(gateway.url, tmp_path)
+    async with serve_gateways(InMemoryNetwork(node_count=5, seed=1), 1) as [gateway]:
+        with pytest.raises(public_log.PublicLogError, match="but the gateway serves network"):
+            await export_public_log(gateway.url, tmp_path)
+    assert public_log.read_manifest(tmp_path) == manifest
+
+
+async def test_misnumbered_records_are_not_stored(network, tmp_path):
+    async with serve_gateways(network, 1) as [gateway]:
+        gateway.alter_record = lambda record: replace(record, epoch=7)
+        with pytest.raises(public_log.PublicLogError, match="expected 0"):
+            await export_public_log(gateway.url, tmp_path)
+    assert not (tmp_path / "epochs").exists()

@@ -1,0 +1,73 @@
+"""Hedging in virtual time, so that the delays are exact on a loaded machine."""
+
+import asyncio
+import math
+import selectors
+
+import pytest
+
+from venire.client.failover import GatewayPool
+from venire.client.hedging import HedgedCall
+
+
+class VirtualTimeSelector(selectors.SelectSelector):
+    now_s = 1000.0
+
+    def select(self, timeout=None):
+        self.now_s += timeout + 1e-6
+        return []
+
+
+def run_in_virtual_time(coroutine):
+    selector = VirtualTimeSelector()
+    loop = asyncio.SelectorEventLoop(selector)
+    loop.time = lambda: selector.now_s
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        return runner.run(coroutine)
+
+
+class FakeEndpoint:
+    def __init__(self, latency_s):
+        self.latency_s = latency_s
+        self.call_count = 0
+
+    async def fetch_value(self, *arguments):
+        await asyncio.sleep(self.latency_s)
+
+    async def handle_call(self):
+        self.call_count += 1
+        await self.fetch_value()
+
+
+async def measure_latencies_s(pool, call_count):
+    """Start a call every 100 ms."""
+    loop = asyncio.get_running_loop()
+
+    async def measure_call(index):
+        await asyncio.sleep(0.1 * index)
+        start_time_s = loop.time()
+        await HedgedCall(pool, FakeEndpoint.handle_call).run(20)
+        return loop.time() - start_time_s
+
+    return await asyncio.gather(*map(measure_call, range(call_count)))
+
+
+def test_paused_gateway_costs_one_hedge_delay_and_is_avoided_until_it_recovers():
+    endpoints = [FakeEndpoint(math.inf), FakeEndpoint(0.05), FakeEndpoint(0.05)]
+
+    async def run_calls():
+        pool = GatewayPool(endpoints)
+        assert max(await measure_latencies_s(pool, 90)) == pytest.approx(0.55, abs=0.01)
+        assert endpoints[0].call_count == 2
+        endpoints[0].latency_s = 0.05
+        await asyncio.sleep(6)
+        await measure_latencies_s(pool, 90)
+        assert endpoints[0].call_count == 32
+
+    run_in_virtual_time(run_calls())
+
+
+def test_uniformly_slow_network_receives_few_hedges():
+    endpoints = [FakeEndpoint(1.2) for _ in range(3)]
+    run_in_virtual_time(measure_latencies_s(GatewayPool(endpoints), 600))
+    assert sum(endpoint.call_count for endpoint in endpoints) < 1.2 * 600
