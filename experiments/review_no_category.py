@@ -19,6 +19,9 @@ from venire.model.weights import DEFAULT_MODEL_PATH, load_model
 from venire.review.document import read_document
 from venire.review.structure import is_heading
 
+# Labelled clauses are about 11% of the text of CUAD's contracts.
+NEGATIVES_PER_POSITIVE = 8
+
 
 def normalize_text(text):
     return re.sub(r"\W", "", text.lower())
@@ -91,13 +94,15 @@ def main():
         ]
         print(f"| {name} | {area:.3f} | {' / '.join(f'{rate:.1%}' for rate in rates)} |")
 
-    print("| Minimum probability | Positives correct | Positives wrong | Negatives labelled |")
-    for threshold in (0, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.99):
+    print("| Threshold | Correct | Wrong | Negatives labelled | Precision | F1 |")
+    for threshold in (0, 0.5, 0.8, 0.9, 0.95, 0.98, 0.99, 0.995, 0.999):
         is_kept = positive_scores["probability"] >= threshold
+        recall, error_rate = (is_kept & is_correct).mean(), (is_kept & ~is_correct).mean()
+        false_rate = (negative_scores["probability"] >= threshold).mean()
+        precision = recall / (recall + error_rate + NEGATIVES_PER_POSITIVE * false_rate)
         print(
-            f"| {threshold} | {(is_kept & is_correct).mean():.1%} "
-            f"| {(is_kept & ~is_correct).mean():.1%} "
-            f"| {(negative_scores['probability'] >= threshold).mean():.1%} |"
+            f"| {threshold} | {recall:.1%} | {error_rate:.1%} | {false_rate:.1%} "
+            f"| {precision:.0%} | {2 * precision * recall / (precision + recall):.2f} |"
         )
 
 

@@ -5,7 +5,7 @@ from typing import Final
 import click
 
 # Measured in journal/review.md.
-DEFAULT_MIN_CONFIDENCE: Final = 0.9
+DEFAULT_MIN_CONFIDENCE: Final = 0.99
 
 add_min_confidence_option: Final = click.option(
     "--min-confidence",

@@ -1,6 +1,5 @@
 """The HTML form of a review."""
 
-import math
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from functools import cache
@@ -64,14 +63,9 @@ def _load_template() -> jinja2.Template:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.filters.update(category=_format_category, confidence=_format_confidence)
+    environment.filters["category"] = _format_category
     return environment.get_template("report.html")
 
 
 def _format_category(label: str) -> str:
     return _CATEGORY_TITLES.get(label, label[:1].upper() + label[1:].replace("_", " "))
-
-
-def _format_confidence(confidence: float) -> str:
-    # Rounding to 100% would suggest certainty.
-    return ">99%" if confidence > 0.99 else f"{math.floor(confidence * 100)}%"
