@@ -22,7 +22,7 @@ class Operation:
     start_s: float
     end_s: float = float("inf")
     reply: Reply | None = None
-    error: type[RequestError] | None = None
+    error: type[Exception] | None = None
 
     def get_status(self):
         return self.reply.status if self.reply else self.error.__name__ if self.error else "unknown"
@@ -56,6 +56,8 @@ class Clients:
         if process.is_alive and process in self._cluster.gateways:
             call = self._call_gateway(process, operation, deadline_ms, wait_ms)
             self._calls.append(process.start_task(call))
+        else:
+            operation.error, operation.end_s = ConnectionRefusedError, self._loop.now_s
         return operation
 
     def wait_for_service(self, *, timeout_s):
@@ -82,6 +84,7 @@ class Clients:
             reads = {target: self.start_operation(*target, wait_ms=2_000) for target in targets}
             self.wait_for_results(reads.values())
             targets = [target for target in targets if not reads[target].has_outcome()]
+            self._loop.run_for(0.3)
 
     def wait_for_calls(self, *, timeout_s):
         """Return whether every call has returned, or ended with its gateway, in `timeout_s`."""
