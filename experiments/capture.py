@@ -1,6 +1,6 @@
 """Committee capture on a running cluster. See journal/capture-and-grinding.md.
 
-python -m experiments.capture [--nodes 4000] [--commits 30000]
+python -m experiments.capture [--nodes 4000] [--commits 20000]
 
 A hostile gateway commits to a wrong last segment again and again, and settles whenever its
 accomplices hold 6 of the first 9 ranks or a production quorum. It runs against the shipped
@@ -87,7 +87,7 @@ async def attempt_forgeries(gateway, commit_count):
 
 @click.command(help=__doc__)
 @click.option("--nodes", "node_count", default=4000)
-@click.option("--commits", "commit_count", default=30_000)
+@click.option("--commits", "commit_count", default=20_000)
 def main(node_count, commit_count):
     async def run_phases(gateway):
         click.echo("Shipped signers")

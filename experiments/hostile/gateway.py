@@ -84,14 +84,14 @@ class HostileGateway:
         self.registrar = Registrar(self.follower, self.tasks, lambda *_: None)
         self.dishonest_keys = set()
         self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()
-        self._vault = Vault(config.secret_path.read_bytes())
+        # With the shared secret, honest gateways would take the pending requests over, and evict
+        # the accomplices that forge them.
+        self._vault = Vault(secrets.token_bytes(32))
         self._reader = AnswerReader(self.ledger, self._vault)
         self._task_ids = count()
         self._replies = {}
         self._verdicts = {}
         self.follower.round_listeners.append(self._handle_round)
-        # Otherwise an honest gateway would take the pending requests over.
-        self.follower.extend_status = partial(msgspec.structs.replace, is_serving=True)
 
     @property
     def roster(self):
@@ -140,9 +140,8 @@ class HostileGateway:
         return request
 
     def choose_node(self, *, is_dishonest):
-        while ((key := secrets.choice(self.roster)) in self.dishonest_keys) != is_dishonest:
-            pass
-        return key
+        keys = [key for key in self.roster if (key in self.dishonest_keys) == is_dishonest]
+        return secrets.choice(keys)
 
     async def ask_nodes(self, public_keys, request, **task_fields):
         task = messages.Task(
