@@ -130,7 +130,8 @@ async def run_benchmark(directory, options):
     async with LogCluster(directory, options.backend, **member_options) as cluster:
         with ProcessPoolExecutor(options.clients, multiprocessing.get_context("spawn")) as pool:
             start_s = time.monotonic() + 4
-            arguments = (cluster.get_client_config(), cluster.client_tls, options, start_s)
+            config = cluster.get_client_config(max_concurrent_writes=options.writes)
+            arguments = (config, cluster.client_tls, options, start_s)
             clients = [
                 asyncio.wrap_future(pool.submit(run_client_process, *arguments, seed))
                 for seed in range(options.clients)
@@ -168,6 +169,7 @@ async def run_benchmark(directory, options):
 )
 @click.option("--duration", default=15.0, help="Seconds of load.")
 @click.option("--trim-interval", default=5.0, help="Seconds between trims.")
+@click.option("--writes", default=2, help="Concurrent etcd writes per client.")
 @click.option("--election-ms", type=int, help="etcd's election timeout.")
 @click.option("--fault", type=click.Choice(FAULTS), default="none", help="Injected at half time.")
 @click.pass_obj

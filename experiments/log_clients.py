@@ -73,7 +73,7 @@ def use_historical_watches():
         async with self._open_watch(start_revision=self._next_revision) as stream:
             async for response in stream:
                 for event in response.events:
-                    self._add_record(event.kv)
+                    self._add_batch(event.kv)
                 await self._buffer.wait_for_space()
 
     subscription.Subscription._read_records = read_records

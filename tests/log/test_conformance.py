@@ -52,6 +52,21 @@ async def test_concurrent_appends_have_one_order_for_live_and_late_subscribers(c
     async with WriteLoad(cluster) as load:
         await asyncio.gather(*map(cluster.log.append, payloads))
     assert {record.data for record in load.received} >= set(payloads)
+    # Concurrent appends share a write. A position inside one is as valid as any other.
+    records = await read_records(cluster.log)
+    for index in range(700, 703):
+        await cluster.log.trim(records[index].position)
+        remaining = await read_records(cluster.log, records[index].position)
+        assert remaining[:300] == records[index + 1 : index + 301]
+
+
+async def test_subscriber_catches_up_on_a_long_backlog(cluster):
+    payloads = [b"%d" % index for index in range(600)]
+    for payload in payloads:
+        await cluster.log.append(payload)
+    large_payloads = [bytes(MAX_RECORD_SIZE_BYTES - 1)] * 4
+    await asyncio.gather(*map(cluster.log.append, large_payloads))
+    assert [record.data for record in await read_records(cluster.log)] == payloads + large_payloads
 
 
 async def test_trim_keeps_later_records_and_the_end_position(cluster):
@@ -109,12 +124,12 @@ async def test_pause_and_crash_of_all_members_lose_and_repeat_nothing(cluster):
 
 async def test_repeated_attempt_is_ignored_even_after_a_trim(cluster):
     log = cluster.log
-    await log._append_record(b"writer", 0, b"first")
-    await log._append_record(b"writer", 1, b"second")
+    await log._send_write(b"writer", 0, b"first")
+    await log._send_write(b"writer", 1, b"second")
     end_position = await log.get_end_position()
     await log.trim(end_position)
-    await log._append_record(b"writer", 0, b"first")
-    await log._append_record(b"writer", 1, b"second")
+    await log._send_write(b"writer", 0, b"first")
+    await log._send_write(b"writer", 1, b"second")
     assert await log.get_end_position() == end_position
 
 

@@ -126,10 +126,11 @@ async def test_two_of_five_members_rejoin_concurrently_under_load(tmp_path):
         cluster.kill_members(*indices[2:4])
 
 
-async def test_writes_to_other_keys_do_not_disturb_the_log(cluster):
+async def test_foreign_writes_do_not_disturb_the_log(cluster):
     async with WriteLoad(cluster) as load:
         for _ in range(5):
             await cluster.call_member(0, messages.PutRequest(key=b"other", value=b"value"))
+        await cluster.call_member(0, messages.PutRequest(key=RECORD_KEY, value=b"malformed"))
     records = await read_records(cluster.log)
     await cluster.log.trim(records[30].position)
     assert (await read_records(cluster.log, records[30].position))[:5] == load.received[31:36]

@@ -31,9 +31,9 @@ class RecordBuffer:
     def is_full(self) -> bool:
         return self._size_bytes >= MAX_BUFFER_SIZE_BYTES
 
-    def add_record(self, record: LogRecord) -> None:
-        if record.position != self.end_position + 1:
-            raise LogContinuityError(f"got {record.position=}, expected {self.end_position + 1}")
+    def add_record(self, record: LogRecord, *, previous_position: int) -> None:
+        if previous_position != self.end_position:
+            raise LogContinuityError(f"got {previous_position=}, expected {self.end_position}")
         self.end_position = record.position
         self._records.append(record)
         self._size_bytes += len(record.data) + RECORD_OVERHEAD_BYTES

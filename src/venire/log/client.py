@@ -1,7 +1,6 @@
-"""The client logic that both back ends share: deadlines, idempotence and subscriptions."""
+"""The client logic that both back ends share: deadlines and subscriptions."""
 
 import asyncio
-import secrets
 import ssl
 from abc import abstractmethod
 from collections.abc import AsyncGenerator, Awaitable, Coroutine
@@ -26,21 +25,13 @@ ResultT = TypeVar("ResultT")
 
 
 class LogClient(OrderedLog):
-    """Each append in flight holds a writer: a random ID with a counter that the log stores.
-
-    The log applies an append only if it names the counter's current value, and increments it. A
-    repeated attempt is therefore a no-op however late it arrives, even after a trim. Writers are
-    reused, so their number follows a client's peak concurrency and not the number of records.
-    """
-
     def __init__(self, config: LogClientConfig, tls: TlsFiles, context: ssl.SSLContext) -> None:
         self._config = config
-        self._idle_writers: list[tuple[bytes, int]] = []
         self._tasks: set[asyncio.Task[None]] = set()
         self._start_task(reload_certificates(tls, context))
 
     @abstractmethod
-    async def _append_record(self, writer_id: bytes, sequence_number: int, data: bytes) -> None:
+    async def _append_record(self, data: bytes) -> None:
         """Retry until the record is durable. The other hooks also retry until cancelled."""
 
     @abstractmethod
@@ -59,13 +50,7 @@ class LogClient(OrderedLog):
     async def append(self, data: bytes) -> None:
         if len(data) > MAX_RECORD_SIZE_BYTES:
             raise RecordTooLargeError(size_bytes=len(data))
-        if self._idle_writers:
-            writer_id, sequence_number = self._idle_writers.pop()
-        else:
-            writer_id, sequence_number = secrets.token_bytes(WRITER_ID_SIZE_BYTES), 0
-        await self._run_operation("append", self._append_record(writer_id, sequence_number, data))
-        # After a timeout or cancellation the counter's value is unknown, so the writer is dropped.
-        self._idle_writers.append((writer_id, sequence_number + 1))
+        await self._run_operation("append", self._append_record(data))
 
     async def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
         if after_position < 0:

@@ -21,6 +21,9 @@ class LogClientConfig(msgspec.Struct, frozen=True):
     # etcd only: a call that is unanswered for this long makes the client look for a new leader.
     # It should exceed two round trips to the farthest member.
     attempt_timeout_s: _Duration = 0.1
+    # etcd only: appends that arrive while this many writes are in flight share the next write.
+    # Raise it where the latency is distance and not load.
+    max_concurrent_writes: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 2
 
     def __post_init__(self) -> None:
         if not self.addresses:

@@ -72,7 +72,10 @@ class OrderedLog(ABC):
 
     @abstractmethod
     async def trim(self, through_position: int) -> None:
-        """Discard the records up to `through_position`, which is capped at the end position."""
+        """Discard the records up to `through_position`, which is capped at the end position.
+
+        A back end may retain a few of them until a later trim.
+        """
 
     @abstractmethod
     async def close(self) -> None:

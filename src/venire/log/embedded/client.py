@@ -2,13 +2,14 @@
 
 import asyncio
 import itertools
+import secrets
 from collections.abc import Callable
 from typing import Final
 
 import msgspec
 
 from venire.log.buffer import RecordBuffer
-from venire.log.client import LOG_IDENTITY, LogClient
+from venire.log.client import LOG_IDENTITY, WRITER_ID_SIZE_BYTES, LogClient
 from venire.log.config import LogClientConfig
 from venire.log.embedded.messages import (
     MAX_FRAME_SIZE_BYTES,
@@ -85,7 +86,7 @@ class _SubscriptionConnection(FrameConnection):
         match _EVENT_DECODER.decode(payload):
             case Records(records):
                 for record in records:
-                    self._buffer.add_record(record)
+                    self._buffer.add_record(record, previous_position=record.position - 1)
                 self._pause_if_full()
             case Trimmed(trimmed_position):
                 self._buffer.set_error(
@@ -110,15 +111,32 @@ class _SubscriptionConnection(FrameConnection):
 
 
 class EmbeddedLog(LogClient):
+    """Each append in flight holds a writer: a random ID with a counter that the log stores.
+
+    The log applies an append only if it names the counter's current value, and increments it. A
+    repeated attempt is therefore a no-op however late it arrives, even after a trim. Writers are
+    reused, so their number follows a client's peak concurrency and not the number of records.
+    """
+
     def __init__(self, config: LogClientConfig, tls: TlsFiles) -> None:
         self._context = create_client_context(tls)
         super().__init__(config, tls, self._context)
         self._opened_event = asyncio.Event()
         self._connection = _CallConnection(self._opened_event)
+        self._idle_writers: list[tuple[bytes, int]] = []
         self._storage_error: str | None = None
         self._start_task(self._maintain_connection(self._replace_call_connection))
 
-    async def _append_record(self, writer_id: bytes, sequence_number: int, data: bytes) -> None:
+    async def _append_record(self, data: bytes) -> None:
+        if self._idle_writers:
+            writer_id, sequence_number = self._idle_writers.pop()
+        else:
+            writer_id, sequence_number = secrets.token_bytes(WRITER_ID_SIZE_BYTES), 0
+        await self._send_write(writer_id, sequence_number, data)
+        # After a timeout or cancellation the counter's value is unknown, so the writer is dropped.
+        self._idle_writers.append((writer_id, sequence_number + 1))
+
+    async def _send_write(self, writer_id: bytes, sequence_number: int, data: bytes) -> None:
         await self._call_server(Append(next(_CALL_IDS), writer_id, sequence_number, data))
         self._storage_error = None
 

@@ -1,15 +1,35 @@
 """How the ordered log is stored: as the revision history of one etcd key.
 
-A record's position is the key's version, which counts its writes. The `1` in each key is the
-format version.
+Each value is a batch: a MessagePack array of records. The key's version counts the batches, and the
+last record of a batch has the position `version * MAX_BATCH_RECORD_COUNT`. The `1` in each key is
+the format version.
 """
 
-from typing import Final
+from typing import Annotated, Final
+
+import msgspec
 
 RECORD_KEY: Final = b"venire/1/record"
 # Followed by a writer ID. The version of such a key is the writer's next sequence number.
 WRITER_KEY_PREFIX: Final = b"venire/1/writer/"
-# An empty store has revision 1 and each append adds one, so a record's revision is its position
+# An empty store has revision 1 and each write adds one, so a batch's revision is its version
 # plus this. Foreign writes make that a lower bound: subscribers then skip some known records, and
 # a trim retains some more.
 REVISION_OFFSET: Final = 1
+MAX_BATCH_RECORD_COUNT: Final = 100
+
+_BATCH_DECODER: Final[msgspec.msgpack.Decoder[list[bytes]]] = msgspec.msgpack.Decoder(
+    Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_BATCH_RECORD_COUNT)]
+)
+
+
+def encode_batch(records: list[bytes]) -> bytes:
+    return msgspec.msgpack.encode(records)
+
+
+def decode_batch(value: bytes) -> list[bytes]:
+    """A malformed value is one record, so that a faulty writer cannot stop every subscriber."""
+    try:
+        return _BATCH_DECODER.decode(value)
+    except msgspec.DecodeError:
+        return [value]

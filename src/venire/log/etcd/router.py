@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 # Without a sign of failure, probes only keep the connections open and find a recovered leader.
 _IDLE_PROBE_INTERVAL_S: Final = 1.0
+_MAX_RESEND_TIMEOUT_S: Final = 30.0
 
 
 class RevisionRangeError(LogError):
@@ -98,7 +99,7 @@ class Router:
                 if call.done():
                     return call.result()
                 if not route_change.done():
-                    resend_timeout_s *= 2
+                    resend_timeout_s = min(2 * resend_timeout_s, _MAX_RESEND_TIMEOUT_S)
             except CALL_ERRORS as error:
                 if isinstance(error, GRPCError):
                     if error.status is Status.OUT_OF_RANGE:

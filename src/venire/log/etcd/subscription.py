@@ -16,7 +16,7 @@ from grpclib.const import Cardinality
 from venire.log.buffer import LogContinuityError, RecordBuffer
 from venire.log.config import LogClientConfig
 from venire.log.etcd.channel import CALL_ERRORS, messages, start_call
-from venire.log.etcd.layout import RECORD_KEY, REVISION_OFFSET
+from venire.log.etcd.layout import MAX_BATCH_RECORD_COUNT, RECORD_KEY, REVISION_OFFSET, decode_batch
 from venire.log.etcd.router import QuotaExceededError, RevisionRangeError, Router
 from venire.log.interface import LogRecord, LogTrimmedError
 
@@ -33,7 +33,7 @@ class Subscription:
         self._router = router
         self._buffer = buffer
         self._attempt_timeout_s = config.attempt_timeout_s
-        self._next_revision = buffer.end_position + 1 + REVISION_OFFSET
+        self._next_revision = buffer.end_position // MAX_BATCH_RECORD_COUNT + 1 + REVISION_OFFSET
 
     async def fill_buffer(self) -> None:
         """Follow the router's selected member until cancelled, or raise LogTrimmedError."""
@@ -79,7 +79,7 @@ class Subscription:
                 if response.canceled:
                     break
                 for event in response.events:
-                    self._add_record(event.kv)
+                    self._add_batch(event.kv)
                 if self._is_lagging(response.header.revision) or self._buffer.is_full:
                     await stream.cancel()
                     return
@@ -100,7 +100,7 @@ class Subscription:
                 raise
             for response in responses:
                 for key_value in response.kvs:
-                    self._add_record(key_value)
+                    self._add_batch(key_value)
             self._next_revision = revisions.start + len(responses)
 
     async def _read_revisions(self, revisions: range) -> list[Any]:
@@ -124,9 +124,10 @@ class Subscription:
             response = await stream.recv_message()
             await stream.cancel()
         if response is not None and response.compact_revision:
+            version = response.compact_revision - REVISION_OFFSET
             raise LogTrimmedError(
                 after_position=self._buffer.end_position,
-                trimmed_position=response.compact_revision - REVISION_OFFSET,
+                trimmed_position=version * MAX_BATCH_RECORD_COUNT,
             )
 
     @contextlib.asynccontextmanager
@@ -145,7 +146,13 @@ class Subscription:
     def _is_lagging(self, current_revision: int) -> bool:
         return current_revision - self._next_revision > _MAX_WATCH_LAG_REVISIONS
 
-    def _add_record(self, key_value: Any) -> None:
-        if key_value.version > self._buffer.end_position:
-            self._buffer.add_record(LogRecord(key_value.version, key_value.value))
-            self._next_revision = key_value.mod_revision + 1
+    def _add_batch(self, key_value: Any) -> None:
+        last_position = key_value.version * MAX_BATCH_RECORD_COUNT
+        previous_position = last_position - MAX_BATCH_RECORD_COUNT
+        batch = decode_batch(key_value.value)
+        for position, data in enumerate(batch, start=last_position - len(batch) + 1):
+            if position > self._buffer.end_position:
+                record = LogRecord(position, data)
+                self._buffer.add_record(record, previous_position=previous_position)
+                self._next_revision = key_value.mod_revision + 1
+            previous_position = position
