@@ -45,6 +45,11 @@ def test_a_fast_failure_has_infinite_latency(outcome):
     assert (window.offered_per_minute, window.certified_per_minute) == (3000, 2940)
 
 
+def test_goodput_counts_answers_when_they_arrive():
+    table = SampleTable([build_samples([(1.5, 2.0, Outcome.CERTIFIED)])])
+    assert list(map(table.count_answers, table.build_timeline(1, 4))) == [0, 0, 1]
+
+
 def test_merged_arrivals_are_poisson():
     schedule = build_schedule(rate=240_000)
     shares = [schedule.generate_arrivals(Random(seed), rate_share=0.25) for seed in range(4)]
@@ -68,7 +73,7 @@ def test_texts_file_may_have_a_bom_and_crlf(tmp_path):
 def test_report_merges_machines_and_excludes_the_warm_up(tmp_path):
     directories = [tmp_path / "first", tmp_path / "second"]
     for directory, latency_s in zip(directories, (0.1, 0.3), strict=True):
-        rows = [(0.5, 9.0, Outcome.TIMEOUT), (4.9, latency_s, Outcome.CERTIFIED)]
+        rows = [(0.5, 9.0, Outcome.TIMEOUT), (4.5, latency_s, Outcome.CERTIFIED)]
         save_result(directory, build_samples(rows))
         usage = results.MachineUsage(
             role_cpu_s=[{"node": time_s, "bench": time_s / 2} for time_s in (5, 7, 9)],

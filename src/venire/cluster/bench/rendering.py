@@ -93,6 +93,8 @@ def _describe_run(report: Report) -> Iterator[tuple[str, str]]:
         counts_text = f"{bulk.certified_count:,} of {bulk.request_count:,}"
         yield "bulk", f"{counts_text} certified and verified in {bulk.duration_s:.1f} s"
         yield "interactive ms", _format_percentiles(bulk.interactive.latency_ms)
+        if bulk.overrun_s:
+            yield "bulk overrun", f"{bulk.overrun_s:.1f} s without faults or load; raise --duration"
     if overload := report.overload:
         yield "overload goodput", f"{overload.goodput_ratio:.0%} of the baseline's"
         yield "overload recovery", f"{overload.recovery_s:g} s"

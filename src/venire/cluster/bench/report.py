@@ -48,10 +48,12 @@ class BulkReport(Struct, kw_only=True):
     duration_s: float
     # The open-loop requests that were scheduled while the submission ran.
     interactive: WindowStatistics
+    # How long it ran after the faults and the open-loop load had ended.
+    overrun_s: float
 
 
 class OverloadReport(Struct, kw_only=True):
-    # The certified rate during the overload, over the certified rate before it.
+    # The answers that arrived during the overload, over those in the equally long baseline.
     goodput_ratio: float
     recovery_s: float
 
@@ -117,6 +119,7 @@ def build_report(directories: Sequence[Path]) -> Report:
                 certified_count=bulk.certified_count,
                 duration_s=bulk.duration_s,
                 interactive=table.summarise_window(bulk.start_s, bulk.start_s + bulk.duration_s),
+                overrun_s=max(bulk.start_s + bulk.duration_s - samples[0].schedule.duration_s, 0),
             )
             for bulk in submissions
         ],
@@ -168,7 +171,7 @@ def _build_phase_reports(
         if not phase.is_timed:
             continue
         requests = table.summarise_window(start_s, end_s)
-        answer_count = requests.outcome_counts["certified"] + sum(
+        answer_count = table.count_answers(requests) + sum(
             bulk.certified_count * min((end_s - bulk.start_s) / bulk.duration_s, 1)
             for bulk in submissions
         )
@@ -214,7 +217,7 @@ def _build_overload_report(phases: list[PhaseReport], table: SampleTable) -> Ove
         return None
     baseline, overload, recovery = (phase.requests for phase in phases)
     return OverloadReport(
-        goodput_ratio=overload.certified_per_minute / (baseline.certified_per_minute or math.inf),
+        goodput_ratio=table.count_answers(overload) / (table.count_answers(baseline) or math.inf),
         recovery_s=table.measure_recovery_s(
             recovery.start_s, recovery.start_s + recovery.duration_s
         ),

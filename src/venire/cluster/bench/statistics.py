@@ -71,6 +71,11 @@ class SampleTable:
             generator_lag_ms=compute_percentiles(self._lags_ms[rows]),
         )
 
+    def count_answers(self, window: WindowStatistics) -> int:
+        """Return how many certified answers arrived in `window`, whenever they were scheduled."""
+        arrivals_s = self._offsets_s + self._latencies_ms / 1000 - window.start_s
+        return int(np.count_nonzero((arrivals_s >= 0) & (arrivals_s < window.duration_s)))
+
     def build_timeline(self, start_s: float, end_s: float) -> list[WindowStatistics]:
         return [
             self.summarise_window(start_s + second, min(start_s + second + 1, end_s))
