@@ -8,6 +8,7 @@ and from the nodes connected to it. A draw conflicts if two gateways name differ
 
 import asyncio
 import json
+import random
 import time
 from collections import Counter, deque
 
@@ -36,7 +37,8 @@ async def submit_under_churn(cluster, changes_per_minute, duration_s):
     async with AsyncClient.from_config(cluster.config_path) as client:
 
         async def submit_request(index):
-            await asyncio.sleep(index / REQUESTS_PER_SECOND)
+            # Regular arrivals would keep a fixed phase to the membership changes.
+            await asyncio.sleep(random.uniform(0, duration_s))
             return (await client.infer(f"The term of this Agreement is {index} days.")).status
 
         _, *statuses = await asyncio.gather(

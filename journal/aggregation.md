@@ -44,8 +44,8 @@ its segment.
 ## What aggregation costs
 
 - **One bad vote spoils the sum**, and finding it takes as long as checking three batches. The
-  offence has no transferable proof either. The gateway therefore authenticates connections, verifies
-  a new node's votes singly, and bans an offender.
+  offence has no transferable proof either. The gateway therefore authenticates connections, bisects
+  a spoiled sum, and bans the offenders through the log for a day.
 - **Rogue keys.** A key chosen as a difference of keys forges an aggregate; a test does so. Joining
   requires a proof of possession in its own domain.
 - **Infinity.** The library accepts an infinite key with an infinite signature. We reject each such

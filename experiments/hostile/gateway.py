@@ -103,6 +103,8 @@ class HostileGateway:
                 self._replies.pop((message.task_id, link.join.public_key)).set_result(message)
             else:
                 self.registrar.handle_message(link, message)
+            if isinstance(message, messages.Ready):
+                link.model_ids = message.model_ids  # The registrar drops unlisted models.
 
     def _handle_round(self, completed):
         for logged in completed.entries:
