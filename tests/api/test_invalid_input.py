@@ -102,6 +102,13 @@ def test_deeply_nested_body_is_refused(caller, path):
     assert_problem(caller.send_request("POST", path, b'{"other": ' + b"[" * 200_000), 400)
 
 
+@pytest.mark.parametrize("path", VALID_BODIES)
+@pytest.mark.parametrize("value", [b"[],", b'"\\\\",', b'"\\"",'])
+def test_body_with_too_many_values_is_refused_before_decoding(caller, path, value):
+    response = caller.send_request("POST", path, b"[" + value * 30_000 + b"0]")
+    assert_problem(response, 400, "more than 8000 values")
+
+
 def test_chunked_body_has_the_same_limit(caller):
     body = json.dumps({"request_id": generate_id(), "text": CLAUSE}).encode()
     assert caller.send_request("POST", "/v1/requests", iter([b"\xef\xbb\xbf", body])).status == 200

@@ -42,7 +42,9 @@ def test_opaque_id_round_trips_through_the_path(shared_cluster, callers, request
     assert (reply.request_id, reply.text) == (request_id, text)
 
 
-@pytest.mark.parametrize("text", ["", "\0" * 65_536], ids=["empty", "largest"])
+@pytest.mark.parametrize(
+    "text", ["", "\0" * 65_536, '\\",,' * 16_384], ids=["empty", "largest", "separators"]
+)
 def test_text_at_the_limits_is_certified(caller, text):
     reply = caller.submit_text(generate_id(), text).decode_json()
     assert (reply["status"], reply["text"]) == ("certified", text)

@@ -27,6 +27,8 @@ class FakeGateway:
             error = HttpError(self.error_statuses.pop(0), "injected", {"Retry-After": "0"})
             return build_error_response(error)
         values = await self._compute_values(request)
+        # The in-memory network schedules a repeated ID again, although it has an outcome.
+        self._network.scheduler.remove_requests(list(self._network.scheduler.requests))
         return web.Response(body=msgspec.json.Encoder().encode_lines(values))
 
     async def _compute_values(self, request):

@@ -20,6 +20,9 @@ NDJSON_TYPE: Final = "application/x-ndjson"
 _WRITE_TIMEOUT_S: Final = 30.0
 # A decoder's message can quote a field name of any length.
 _MAX_DETAIL_LENGTH: Final = 200
+# msgspec checks an array's length only after building it, which for 4 MiB of empty arrays would
+# block the loop for over 200 ms. The largest valid body has about 3,000 values.
+_MAX_VALUE_COUNT: Final = 8_000
 _ENCODER: Final = msgspec.json.Encoder()
 
 
@@ -64,10 +67,19 @@ def parse_integer(
 
 
 def decode_body(decoder: msgspec.json.Decoder[Body], body: bytes) -> Body:
+    if body.count(b",") > _MAX_VALUE_COUNT and _count_separators(body) > _MAX_VALUE_COUNT:
+        raise InvalidRequestError(f"the JSON body has more than {_MAX_VALUE_COUNT} values")
     try:
         return decoder.decode(body.removeprefix(b"\xef\xbb\xbf"))
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise InvalidRequestError(f"invalid JSON body: {error}"[:_MAX_DETAIL_LENGTH]) from None
+
+
+def _count_separators(body: bytes) -> int:
+    """Count the commas outside strings. It overestimates only if `body` has too many strings."""
+    unescaped = body.replace(b"\\\\", b"").replace(b'\\"', b"")
+    parts = unescaped.split(b'"', 4 * _MAX_VALUE_COUNT)
+    return b"".join(parts[::2]).count(b",")
 
 
 def encode_line(value: object) -> bytes:

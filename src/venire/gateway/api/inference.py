@@ -104,7 +104,8 @@ class InferenceRoutes:
         return _build_reply_response(reply)
 
     async def _submit_bulk(self, call: Call) -> web.StreamResponse:
-        submissions = calls.decode_body(_BULK_DECODER, call.body).requests
+        async with call.cpu_budget.acquire_slice():
+            submissions = calls.decode_body(_BULK_DECODER, call.body).requests
         call.reservation.add_bytes(len(submissions) * _BULK_ITEM_MEMORY_BYTES)
         return await calls.stream_lines(call, self._generate_results(call, submissions))
 

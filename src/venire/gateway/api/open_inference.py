@@ -105,7 +105,8 @@ class OpenInferenceRoutes:
         json_size_bytes = parse_integer(
             call.request.headers, _JSON_SIZE_HEADER, default=size_bytes, maximum=size_bytes
         )
-        request, inputs = decode_inference_request(call.body, json_size_bytes)
+        async with call.cpu_budget.acquire_slice():
+            request, inputs = decode_inference_request(call.body, json_size_bytes)
         call.reservation.add_bytes(len(inputs["text"]) * _ITEM_MEMORY_BYTES)
         call_id = request.id or secrets.token_hex(16)
         queries: list[Query] = []
