@@ -20,8 +20,8 @@ NDJSON_TYPE: Final = "application/x-ndjson"
 _WRITE_TIMEOUT_S: Final = 30.0
 # A decoder's message can quote a field name of any length.
 _MAX_DETAIL_LENGTH: Final = 200
-# msgspec checks an array's length only after building it, which for 4 MiB of empty arrays would
-# block the loop for over 200 ms. The largest valid body has about 3,000 values.
+# msgspec checks an array's length only after building it, which for 1 MiB of empty arrays would
+# block the loop for about 50 ms. The largest valid body has about 3,000 values.
 _MAX_VALUE_COUNT: Final = 8_000
 _ENCODER: Final = msgspec.json.Encoder()
 
