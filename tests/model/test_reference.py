@@ -26,16 +26,16 @@ def test_outputs_of_model_id_never_change(model):
     """A change to the arithmetic needs a new arithmetic version, and so a new model ID."""
     outputs = ReferenceEngine(model).run_model([*KNOWN_TEXTS, *CLAUSES.values()])
     digest = sha256(b"".join(map(encode_logits, outputs))).hexdigest()
-    assert (model.model_id.hex()[:16], digest[:16]) == ("afe22f94f5ded27b", "781d433a8b26fb59")
+    assert (model.model_id.hex()[:16], digest[:16]) == ("69a3ae3ce8c52c54", "3ad83fb891ca2b01")
 
 
 def test_every_layer_changes_activation_of_every_request(model):
-    texts = CLAUSES.values()
+    texts = [b"", *CLAUSES.values()]
     state = np.stack([embed_text(model.weights.embeddings, text) for text in texts])
     for layer_index in range(LAYER_COUNT):
         next_state = run_layer(model.weights, layer_index, state)
         changed_fractions = (next_state != state).mean(axis=(1, 2))
-        assert changed_fractions.min() > 0.01, layer_index
+        assert changed_fractions.min() > 0.05, layer_index
         state = next_state
 
 

@@ -11,6 +11,11 @@ from venire.model.training import network
 from venire.model.training.network import NetworkPass
 from venire.model.training.optimiser import initialise_parameters
 from venire.model.training.trainer import train_model
+from venire.model.training.weighting import (
+    MAX_LABEL_WEIGHT,
+    compute_label_weights,
+    compute_row_weights,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -58,3 +63,10 @@ def test_seed_determines_model():
     examples = [Example(f"word{index}", f"label_{index % 2}") for index in range(40)]
     first, second, third = (train_model(examples, epoch_count=2, seed=seed) for seed in (1, 1, 2))
     assert first.model_id == second.model_id != third.model_id
+
+
+def test_rare_labels_and_predictive_features_get_larger_weights():
+    assert compute_label_weights(np.array([0] * 19 + [1])).tolist() == [10 / 19, MAX_LABEL_WEIGHT]
+    example_rows = [np.array([0, 1]), np.array([0, 2])]
+    weights = compute_row_weights(example_rows, np.array([0, 1]), row_count=3)
+    assert weights.ravel() == pytest.approx([0, 1.5, 1.5], abs=1e-4)

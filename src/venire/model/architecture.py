@@ -40,4 +40,4 @@ PROJECT_SHIFT: Final = 12
 MAX_BIAS_MAGNITUDE: Final = 1 << 23
 # softmax(logits / LOGIT_SCALE) approximates the probability of each label. No engine uses it.
 # training/cross_validate.py fits the value.
-LOGIT_SCALE: Final = 73_728
+LOGIT_SCALE: Final = 86_016

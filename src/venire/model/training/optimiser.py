@@ -15,12 +15,14 @@ from venire.model.architecture import (
 from venire.model.training.network import Array, Indices, Tensors
 from venire.model.weights import describe_tensors
 
-# A large head lets small activations reach the target logits, so that they rarely saturate.
 INITIAL_DEVIATIONS: Final = {
     "embeddings": 0.5,
     "token_weights": 8.0,
     "expand_weights": 32.0,
     "project_weights": 8.0,
+    # Without it the zero state of a text with no known word is a fixed point of every layer.
+    "project_bias": 1536.0,
+    # A large head lets small activations reach the target logit, so that they rarely saturate.
     "head_weights": 96.0,
 }
 # Half of the divisor makes each right shift round to the nearest integer.
@@ -51,6 +53,10 @@ def initialise_parameters(
     for name, shape in shapes.items():
         values = random.normal(INITIAL_MEANS.get(name, 0), INITIAL_DEVIATIONS.get(name, 0), shape)
         parameters[name] = values.astype(np.float32)
+    # The random biases must cancel across layers, or their sum would favour some labels.
+    parameters["project_bias"] += INITIAL_MEANS["project_bias"] - parameters["project_bias"].mean(
+        axis=0
+    )
     # Alternating projection makes the head nearly orthogonal within the int8 range.
     head = parameters["head_weights"]
     singular_value = INITIAL_DEVIATIONS["head_weights"] * math.sqrt(max(head.shape))
@@ -63,9 +69,10 @@ def initialise_parameters(
 class Optimiser:
     """Row-wise Adagrad for the embeddings, and Adam for the layers and the head."""
 
-    def __init__(self, parameters: Tensors) -> None:
+    def __init__(self, parameters: Tensors, row_weights: Array) -> None:
         self._parameters = dict(parameters)
         self._embeddings = self._parameters.pop("embeddings")
+        self._row_rates = EMBEDDING_LEARNING_RATE * row_weights
         self._row_variances = np.zeros((len(self._embeddings), 1), np.float32)
         self._moments = {
             name: (np.zeros_like(tensor), np.zeros_like(tensor))
@@ -82,7 +89,7 @@ class Optimiser:
         """Take one step, given the gradients of `quantise_parameters(rows)`."""
         self._row_variances[rows] += np.square(gradients["embeddings"]).mean(axis=1, keepdims=True)
         damping = ADAGRAD_DAMPING * self._row_variances.mean() + EPSILON
-        rates = rate_factor * EMBEDDING_LEARNING_RATE / np.sqrt(self._row_variances[rows] + damping)
+        rates = rate_factor * self._row_rates[rows] / np.sqrt(self._row_variances[rows] + damping)
         self._embeddings[rows] -= rates * gradients["embeddings"]
 
         self._step_count += 1

@@ -10,8 +10,9 @@ from threadpoolctl import threadpool_limits
 
 from venire.model.datasets import Example, collect_labels
 from venire.model.features import extract_buckets
-from venire.model.training.network import Indices, NetworkPass, Tensors
+from venire.model.training.network import Array, Indices, NetworkPass, Tensors
 from venire.model.training.optimiser import Optimiser, initialise_parameters
+from venire.model.training.weighting import compute_label_weights, compute_row_weights
 from venire.model.weights import Model, Weights, build_model, describe_tensors
 
 BATCH_SIZE: Final = 64
@@ -45,8 +46,10 @@ def train_model(
 
     random = np.random.default_rng(seed)
     optimiser = Optimiser(
-        initialise_parameters(random, row_count=len(used_buckets), label_count=len(labels))
+        initialise_parameters(random, row_count=len(used_buckets), label_count=len(labels)),
+        compute_row_weights(example_rows, label_indices, row_count=len(used_buckets)),
     )
+    label_weights = compute_label_weights(label_indices)
     with threadpool_limits(1), ThreadPoolExecutor(BATCH_SIZE // SHARD_SIZE) as executor:
         for epoch_index in range(epoch_count):
             mean_loss = 0.0
@@ -57,7 +60,7 @@ def train_model(
                 )
                 tensors = optimiser.quantise_parameters(batch_rows)
                 loss, gradients = compute_batch_gradients(
-                    executor, tensors, inputs, label_indices[batch]
+                    executor, tensors, inputs, label_indices[batch], label_weights
                 )
                 progress = (epoch_index + batch_index / batch_count) / epoch_count
                 optimiser.apply_gradients(gradients, batch_rows, rate_factor=1 - progress)
@@ -78,7 +81,11 @@ def drop_features(random: np.random.Generator, rows: Indices) -> Indices:
 
 
 def compute_batch_gradients(
-    executor: Executor, tensors: Tensors, inputs: Sequence[Indices], label_indices: Indices
+    executor: Executor,
+    tensors: Tensors,
+    inputs: Sequence[Indices],
+    label_indices: Indices,
+    label_weights: Array,
 ) -> tuple[float, Tensors]:
     """Return the one-against-rest squared hinge loss, and its gradients up to a constant factor."""
 
@@ -88,7 +95,9 @@ def compute_batch_gradients(
         scores = network_pass.logits / TARGET_LOGIT
         is_correct = label_indices[shard, None] == np.arange(scores.shape[1])
         errors = np.where(is_correct, np.minimum(scores - 1, 0), np.maximum(scores, 0))
-        return float(np.square(errors).sum()), network_pass.compute_gradients(errors)
+        weighted_errors = errors * label_weights[label_indices[shard], None]
+        loss = float((weighted_errors * errors).sum())
+        return loss, network_pass.compute_gradients(weighted_errors)
 
     results = executor.map(compute_shard_gradients, range(0, len(inputs), SHARD_SIZE))
     total_loss, total_gradients = next(results)
