@@ -37,6 +37,8 @@ def open_grpc_aio_log(config, tls):
         def send_request(self, request):
             return asyncio.ensure_future(bind_method(self._channel.unary_unary, request)(request))
 
+        start_request = send_request
+
         @contextlib.asynccontextmanager
         async def open_stream(self, request, cardinality):
             call = bind_method(self._channel.stream_stream, request)()

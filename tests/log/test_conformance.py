@@ -45,6 +45,10 @@ async def test_records_of_every_size_are_delivered_in_order(cluster):
     assert [record.data for record in records] == payloads
     assert [record.position for record in records] == end_positions == sorted(set(end_positions))
     assert await read_records(log, records[1].position) == records[2:]
+    # A position need not be that of a record.
+    assert await read_records(log, records[2].position - 1) == records[2:]
+    await log.trim(records[2].position - 1)
+    assert await read_records(log, records[2].position - 1) == records[2:]
 
 
 async def test_concurrent_appends_have_one_order_for_live_and_late_subscribers(cluster):

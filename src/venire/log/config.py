@@ -23,7 +23,7 @@ class LogClientConfig(msgspec.Struct, frozen=True):
     attempt_timeout_s: _Duration = 0.1
     # etcd only: appends that arrive while this many writes are in flight share the next write.
     # Raise it where the latency is distance and not load.
-    max_concurrent_writes: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 2
+    max_concurrent_writes: Annotated[int, msgspec.Meta(ge=1, le=64)] = 2
 
     def __post_init__(self) -> None:
         if not self.addresses:
@@ -63,7 +63,7 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
     # The IP address and port on which peers are accepted. Default: this member's `peer_address`.
     peer_listen_address: str | None = None
     # At least ten round trips between members, and equal on all of them.
-    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 300
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 200
 
     def __post_init__(self) -> None:
         parse_address(self.listen_address)

@@ -148,11 +148,14 @@ class Subscription:
 
     def _add_batch(self, key_value: Any) -> None:
         last_position = key_value.version * MAX_BATCH_RECORD_COUNT
-        previous_position = last_position - MAX_BATCH_RECORD_COUNT
         batch = decode_batch(key_value.value)
         for position, data in enumerate(batch, start=last_position - len(batch) + 1):
             if position > self._buffer.end_position:
+                # No batch was missed if the buffer has reached the end of the previous one. It
+                # can be further: inside this batch, or in the unused positions before it.
+                previous_position = max(
+                    last_position - MAX_BATCH_RECORD_COUNT, self._buffer.end_position
+                )
                 record = LogRecord(position, data)
                 self._buffer.add_record(record, previous_position=previous_position)
                 self._next_revision = key_value.mod_revision + 1
-            previous_position = position
