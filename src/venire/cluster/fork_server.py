@@ -9,6 +9,7 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Final, NoReturn
@@ -25,6 +26,8 @@ from venire.pidfile import acquire_pid_file
 # The server exits if it has no child after this long without a request.
 _IDLE_TIMEOUT_S: Final = 120.0
 _REQUEST_TIMEOUT_S: Final = 10.0
+# A fork takes about 8 ms. A larger request is served by a child, in parallel with other requests.
+_MAX_DIRECT_SPAWN_COUNT: Final = 64
 _REQUEST_DECODER: Final = msgspec.json.Decoder(Spawn | HoldPort)
 
 
@@ -40,6 +43,12 @@ def _execute_role(layout: Layout, spec: ProcessSpec) -> NoReturn:
     os.setsid()
     arguments = ["-m", "venire", spec.role, "--config", str(layout.get_config_path(spec.name))]
     os.execv(sys.executable, [sys.executable, *arguments])
+
+
+def _prepare_runner(spec: ProcessSpec) -> Callable[[Layout, ProcessSpec], None]:
+    if spec.role != "node":
+        return _execute_role
+    return _prepare_node_runner(is_dishonest=spec.strategy is not None)
 
 
 class ForkServer:
@@ -63,14 +72,36 @@ class ForkServer:
                 continue
             try:
                 with connection:
-                    connection.sendall(msgspec.json.encode(self._handle_request(connection)))
+                    self._handle_connection(connection)
             except (OSError, msgspec.DecodeError):
                 traceback.print_exc()
 
-    def _handle_request(self, connection: socket.socket) -> str | None:
+    def _handle_connection(self, connection: socket.socket) -> None:
         connection.settimeout(_REQUEST_TIMEOUT_S)
         with connection.makefile("rb") as stream:
             request = _REQUEST_DECODER.decode(stream.readline())
+        if not isinstance(request, Spawn) or len(request.specs) <= _MAX_DIRECT_SPAWN_COUNT:
+            self._answer_request(request, connection)
+            return
+        try:
+            for spec in request.specs:
+                _prepare_runner(spec)
+        except VenireError as error:
+            connection.sendall(msgspec.json.encode(str(error)))
+            return
+        if os.fork() == 0:
+            try:
+                self._close_sockets()
+                self._answer_request(request, connection)
+            finally:
+                connection.close()
+                # With SIGCHLD ignored, this lasts until every child has exited and been reaped.
+                with suppress(ChildProcessError):
+                    os.wait()
+                os._exit(0)
+
+    def _answer_request(self, request: Spawn | HoldPort, connection: socket.socket) -> None:
+        cause = None
         try:
             if isinstance(request, Spawn):
                 for spec in request.specs:
@@ -78,15 +109,15 @@ class ForkServer:
             elif request.port not in self._held_ports:
                 self._held_ports[request.port] = bind_port(request.port)
         except (OSError, VenireError) as error:
-            return str(error)
-        return None
+            cause = str(error)
+        connection.sendall(msgspec.json.encode(cause))
+
+    def _close_sockets(self) -> None:
+        for inherited_socket in (self._listener, *self._held_ports.values()):
+            inherited_socket.close()
 
     def _spawn_process(self, spec: ProcessSpec, connection: socket.socket) -> None:
-        run_process = (
-            _prepare_node_runner(is_dishonest=spec.strategy is not None)
-            if spec.role == "node"
-            else _execute_role
-        )
+        run_process = _prepare_runner(spec)
         if os.fork():
             return
         exit_code = 1
@@ -105,8 +136,7 @@ class ForkServer:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if spec.role == "node":
             signal.pthread_sigmask(signal.SIG_BLOCK, CONTROL_SIGNALS)
-        for inherited_socket in (self._listener, *self._held_ports.values()):
-            inherited_socket.close()
+        self._close_sockets()
         with self._layout.get_log_path(spec.name).open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())

@@ -5,7 +5,8 @@ All state is in the directory, so any number of `LocalCluster` objects can use i
 
 import shutil
 import signal
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
@@ -27,11 +28,12 @@ from venire.deploy.storage import read_json, write_json
 from venire.node.signals import LEAVE_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.messages import FINAL_STATUSES
-from venire.runtime import split_chunks
+from venire.runtime import Item, split_chunks
 
 _INVITE_VALIDITY_S: Final = 365 * 86_400
-# Another command waits for at most this many forks.
-_SPAWN_CHUNK_SIZE: Final = 16
+_SPAWN_CHUNK_SIZE: Final = 250
+# For fsync calls and for spawn requests, which both wait outside this process.
+_THREAD_COUNT: Final = 8
 
 
 class LocalCluster:
@@ -282,8 +284,7 @@ class LocalCluster:
                 zip(strategies, invites, strict=True), first_index
             )
         ]
-        for spec in specs:
-            self.processes.register_process(spec)
+        _run_concurrently(self.processes.register_process, specs)
         return specs
 
     def _obtain_invites(self, first_index: int, count: int) -> Sequence[str]:
@@ -298,8 +299,17 @@ class LocalCluster:
 
     def _spawn_dead_processes(self, specs: Sequence[ProcessSpec]) -> None:
         dead_specs = [spec for spec in specs if self.processes.get_pid(spec.name) is None]
-        for chunk in split_chunks(dead_specs, _SPAWN_CHUNK_SIZE):
-            self.processes.spawn_processes(chunk)
+        # The other roles go first, so that they start while the engine compiles.
+        if other_specs := [spec for spec in dead_specs if spec.role != "node"]:
+            self.processes.spawn_processes(other_specs)
+        node_specs = [spec for spec in dead_specs if spec.role == "node"]
+        chunks = split_chunks(node_specs, _SPAWN_CHUNK_SIZE)
+        _run_concurrently(self.processes.spawn_processes, chunks)
+
+
+def _run_concurrently(function: Callable[[Item], None], items: Iterable[Item]) -> None:
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        list(executor.map(function, items))
 
 
 def _has_departed(status: ProcessStatus) -> bool:

@@ -103,7 +103,10 @@ class ProcessTable:
     def stop_all_processes(self) -> None:
         statuses = self.list_statuses()
         self.stop_processes(status.name for status in statuses if status.role != "log")
-        self.stop_processes(status.name for status in statuses if status.role == "log")
+        # On SIGTERM, an etcd leader spends 5 s offering leadership to members that are stopping
+        # too. Every acknowledged record is already on disk.
+        log_names = [status.name for status in statuses if status.role == "log"]
+        self.stop_processes(log_names, signal.SIGKILL if len(log_names) > 1 else signal.SIGTERM)
         self.stop_processes([SERVER_NAME])
 
     def _get_removal_path(self, name: str) -> Path:
