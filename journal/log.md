@@ -79,7 +79,7 @@ A restore of both directories from one block-level snapshot is undetectable loca
 block-level snapshot of the data volume from the last second before a power cut. A first start looks
 like the loss of both directories, so it requires every other member to say that it is new too.
 
-Three soaks of 170 s (etcd 3.4.16 twice, 3.4.23 once) applied 166 kills, pauses, wipes, old copies,
+Three soaks of 170 s (etcd 3.4.16 twice, 3.4.23 once) applied 171 kills, pauses, wipes, old copies,
 interrupted rejoins and crashes of all members, and lost or repeated none of 88,715 acknowledged
 records. A fourth found the cancellation bug below. A restart takes 0.4 to 2.3 s. A rejoin takes 1
 to 4 s, or 7 to 11 s in a third of cases, in which etcd's first start-up proposal times out.
