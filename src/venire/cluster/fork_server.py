@@ -41,8 +41,10 @@ def _prepare_node_runner(*, is_dishonest: bool) -> Callable[[Layout, ProcessSpec
 
 def _execute_role(layout: Layout, spec: ProcessSpec) -> NoReturn:
     os.setsid()
-    arguments = ["-m", "venire", spec.role, "--config", str(layout.get_config_path(spec.name))]
-    os.execv(sys.executable, [sys.executable, *arguments])
+    command = [sys.executable, "-m", "venire"]
+    if (command_path := layout.get_command_path(spec.name)).exists():
+        command = msgspec.json.decode(command_path.read_bytes(), type=list[str])
+    os.execvp(command[0], [*command, spec.role, "--config", str(layout.get_config_path(spec.name))])
 
 
 def _prepare_runner(spec: ProcessSpec) -> Callable[[Layout, ProcessSpec], None]:

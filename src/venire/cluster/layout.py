@@ -59,6 +59,10 @@ class Layout:
     def get_config_path(self, name: str) -> Path:
         return self.directory / f"{name}.toml"
 
+    def get_command_path(self, name: str) -> Path:
+        """An optional JSON array that replaces `python -m venire` for an operator process."""
+        return self.run_directory / f"{name}.command"
+
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "data" / name
 

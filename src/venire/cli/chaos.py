@@ -1,0 +1,128 @@
+"""`venire chaos`."""
+
+import sys
+import time
+from pathlib import Path
+from threading import Event
+from typing import TYPE_CHECKING
+
+import click
+import msgspec
+
+from venire.cli._client_options import EXISTING_FILE
+from venire.cli._signals import interrupt_on_termination
+
+if TYPE_CHECKING:
+    from venire.cluster.chaos.report import Report
+
+
+def _require_empty_directory(_: click.Context, __: click.Parameter, path: Path) -> Path:
+    if any(path.glob("*")):
+        raise click.BadParameter(f"{path} is not empty")
+    return path.resolve()
+
+
+_add_output_option = click.option(
+    "--output",
+    "output_directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    callback=_require_empty_directory,
+    help="A new directory for the history.",
+)
+_add_rate_option = click.option(
+    "--rate",
+    "rate_per_minute",
+    type=click.FloatRange(60, 1_000_000),
+    default=600,
+    help="New request IDs per minute.",
+)
+_add_json_option = click.option(
+    "--json", "is_json", is_flag=True, help="Print JSON, with null for infinity."
+)
+
+
+@click.group()
+def command() -> None:
+    """Inject faults under load, record what clients see, and check every promise.
+
+    The exit status of `run` and `check` is 1 if a promise is violated.
+    """
+    if sys.platform != "linux":
+        raise click.ClickException("the fault tests need Linux")
+
+
+@command.command("record")
+@click.option(
+    "--config", "config_path", required=True, type=EXISTING_FILE, help="The client configuration."
+)
+@click.option(
+    "--other-tenant",
+    "other_key_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="A file with another tenant's API key, to test their isolation.",
+)
+@_add_rate_option
+@click.option("--duration", "duration_s", type=click.FloatRange(1, 86_400), default=60)
+@_add_output_option
+def record_history(
+    config_path: Path,
+    other_key_paths: tuple[Path, ...],
+    rate_per_minute: float,
+    duration_s: float,
+    output_directory: Path,
+) -> None:
+    """Record load on a running network, while you inject the faults.
+
+    Afterwards it reads every request ID from every live gateway and exports their public logs.
+    """
+    from venire.client.config import load_client_config
+    from venire.client.endpoint import parse_gateway_url
+    from venire.cluster.chaos.history import Clock
+    from venire.cluster.chaos.load import START_DELAY_S, LoadConfig, record_load
+    from venire.cluster.chaos.public_log import export_logs
+    from venire.protocol.api import parse_tenant_id
+
+    interrupt_on_termination()
+    client = load_client_config(config_path)
+    client.gateway_urls[:] = map(parse_gateway_url, client.gateway_urls)
+    other_keys = tuple(path.read_text(encoding="utf-8-sig").strip() for path in other_key_paths)
+    if len(set(map(parse_tenant_id, (client.api_key, *other_keys)))) <= len(other_keys):
+        raise click.UsageError("each --other-tenant key must belong to a different tenant")
+    config = LoadConfig(
+        client=client,
+        other_api_keys=other_keys,
+        directory=output_directory,
+        clock=Clock(time.time() + START_DELAY_S),
+        rate_per_minute=rate_per_minute,
+        duration_s=duration_s,
+    )
+    record_load(config, Event())
+    export_logs(client, output_directory)
+
+
+@command.command("check")
+@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option(
+    "--model",
+    "model_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="A model file that the network ran, besides the shipped one.",
+)
+@_add_json_option
+def check_directory(directory: Path, model_paths: tuple[Path, ...], is_json: bool) -> None:
+    """Check a saved history, without the network."""
+    from venire.cluster.chaos.check import check_history
+
+    report = check_history(directory, model_paths)
+    _print_report(report, is_json=is_json)
+    if report.count_violations():
+        raise SystemExit(1)
+
+
+def _print_report(report: "Report", *, is_json: bool) -> None:
+    from venire.cluster.chaos.report import render_report
+
+    click.echo(msgspec.json.encode(report) if is_json else render_report(report))

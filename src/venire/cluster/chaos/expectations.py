@@ -1,0 +1,116 @@
+"""One checker per promise that depends on the faults in force. An empty window is a violation."""
+
+import statistics
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Final, NamedTuple
+
+from venire.cluster.chaos.history import Expectation, ExpectationKind, Operation, Probe
+from venire.cluster.chaos.promises import RequestHistory
+
+MAX_DELAY_S: Final = 1.5
+MAX_RESUMPTION_S: Final = 2.0
+
+
+@dataclass(frozen=True)
+class Observations:
+    requests: Sequence[RequestHistory]
+    operations: Sequence[Operation]
+    probes: Sequence[Probe]
+
+    def select_operations(self, window: Expectation) -> list[Operation]:
+        return [item for item in self.operations if window.start_s <= item.start_s < window.end_s]
+
+    def select_requests(self, window: Expectation) -> list[RequestHistory]:
+        """Return the requests that were first submitted in `window`."""
+        return [
+            request
+            for request in self.requests
+            if (times_s := [call.start_s for call in request.calls if call.text_hash])
+            and window.start_s <= min(times_s) < window.end_s
+        ]
+
+
+class Verdict(NamedTuple):
+    is_met: bool
+    measurement: str
+
+
+def check_service(observed: Observations, window: Expectation) -> Verdict:
+    operations = observed.select_operations(window)
+    count = sum(item.is_certified for item in operations)
+    latency_s = max((item.end_s - item.start_s for item in operations), default=0.0)
+    return Verdict(
+        0 < count == len(operations),
+        f"{count} of {len(operations)} certified, slowest {latency_s:.2f} s",
+    )
+
+
+def check_delay(observed: Observations, window: Expectation) -> Verdict:
+    """The delay is the highest latency in `window` minus the median of the whole run."""
+    service = check_service(observed, window)
+    if not service.is_met:
+        return service
+    median_s = statistics.median(item.end_s - item.start_s for item in observed.operations)
+    latency_s = max(item.end_s - item.start_s for item in observed.select_operations(window))
+    delay_s = latency_s - median_s
+    return Verdict(delay_s <= MAX_DELAY_S, f"{service.measurement}, delay {delay_s:.2f} s")
+
+
+def check_resumption(observed: Observations, window: Expectation) -> Verdict:
+    times_s = [item.end_s for item in observed.select_operations(window) if item.is_certified]
+    elapsed_s = min(times_s, default=float("inf")) - window.start_s
+    return Verdict(elapsed_s <= MAX_RESUMPTION_S, f"first new answer after {elapsed_s:.2f} s")
+
+
+def _check_outcomes(requests: Sequence[RequestHistory], expected_status: str) -> Verdict:
+    count = sum(request.collect_outcomes() == {expected_status} for request in requests)
+    return Verdict(0 < count == len(requests), f"{count} of {len(requests)} {expected_status}")
+
+
+def check_refusal(observed: Observations, window: Expectation) -> Verdict:
+    requests = filter(RequestHistory.is_acknowledged, observed.select_requests(window))
+    return _check_outcomes(list(requests), "refused")
+
+
+def check_takeover(observed: Observations, window: Expectation) -> Verdict:
+    requests = [item for item in observed.requests if item.calls[0].request_id in window.subjects]
+    return _check_outcomes(requests, "certified")
+
+
+def check_outage(observed: Observations, window: Expectation) -> Verdict:
+    requests = observed.select_requests(window)
+    count = sum(request.find_first_end_s(200, 202, 409) < window.end_s for request in requests)
+    return Verdict(count == 0 < len(requests), f"{count} of {len(requests)} acknowledged")
+
+
+def check_probes(
+    observed: Observations, window: Expectation, *, path: str, is_success_expected: bool
+) -> Verdict:
+    probes = [
+        probe
+        for probe in observed.probes
+        if probe.path == path
+        and probe.name in window.subjects
+        and window.start_s <= probe.start_s <= probe.end_s < window.end_s
+    ]
+    names = {probe.name for probe in probes if (probe.status == 200) != is_success_expected}
+    names |= set(window.subjects) - {probe.name for probe in probes}
+    suffix = f", wrong or missing for {', '.join(sorted(names))}" if names else ""
+    return Verdict(bool(probes) and not names, f"{len(probes)} probes of {path}{suffix}")
+
+
+EXPECTATION_CHECKERS: Final[
+    dict[ExpectationKind, Callable[[Observations, Expectation], Verdict]]
+] = {
+    "service": check_service,
+    "delay": check_delay,
+    "resumption": check_resumption,
+    "refusal": check_refusal,
+    "takeover": check_takeover,
+    "outage": check_outage,
+    "ready": partial(check_probes, path="/readyz", is_success_expected=True),
+    "unready": partial(check_probes, path="/readyz", is_success_expected=False),
+    "live": partial(check_probes, path="/healthz", is_success_expected=True),
+}

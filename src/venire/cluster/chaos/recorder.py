@@ -1,0 +1,161 @@
+"""An HTTP client that records every exchange and judges none."""
+
+import asyncio
+import secrets
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, Self
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from venire.client.config import ClientConfig
+from venire.client.endpoint import create_session
+from venire.cluster.bench.results import save_result
+from venire.cluster.chaos import history
+from venire.cluster.chaos.history import Call, Chunk, Clock, Probe, Session, hash_content
+from venire.protocol.api import Submission, parse_tenant_id
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
+
+_CALL_TIMEOUT_S: Final = 20.0
+_PROBE_TIMEOUT_S: Final = 3.0
+_FINAL_READ_CONCURRENCY: Final = 16
+# The final reads at a gateway stop once one ID has been unreadable for this long.
+_FINAL_READ_TIMEOUT_S: Final = 60.0
+_FINAL_RETRY_INTERVAL_S: Final = 0.5
+
+
+class Recorder:
+    def __init__(self, client: ClientConfig, clock: Clock, directory: Path) -> None:
+        self.session = create_session(ca_path=client.ca_path)
+        self.clock = clock
+        self.chunk = Chunk()
+        self.id_prefix = secrets.token_hex(8)
+        self._gateway_urls = client.gateway_urls
+        self._directory = directory
+        self._body_hashes: set[bytes] = set()
+        self._submitted_ids: dict[tuple[str, str], None] = {}
+
+    async def __aenter__(self) -> Self:
+        self._save_task = asyncio.create_task(self._save_chunks())
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.session.close()
+        self._save_task.cancel()
+        with suppress(asyncio.CancelledError):
+            await self._save_task
+        await self._save_chunk()
+
+    async def post_request(
+        self, gateway_url: str, api_key: str, submission: Submission, *, is_async: bool = False
+    ) -> tuple[Call, bytes]:
+        self._submitted_ids[api_key, submission.request_id] = None
+        call = self._create_call(gateway_url, api_key, submission.request_id)
+        call.text_hash = hash_content(submission.text.encode())
+        call.deadline_ms = submission.deadline_ms or DEFAULT_DEADLINE_MS
+        headers = {"Prefer": "respond-async"} if is_async else {}
+        body = msgspec.json.encode(submission)
+        return call, await self._send_call(call, api_key, "/v1/requests", body, headers)
+
+    async def get_request(
+        self,
+        gateway_url: str,
+        api_key: str,
+        request_id: str,
+        *,
+        wait_ms: int = 0,
+        is_final: bool = False,
+    ) -> Call:
+        call = self._create_call(gateway_url, api_key, request_id)
+        call.is_final = is_final
+        path = f"/v1/requests/{quote(request_id, safe='')}?wait_ms={wait_ms}"
+        await self._send_call(call, api_key, path, None, {})
+        return call
+
+    async def probe_route(self, name: str, url: str, path: str) -> int:
+        start_s, status = self.clock.measure_offset(), history.NO_RESPONSE
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with asyncio.timeout(_PROBE_TIMEOUT_S), self.session.get(url + path) as response:
+                await response.read()
+                status = response.status
+        self.chunk.probes.append(Probe(start_s, self.clock.measure_offset(), name, path, status))
+        return status
+
+    async def finish_session(self) -> None:
+        """Read every submitted ID from every live gateway, and mark the history complete."""
+        urls = [
+            url for url in self._gateway_urls if await self.probe_route(url, url, "/healthz") == 200
+        ]
+        await asyncio.gather(*(self._read_outcomes(url, list(self._submitted_ids)) for url in urls))
+        session = Session(
+            start_time_s=self.clock.start_time_s, id_prefix=self.id_prefix, live_gateway_urls=urls
+        )
+        save_result(self._directory, session)
+
+    async def _read_outcomes(self, url: str, submitted_ids: Sequence[tuple[str, str]]) -> None:
+        remaining_ids = iter(submitted_ids)
+
+        async def read_remaining_ids() -> None:
+            for api_key, request_id in remaining_ids:
+                deadline_s = self.clock.measure_offset() + _FINAL_READ_TIMEOUT_S
+                while True:
+                    call = await self.get_request(url, api_key, request_id, is_final=True)
+                    if call.status in (200, 404):
+                        break
+                    if call.end_s > deadline_s:
+                        return
+                    await asyncio.sleep(_FINAL_RETRY_INTERVAL_S)
+
+        await asyncio.gather(*(read_remaining_ids() for _ in range(_FINAL_READ_CONCURRENCY)))
+
+    def _create_call(self, gateway_url: str, api_key: str, request_id: str) -> Call:
+        return Call(
+            start_s=self.clock.measure_offset(),
+            gateway_url=gateway_url,
+            tenant_id=parse_tenant_id(api_key),
+            request_id=request_id,
+        )
+
+    async def _send_call(
+        self, call: Call, api_key: str, path: str, data: bytes | None, headers: dict[str, str]
+    ) -> bytes:
+        try:
+            async with (
+                asyncio.timeout(_CALL_TIMEOUT_S),
+                self.session.request(
+                    "GET" if data is None else "POST",
+                    URL(call.gateway_url + path, encoded=True),
+                    data=data,
+                    headers={"Authorization": f"Bearer {api_key}", **headers},
+                    allow_redirects=False,
+                ) as response,
+            ):
+                body = await response.read()
+            call.status, call.content_type = response.status, response.content_type
+            call.has_retry_after = "Retry-After" in response.headers
+            call.body_hash = hash_content(body)
+            if call.body_hash not in self._body_hashes:
+                self._body_hashes.add(call.body_hash)
+                self.chunk.bodies[call.body_hash] = body
+            return body
+        except (aiohttp.ClientError, TimeoutError):
+            return b""
+        finally:
+            call.end_s = self.clock.measure_offset()
+            self.chunk.calls.append(call)
+
+    async def _save_chunks(self) -> None:
+        interval_s = history.CHUNK_INTERVAL_S
+        while True:
+            # All processes save in the middle of an interval, so their chunks cover the same time.
+            await asyncio.sleep((interval_s / 2 - self.clock.measure_offset()) % interval_s + 0.01)
+            await self._save_chunk()
+
+    async def _save_chunk(self) -> None:
+        chunk, self.chunk = self.chunk, Chunk()
+        directory = history.get_chunk_directory(self._directory, self.clock.measure_offset())
+        await asyncio.shield(asyncio.to_thread(save_result, directory, chunk))
