@@ -18,7 +18,7 @@ from venire.cli._client_options import EXISTING_FILE
     "--processes",
     "process_count",
     type=click.IntRange(1, 256),
-    # The sequential replay keeps about this many busy.
+    # The replay is sequential and cannot keep more than this busy.
     default=min(os.cpu_count() or 1, 8),
     help="Processes that verify signatures.",
 )
