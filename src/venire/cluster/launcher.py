@@ -86,7 +86,7 @@ class LocalCluster:
         strategies = _assign_strategies(node_count, dishonest_share, strategy)
         fields = {
             "first_port": 0,
-            "planned_size": planned_size or node_count,
+            "planned_size": planned_size or max(node_count, 2),
             "gateway_count": gateway_count,
             "signer_count": signer_count,
             "log_backend": log_backend,

@@ -24,7 +24,7 @@ def wait_until_serving(
     timeout_s: float,
 ) -> None:
     deadline_s = time.monotonic() + timeout_s
-    node_count = sum(processes.get_spec(name).role == "node" for name in names)
+    expected_nodes = {name for name in names if processes.get_spec(name).role == "node"}
     config = load_client_config(layout.client_config_path)
     # Blocking HTTP, because a caller may already be running an event loop.
     opener = urllib.request.build_opener(
@@ -32,12 +32,17 @@ def wait_until_serving(
         urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=config.ca_path)),
     )
 
-    def is_active_node(name: str) -> bool:
+    def is_joined_node(name: str) -> bool:
         pid = processes.get_pid(name)
         if pid is None:
             raise ClusterError(f"{name} exited; {layout.format_log_tail(name)}")
         report = read_status(layout.get_data_directory(name))
-        return report is not None and (report.pid, report.status) == (pid, "active")
+        if report is None or report.pid != pid:
+            return False
+        # A suspension from before a restart can last for a day.
+        if report.status == "suspended":
+            expected_nodes.discard(name)
+        return report.status in ("active", "suspended")
 
     def find_gateway_error(url: str) -> str | None:
         try:
@@ -47,13 +52,13 @@ def wait_until_serving(
             return f"{url} does not respond: {error}"
         if not status["is_ready"]:
             return f"{url} is not ready: {status['readiness_error']}"
-        if status["serving_node_count"] < node_count:
+        if status["serving_node_count"] < (node_count := len(expected_nodes)):
             return f"{url} has {status['serving_node_count']} serving nodes, expected {node_count}"
         return None
 
     while True:
-        names = [name for name in names if not is_active_node(name)]
-        waiting_nodes = [name for name in names if processes.get_spec(name).role == "node"]
+        names = [name for name in names if not is_joined_node(name)]
+        waiting_nodes = expected_nodes.intersection(names)
         cause = next(filter(None, map(find_gateway_error, config.gateway_urls)), None)
         if cause is None and not waiting_nodes:
             return
