@@ -46,7 +46,9 @@ def random_engine():
 
 
 @settings(derandomize=True, deadline=None, max_examples=100)
-@given(st.lists(st.binary(max_size=200) | st.text("aZ09é .\n").map(str.encode), max_size=4))
+@given(
+    st.lists(st.binary(max_size=200) | st.text("aZ09é\u00a0\u2019 .\n").map(str.encode), max_size=4)
+)
 def test_first_segment_matches_reference_on_any_bytes(random_engine, texts):
     expected = ReferenceEngine(random_engine.model).run_first_segment(texts)
     assert random_engine.run_first_segment(texts) == expected

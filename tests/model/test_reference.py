@@ -47,9 +47,14 @@ def test_features_ignore_ascii_case_and_whitespace_style():
     assert extract_buckets(b" GOVERNING\r\n\tLaw .") == extract_buckets(b"governing law.")
 
 
+def test_features_ignore_word_processor_typography():
+    typeset_text = "the\u00a0\u201cBuyer\u2019s\u201d\u202fgoods".encode()
+    assert extract_buckets(typeset_text) == extract_buckets(b"""the "Buyer's" goods""")
+
+
 @pytest.mark.parametrize(
     ("first", "second"),
-    [("É", "é"), ("a\u00a0b", "a b"), ("a b", "b a"), ("30", "60"), ("a\0", "a"), ("a.", "a,")],
+    [("É", "é"), ("a b", "b a"), ("30", "60"), ("a\0", "a"), ("a.", "a,")],
 )
 def test_features_distinguish_other_differences(first, second):
     assert set(extract_buckets(first.encode())) != set(extract_buckets(second.encode()))

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from venire.model.architecture import ACTIVATION_SIZE_BYTES
+from venire.model.features import replace_typography
 from venire.model.interface import BaseEngine
 from venire.model.kernels.backends import Backend, list_supported_backends
 from venire.model.kernels.embedding import compile_embedding_kernel
@@ -42,7 +43,8 @@ class Engine(BaseEngine):
     def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
         activations = bytearray(len(texts) * ACTIVATION_SIZE_BYTES)
         for request_index, text in enumerate(texts):
-            self._embed_text(self._embeddings, bytes(text), activations, request_index)
+            text = replace_typography(bytes(text))
+            self._embed_text(self._embeddings, text, activations, request_index)
         return self._run_segment(0, activations)
 
     def _run_segment(self, segment_index: int, activations: bytearray) -> bytes:

@@ -9,6 +9,15 @@ from typing import Final
 
 from venire.model.architecture import BUCKET_BITS
 
+# The no-break spaces and curly quotation marks that word processors insert.
+ASCII_REPLACEMENTS: Final = {
+    "\u00a0".encode(): b" ",
+    "\u202f".encode(): b" ",
+    "\u2018".encode(): b"'",
+    "\u2019".encode(): b"'",
+    "\u201c".encode(): b'"',
+    "\u201d".encode(): b'"',
+}
 WORD_PATTERN: Final = re.compile(rb"[A-Za-z0-9\x80-\xff]+|[^ \t\n\v\f\r]")
 # Byte translation tables. A word is in ASCII lowercase; in a stem every digit is also "0".
 WORD_TRANSLATION: Final = bytes(range(256)).lower()
@@ -25,6 +34,13 @@ MIX_MULTIPLIER: Final = 0x9E3779B1
 BUCKET_SHIFT: Final = 32 - BUCKET_BITS
 
 
+def replace_typography(text: bytes) -> bytes:
+    if not text.isascii():
+        for sequence, replacement in ASCII_REPLACEMENTS.items():
+            text = text.replace(sequence, replacement)
+    return text
+
+
 def hash_bytes(data: bytes, seed: int) -> int:
     for byte in data:
         seed = (seed ^ byte) * HASH_PRIME & HASH_MASK
@@ -35,7 +51,7 @@ def extract_buckets(text: bytes) -> list[int]:
     """Return the distinct buckets of all words, stems and stem bigrams, by first occurrence."""
     hashes = []
     previous_stem_hash = STEM_SEED
-    for word in WORD_PATTERN.findall(text):
+    for word in WORD_PATTERN.findall(replace_typography(text)):
         word_hash = hash_bytes(word.translate(WORD_TRANSLATION), WORD_SEED)
         stem_hash = hash_bytes(word[:STEM_SIZE_BYTES].translate(STEM_TRANSLATION), STEM_SEED)
         hashes += [word_hash, stem_hash, previous_stem_hash * MIX_MULTIPLIER + stem_hash]

@@ -85,7 +85,10 @@ def add_embedding(
 def embed_text(
     embeddings: memoryview, text: bytes, activations: bytearray, request_index: int
 ) -> None:
-    """Write the result of `reference.embed_text` to the activation at `request_index`."""
+    """Write the result of `reference.embed_text` to the activation at `request_index`.
+
+    `text` must be a result of `replace_typography`.
+    """
     bitmap = allocate_bitmap()
     for index in range(BITMAP_SIZE_BYTES):
         bitmap[index] = 0

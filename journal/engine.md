@@ -1,0 +1,89 @@
+# The integer engine
+
+## Problem
+
+An answer costs about 170 to 280 segment executions, so the engine is the largest CPU cost of the
+network. A node shares its core with over a hundred others, so every task starts with cold caches.
+Results must be identical on every CPU.
+
+Times are µs per request for one segment (4.9 million multiply-accumulates) on a shared 32-core
+Zen 5 virtual machine under heavy unrelated load. Repeats differ by up to 2x, so the variants of each
+table were interleaved call by call, and only ratios within a table are meaningful. "Cold" means
+after reading 96 MiB of other memory.
+
+## Library
+
+From the survey that preceded the implementation:
+
+| Option | Batch 1 / 8 / 32 | Bit-exact |
+| --- | --- | --- |
+| NumPy int32 | 5032 / 4479 / 4574 | yes |
+| float32 BLAS within 2^24 | 706 / 336 / 305 | yes |
+| ONNX Runtime | 342 / 172 / 152 | not on AVX2 |
+| `torch._int_mm` | 1040 / 222 / 125 | not on AVX2 |
+| Numba, plain loops | 351 / 354 / 269 | yes |
+| Numba, tiled VNNI prototype | 30 / 28 / 29, cold 100 / 40 / 32 | yes |
+
+## First version
+
+It changed the prototype in several ways at once, which were not timed separately: activations are
+`[channel, token]` on the wire, weights and biases are one sequential stream, the L1 norm is
+accumulated while the state is written, scratch memory is on the stack, loops are not unrolled, and
+kernels are called on plain buffers without NumPy or Numba's dispatcher. Each row below changes one
+thing in that version.
+
+| Variant | Hot 1 | Hot 8 | Cold 1 | Cold 8 |
+| --- | --- | --- | --- | --- |
+| First version (prefetch to L2, 4 KiB ahead) | 22.3 | 20.8 | 37.9 | 22.3 |
+| No prefetch | 22.1 | 20.7 | 42.0 | 23.4 |
+| Prefetch to L1 | 22.3 | 20.8 | 37.8 | 22.4 |
+| Prefetch 16 KiB ahead | 22.3 | 20.9 | 38.1 | 22.5 |
+| No huge pages | 22.5 | 20.9 | 39.2 | 22.6 |
+| Vector float division in the normalisation | 21.7 | 20.2 | 36.8 | 21.7 |
+| Probe: half of the weight broadcasts (wrong output) | 18.1 | 16.7 | 35.4 | 19.0 |
+| Probe: no layers, only the call | 1.5 | 0.3 | 14.5 | 2.0 |
+
+Float division is exact for these operands, but 3% does not justify an exception to "integer only".
+
+## Sharing broadcasts
+
+The probe showed that one broadcast load per `vpdpbusd` was the limit. The usual remedy, two requests
+per pass, does nothing for a batch of 1. Instead one 64-bit broadcast carries two channels' weights
+and is multiplied by the tokens and by the tokens with adjacent lanes swapped.
+
+| Variant | Hot 1 | Hot 8 | Cold 1 | Cold 8 |
+| --- | --- | --- | --- | --- |
+| 32-bit broadcasts | 23.5 | 22.6 | 41.9 | 23.1 |
+| **64-bit broadcasts, tile of 16 (chosen)** | 19.4 | 18.4 | 39.9 | 21.1 |
+| the same without prefetch | 19.2 | 18.2 | 49.9 | 23.0 |
+| tile of 24 | 19.3 | 18.3 | 41.3 | 21.0 |
+| tile of 12 | 20.0 | 19.1 | 41.4 | 21.4 |
+| 128-bit broadcasts | 19.7 | 18.7 | 41.4 | 22.0 |
+
+The dot product instructions alone took 13.6 µs in that run, so the kernel is at 74% of the roofline.
+The rest is normalisation, shifts and saturation. Of a cold single request, about 14 µs is the
+interpreter and call path missing the cache, with no layer run. Hashing and pooling add 4 µs to
+segment 0 for a typical clause (about 20 µs cold), and 0.6 ms for 64 KiB.
+
+## No compilation cache
+
+Numba's cache ignores constants from other files and can then return wrong results. The kernels are
+mostly LLVM IR with rolled loops, and loading, compiling and the self-test take 1.3 s together, once per
+parent process. That is too little to justify a cache, its invalidation and a writable directory.
+Calling the compiled entry point directly also makes recompilation after a fork impossible.
+
+## Memory after fork
+
+A child that runs all six segments dirties 148 KiB at batch 1, 216 KiB at batch 8, 600 KiB at batch 64,
+and 1,392 KiB after every size from 1 to 64, where it stops growing. Building the engine in another
+thread, to give LLVM its own malloc arena, gained little (1,304 KiB). Filling the free chunks of the
+parent's heap before the fork gave 748 KiB, so about half is fragmentation.
+
+## Wrong guesses
+
+- The prototype selected its ARM back end from the `+dotprod` flag. LLVM does not report that flag
+  for a Linux host, so ARM machines would have run the generic code. The engine now compiles a small
+  dot product for the target and looks for `sdot`.
+- The 256-bit VNNI back end first measured slower than AVX2 (87 against 67). That was an artefact of
+  compiling it for an AVX-512 target, where LLVM splits and rejoins registers in the inner loop.
+  Compiled for its own targets it takes 38 to 60, AVX2 72 to 149 and the generic back end 166 to 250.

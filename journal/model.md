@@ -1,0 +1,87 @@
+# Training the clause model
+
+## Problem
+
+The network is fixed at 48 integer layers, and must reach 90% on the validation set from 4,386
+training clauses. Every choice was made by five-fold cross-validation on the training set, split by
+contract. That is the harder test: TF-IDF with logistic regression scores 86.5% on it and 90.7% on
+validation. Seeds alone move a result by about 0.25 points.
+
+Validation accuracy was computed twice for this work: 90.44% for the second weights and 90.97% for the
+third, which were selected before it was computed. The review threshold ([review.md](review.md)) was
+also measured on that set, with no effect on training.
+
+## Features
+
+With a linear SVM on 65,536 hashed binary features, weighted by IDF:
+
+| Features | Per clause | Accuracy |
+| --- | --- | --- |
+| Words | 37 | 86.6 |
+| + 5-byte stems | 73 | 87.1 |
+| + stem bigrams | 123 | 88.0 |
+| **+ punctuation (chosen, so that no visible byte is ignored)** | 139 | 87.9 |
+| chosen, with 2^20 buckets | 139 | 87.9 |
+| chosen + skip bigrams | 196 | 87.2 |
+| chosen + character 4-grams | 291 | 87.9 |
+
+No-break spaces at first joined a whole clause into one unknown word, with an arbitrary label. They
+and curly quotation marks are now replaced by ASCII. The training set contains neither.
+
+## Trainer
+
+Every layer accumulator is below 2^24, so a float32 forward pass equals the integer model exactly and
+there is no quantisation gap. The backward pass is a few dozen lines of NumPy, checked against finite
+differences, which spares users a deep learning framework.
+
+Embeddings and head alone train in seconds, so the loss and optimiser were tuned without the layers:
+
+| Change | Accuracy |
+| --- | --- |
+| Cross-entropy, row-wise Adagrad, feature dropout 0.3 | 86.5 |
+| dropout 0 / 0.5 / 0.7 | 86.4 / 85.7 / 84.1 |
+| weight decay 0.003 | 85.3 |
+| label smoothing 0.1 | 87.1 |
+| squared hinge loss | 87.0 |
+| Squared hinge, higher rate, damping 10, dropout 0.2, orthogonal head | 87.9 |
+| + labels weighted by inverse frequency | 88.0 |
+| + each feature's rate weighted by its label divergence | 88.6 |
+| + both | 88.7 |
+
+## With the 48 layers
+
+On two of the folds, where embeddings and head alone score 88.1:
+
+| Variant | Accuracy |
+| --- | --- |
+| Normalisation epsilon 1, head deviation 32, layer rate 0.003 / 0.03 | 86.7 / 85.7 |
+| epsilon 1, smaller initial layer weights | diverged to NaN |
+| epsilon 1024, rate 0.003 | 87.0 |
+| epsilon 1024, head deviation 12 | 85.3 |
+| epsilon 1024, orthogonal head of deviation 96, rate 0 / 0.002 / 0.01 | 87.5 / 87.7 / 88.0 |
+
+The wrong guess was that larger activations would drown the rounding noise. They did worse, without
+the layers too, most likely because a clause's evidence sits in one or two tokens, which saturate.
+
+On all five folds:
+
+| Variant | Accuracy |
+| --- | --- |
+| Layer rate 0.01 (second weights) | 87.7 |
+| layer rate 0.04 | 86.9 |
+| Rate 0.01 with random initial biases | 87.3 |
+| **+ label and feature weights (shipped)** | 88.3 |
+| the same with rate 0.004 | 88.4 |
+
+With the second weights, a text with no known word had a zero state that no layer changed. Random
+initial biases fix that at a cost of 0.4 points: each layer now changes on average 22% to 40% of an
+activation's bytes, and at least 8% for an empty text. Training moved every token-mixing weight and
+about a quarter of the perceptron weights to another integer.
+
+The depth buys no accuracy on this little data (88.3 against 88.7 without layers). It is there as the
+workload that the network verifies.
+
+## Not done
+
+Distillation from a pretrained encoder. Fine-tuning MiniLM-L6 had not finished one epoch after four
+minutes on the loaded machine and was stopped, so its gain is unknown.
