@@ -4,13 +4,14 @@ import sys
 import time
 from pathlib import Path
 from threading import Event
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 import msgspec
 
 from venire.cli._client_options import EXISTING_FILE
 from venire.cli._signals import interrupt_on_termination
+from venire.cluster.chaos.scenarios import SCENARIOS
 
 if TYPE_CHECKING:
     from venire.cluster.chaos.report import Report
@@ -50,6 +51,62 @@ def command() -> None:
     """
     if sys.platform != "linux":
         raise click.ClickException("the fault tests need Linux")
+
+
+@command.command("run")
+@click.argument("scenario_names", metavar="[SCENARIO]...", nargs=-1, type=click.Choice(SCENARIOS))
+@click.option("--nodes", "node_count", type=click.IntRange(10, 100_000), default=150)
+@_add_rate_option
+@click.option(
+    "--duration",
+    "duration_s",
+    type=click.FloatRange(1, 86_400),
+    default=120,
+    help="Seconds of random-faults.",
+)
+@click.option("--seed", default=0, help="Chooses the processes and the random faults.")
+@click.option(
+    "--set",
+    "gateway_overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    help="Override a gateway setting.",
+)
+@_add_output_option
+@_add_json_option
+def run_scenarios(
+    scenario_names: tuple[str, ...], output_directory: Path, is_json: bool, **options: Any
+) -> None:
+    """Run and check each scenario on a new local cluster with etcd. The default is all of them.
+
+    \b
+    single-failure    Kill and pause one operator process at a time.
+    mass-failure      Kill 49% of nodes and a minority of each role at once.
+    mass-withholding  The same, while the dishonest nodes stop replying.
+    gateway-steps     Kill a gateway after each step of a request.
+    no-quorum         Pause, then kill, 92% of nodes for longer than the deadline.
+    outages           Stop a majority of signers or log members, then everything.
+    lost-disks        Restart each role from an old and from an empty disk.
+    full-disks        Fill the disks of each role. Needs root.
+    clock-jumps       Shift wall clocks. Needs libfaketime.
+    partitions        Drop packets between roles. Needs root.
+    random-faults     Random kills, pauses, lost disks and partitions. Needs root.
+    """
+    from venire.cluster.chaos.check import check_history
+    from venire.cluster.chaos.run import RunOptions, prepare_environment, record_scenario
+
+    interrupt_on_termination()
+    names, failed_names = list(dict.fromkeys(scenario_names or SCENARIOS)), []
+    namespaces = prepare_environment(names)
+    for name in names:
+        click.echo(f"\nScenario {name}", err=is_json)
+        record_scenario(name, RunOptions(**options), output_directory / name, namespaces)
+        report = check_history(output_directory / name)
+        _print_report(report, is_json=is_json)
+        if report.count_violations():
+            failed_names.append(name)
+    if failed_names:
+        raise click.ClickException(f"promises were violated in {', '.join(failed_names)}")
 
 
 @command.command("record")

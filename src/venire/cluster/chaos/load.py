@@ -68,7 +68,7 @@ def _run_load_process(config: LoadConfig, rate_per_s: float, probe_urls: Mapping
             ]
             await _offer_load(config, recorder, rate_per_s)
             await cancel_tasks(*probe_tasks)
-            await recorder.finish_session()
+            await recorder.finish_session(config.client.gateway_urls)
 
     raise_open_file_limit()
     tune_garbage_collector()

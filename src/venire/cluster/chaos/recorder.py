@@ -34,7 +34,6 @@ class Recorder:
         self.clock = clock
         self.chunk = Chunk()
         self.id_prefix = secrets.token_hex(8)
-        self._gateway_urls = client.gateway_urls
         self._directory = directory
         self._body_hashes: set[bytes] = set()
         self._submitted_ids: dict[tuple[str, str], None] = {}
@@ -85,11 +84,9 @@ class Recorder:
         self.chunk.probes.append(Probe(start_s, self.clock.measure_offset(), name, path, status))
         return status
 
-    async def finish_session(self) -> None:
+    async def finish_session(self, gateway_urls: Sequence[str]) -> None:
         """Read every submitted ID from every live gateway, and mark the history complete."""
-        urls = [
-            url for url in self._gateway_urls if await self.probe_route(url, url, "/healthz") == 200
-        ]
+        urls = [url for url in gateway_urls if await self.probe_route(url, url, "/healthz") == 200]
         await asyncio.gather(*(self._read_outcomes(url, list(self._submitted_ids)) for url in urls))
         session = Session(
             start_time_s=self.clock.start_time_s, id_prefix=self.id_prefix, live_gateway_urls=urls

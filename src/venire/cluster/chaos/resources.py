@@ -57,7 +57,7 @@ def check_growth(samples: ResourceSamples) -> Iterator[str]:
     peaks = compute_peaks(samples)
     for name in samples.bounded_sizes_bytes:
         _, middle_bytes, last_bytes = peaks[name]
-        if last_bytes > _MAX_GROWTH_RATIO * middle_bytes and last_bytes > 2**20:
+        if last_bytes > _MAX_GROWTH_RATIO * middle_bytes:
             yield f"{name} grew from {middle_bytes:,} to {last_bytes:,} bytes in the last third"
 
 

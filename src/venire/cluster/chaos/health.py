@@ -1,0 +1,52 @@
+"""Asks a local cluster's operator processes, over the network, whether they are ready."""
+
+import asyncio
+from contextlib import closing, suppress
+from email.utils import parsedate_to_datetime
+from typing import Final
+
+import aiohttp
+import psutil
+
+from venire.client.endpoint import create_session
+from venire.cluster.launcher import LocalCluster
+from venire.cluster.ports import format_address
+from venire.config import load_config
+from venire.log.config import LogMemberConfig
+from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+
+_TIMEOUT_S: Final = 2.0
+_HTTP_PORTS: Final = {"gateway": "gateway-api", "signer": "signer-monitoring"}
+
+
+def get_probe_url(cluster: LocalCluster, name: str) -> str:
+    assert cluster.settings.network is not None
+    role, _, index = name.partition("-")
+    first_port = cluster.settings.network.first_port
+    return f"http://{format_address(first_port, _HTTP_PORTS[role], int(index))}"
+
+
+async def probe_readiness(cluster: LocalCluster, name: str) -> bool:
+    status = cluster.processes.get_status(name)
+    with suppress(aiohttp.ClientError, psutil.NoSuchProcess, TimeoutError, *CALL_ERRORS):
+        async with asyncio.timeout(_TIMEOUT_S):
+            if status.role != "log":
+                return (await _fetch_route(cluster, name, "/readyz")).status == 200
+            config = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
+            context = create_channel_context(config.tls)
+            with closing(MemberChannel(config.listen_address, context)) as channel:
+                await channel.send_request(messages.RangeRequest(key=b"health", count_only=True))
+            # Until the launcher has become etcd, a temporary child of it answers.
+            return psutil.Process(status.pid).name() == "etcd"
+    return False
+
+
+async def fetch_wall_time_s(cluster: LocalCluster, name: str) -> float:
+    response = await _fetch_route(cluster, name, "/healthz")
+    return parsedate_to_datetime(response.headers["Date"]).timestamp()
+
+
+async def _fetch_route(cluster: LocalCluster, name: str, path: str) -> aiohttp.ClientResponse:
+    url = get_probe_url(cluster, name) + path
+    async with create_session(read_timeout_s=_TIMEOUT_S) as session, session.get(url) as response:
+        return response
