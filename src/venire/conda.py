@@ -1,0 +1,54 @@
+"""Installing programs from conda-forge into the user's cache directory."""
+
+import asyncio
+import fcntl
+import logging
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from venire.errors import VenireError
+
+logger = logging.getLogger(__name__)
+
+
+class InstallError(VenireError):
+    """A program could not be installed."""
+
+
+def install_executable(name: str, requirement: str) -> Path:
+    """Return the executable `name`, installing the lowest match of `requirement` on first use."""
+    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "venire"
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    prefix = cache_directory / name
+    executable_path = prefix / "bin" / name
+    completion_path = prefix / "installed"
+    with (cache_directory / f"{name}.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not completion_path.exists():
+            logger.info("installing %s from conda-forge", name, extra={"prefix": prefix})
+            shutil.rmtree(prefix, ignore_errors=True)
+            # The calling thread may already run an event loop.
+            with ThreadPoolExecutor(1) as executor:
+                future = executor.submit(asyncio.run, _install_package(requirement, prefix))
+            if (error := future.exception()) is not None:
+                raise InstallError(
+                    f"PATH has no usable {name}, and installing it from conda-forge failed: {error}"
+                ) from error
+            with executable_path.open("rb") as executable_file:
+                os.fsync(executable_file.fileno())
+            completion_path.touch()
+    return executable_path
+
+
+async def _install_package(requirement: str, prefix: Path) -> None:
+    import rattler
+
+    records = await rattler.solve(
+        ["conda-forge"],
+        [requirement],
+        strategy="lowest-direct",
+        virtual_packages=rattler.VirtualPackage.detect(),
+    )
+    await rattler.install(records, prefix, show_progress=False)
