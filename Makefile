@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 UV_VERSION := 0.14.1
 
-.PHONY: install demo test lock
+.PHONY: install demo verifier test lock
 
 install: .venv/installed
 
@@ -16,7 +16,10 @@ install: .venv/installed
 demo: install
 	$(BIN)/venire demo
 
-test: install
+verifier: install
+	$(BIN)/python web/build.py
+
+test: install verifier
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy

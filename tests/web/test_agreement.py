@@ -1,0 +1,164 @@
+"""The JavaScript verifier, run by Node.js, against the vectors and the Python verifier."""
+
+import copy
+import json
+import re
+import string
+
+import jsonpatch
+import pytest
+
+from tests.protocol.test_vectors import (
+    STEP_PATTERNS,
+    apply_merge_patch,
+    read_vectors,
+    verify_document,
+)
+from tests.review.test_bundle import VECTORS as BUNDLE_VECTORS
+from tests.web.inputs import (
+    BASE,
+    BUNDLE,
+    BUNDLE_DIRECTORY,
+    build_answer_inputs,
+    build_bundle_inputs,
+    create_reports,
+)
+from venire.protocol.errors import VerificationError
+from web.build import run_node_command
+
+
+def get_failed_step(report):
+    first_result = report["rows"][0] if "rows" in report else report
+    return first_result.get("failure", {}).get("step")
+
+
+def find_python_failed_step(document):
+    try:
+        verify_document(document)
+    except VerificationError as error:
+        steps = (step for step, pattern in STEP_PATTERNS.items() if re.search(pattern, str(error)))
+        return next(steps, str(error))
+    return None
+
+
+def iterate_mutations(value, path=""):
+    """Yield `(description, copy of value)` for changes of one member's type, size or spelling."""
+    replacements = [None, True, [], {}]
+    if isinstance(value, int):
+        replacements += [-1, float(value), str(value), value + 2**32, 2**53]
+    elif isinstance(value, str):
+        replacements += [
+            "",
+            value + "\n",
+            value + "====",
+            value.rstrip("="),
+            value.replace("/", "_"),
+        ]
+        if match := re.fullmatch("(.*)([^=])(=+)", value):
+            # The next base64 digit differs only in a bit that the padding discards.
+            digits = string.ascii_uppercase + string.ascii_lowercase + string.digits + "+/"
+            replacements.append(match[1] + digits[digits.index(match[2]) + 1] + match[3])
+    elif isinstance(value, list):
+        replacements += [value[1:], value[:1] * 32, value[:1] * 33]
+    elif isinstance(value, dict):
+        replacements.append({**value, "__proto__": {}})
+        replacements += [{key: value[key] for key in value if key != name} for name in value]
+    for index, replacement in enumerate(replacements):
+        if repr(replacement) != repr(value):
+            yield f"{path} #{index} {replacement!r:.60}", replacement
+    if isinstance(value, dict | list):
+        for key in value if isinstance(value, dict) else range(min(len(value), 1)):
+            for description, member in iterate_mutations(value[key], f"{path}/{key}"):
+                mutated = copy.copy(value)
+                mutated[key] = member
+                yield description, mutated
+
+
+def test_reply_vectors_fail_at_the_expected_step(tmp_path):
+    cases = read_vectors("cases.jsonl")
+    inputs = {
+        case["name"]: build_answer_inputs(apply_merge_patch(BASE, case["patch"])) for case in cases
+    }
+    reports = create_reports(inputs, tmp_path)
+    assert {name: get_failed_step(report) for name, report in reports.items()} == {
+        case["name"]: case["failed_step"] for case in cases
+    }
+
+
+def test_bundle_vectors_fail_at_the_expected_step(tmp_path):
+    cases = BUNDLE_VECTORS["cases"]
+    inputs = {
+        case["name"]: build_bundle_inputs(
+            jsonpatch.apply_patch(BUNDLE, case["patch"]), case["genesis"]
+        )
+        for case in cases
+    }
+    reports = create_reports(inputs, tmp_path)
+    assert {name: get_failed_step(report) for name, report in reports.items()} == {
+        case["name"]: case["failed_step"] for case in cases
+    }
+    assert reports["unchanged"]["reviewId"] == BUNDLE_VECTORS["review_id"]
+
+
+def test_quorum_and_signature_vectors_pass():
+    output = run_node_command("node", "--test", "--test-reporter=tap", "tests/primitives.test.js")
+    assert re.search(r"^# pass [1-9]", output, re.MULTILINE)
+
+
+def test_mutated_replies_fail_at_the_same_step_as_in_python(tmp_path):
+    replies = dict(iterate_mutations(BASE["reply"]))
+    inputs = build_answer_inputs(BASE) | {"evidence": "\n".join(map(json.dumps, replies.values()))}
+    rows = create_reports({"mutated": inputs}, tmp_path)["mutated"]["rows"]
+    assert dict(zip(replies, map(get_failed_step, rows), strict=True)) == {
+        name: find_python_failed_step(BASE | {"reply": reply}) for name, reply in replies.items()
+    }
+
+
+def test_mutated_genesis_files_fail_at_the_same_step_as_in_python(tmp_path):
+    documents = {
+        name: BASE | {"genesis": genesis} for name, genesis in iterate_mutations(BASE["genesis"])
+    }
+    inputs = {name: build_answer_inputs(document) for name, document in documents.items()}
+    reports = create_reports(inputs, tmp_path)
+    assert {name: get_failed_step(report) for name, report in reports.items()} == {
+        name: find_python_failed_step(document) for name, document in documents.items()
+    }
+
+
+def test_layout_of_an_answer_file_does_not_change_its_rows(tmp_path):
+    line = json.dumps(BASE["reply"])
+    contents = {
+        "lines": f"{line}\n{line}",
+        "windows": f"\ufeff\r\n{line}\r\n \r\n{line}\r\n\r\n",
+        "array": json.dumps([BASE["reply"]] * 2, indent=2, sort_keys=True, ensure_ascii=False),
+        "truncated": f"{line}\n{line[:100]}",
+    }
+    inputs = {
+        name: build_answer_inputs(BASE) | {"evidence": text} for name, text in contents.items()
+    }
+    reports = create_reports(inputs, tmp_path)
+    assert [row["status"] for row in reports["lines"]["rows"]] == ["certified"] * 2
+    assert reports["lines"] == reports["windows"] == reports["array"]
+    assert list(map(get_failed_step, reports["truncated"]["rows"])) == [None, "format"]
+
+
+@pytest.mark.parametrize(
+    "content",
+    ["", "[]", "null", b"{\xff}", "[" * 100_000 + "]" * 100_000, "{}\n" * 20_001],
+    ids=["empty", "no replies", "null", "not UTF-8", "deeply nested", "too many replies"],
+)
+def test_malformed_evidence_fails_the_format_step_once(content, tmp_path):
+    inputs = build_answer_inputs(BASE) | {"evidence": content}
+    report = create_reports({"malformed": inputs}, tmp_path)["malformed"]
+    assert get_failed_step(report) == "format"
+    assert len(report.get("rows", [])) <= 1
+
+
+def test_original_document_must_have_the_bundle_hash(tmp_path):
+    original = (BUNDLE_DIRECTORY / "contract.txt").read_bytes()
+    contents = {"original": original, "edited": original + b"\n", "empty": b""}
+    inputs = {
+        name: build_bundle_inputs(BUNDLE) | {"document": data} for name, data in contents.items()
+    }
+    reports = create_reports(inputs, tmp_path)
+    assert list(map(get_failed_step, reports.values())) == [None, "document", "document"]

@@ -1,0 +1,93 @@
+// Reading the user's files.
+
+import { MAX_REPLY_COUNT } from "./protocol/bundle.js";
+import { checkStep } from "./protocol/errors.js";
+import { parseJson } from "./protocol/parsers.js";
+import { parseEpochRecord, parseGenesis } from "./protocol/records.js";
+
+const MAX_INPUT_SIZE_BYTES = 256 * 2 ** 20;
+
+/** The files of the input `inputName` are unreadable, too large or of the wrong type. */
+export class InputError extends Error {
+  constructor(inputName, message) {
+    super(message);
+    this.inputName = inputName;
+  }
+}
+
+async function readFiles(inputName, files, parseBytes) {
+  const size = files.reduce((sum, file) => sum + file.size, 0);
+  if (size > MAX_INPUT_SIZE_BYTES) {
+    throw new InputError(inputName, `${size} bytes exceed the limit of ${MAX_INPUT_SIZE_BYTES}`);
+  }
+  const results = [];
+  for (const file of files) {
+    try {
+      results.push(parseBytes(new Uint8Array(await file.arrayBuffer())));
+    } catch (error) {
+      throw new InputError(inputName, `${file.name}: ${error.message}`);
+    }
+  }
+  return results;
+}
+
+/** Decode UTF-8 and drop a leading byte order mark. */
+function decodeText(bytes) {
+  return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+}
+
+function* iterateNonBlankLines(text) {
+  for (const [line] of text.matchAll(/[^ \t\r\n][^\n]*/g)) yield line;
+}
+
+export async function readGenesis(files) {
+  const [genesis] = await readFiles("genesis", files, (bytes) =>
+    parseGenesis(parseJson(decodeText(bytes)), "genesis"),
+  );
+  return genesis;
+}
+
+export async function readEpochRecords(files) {
+  const recordsByFile = await readFiles("epochs", files, (bytes) =>
+    Array.from(iterateNonBlankLines(decodeText(bytes)), (line, index) =>
+      parseEpochRecord(parseJson(line), `records[${index}]`),
+    ),
+  );
+  return recordsByFile.flat();
+}
+
+export async function readDocument(files) {
+  const [documentBytes = null] = await readFiles("document", files, (bytes) => bytes);
+  return documentBytes;
+}
+
+/**
+ * Return `{bundleJson}` or `{replyLoaders}`. A loader returns one reply's JSON value or throws, so
+ * that a malformed line fails alone.
+ */
+export async function readEvidence(files) {
+  const [evidence] = await readFiles("evidence", files, (bytes) => {
+    const text = decodeText(bytes);
+    // Within one JSON value, "}" is never followed by "{", and a string has no line feed.
+    if (/\}[ \t\r]*\n[ \t\r\n]*\{/.test(text))
+      return createReplyLoaders(iterateNonBlankLines(text), parseJson);
+    const json = parseJson(text);
+    if (json?.format !== undefined || json?.replies !== undefined) return { bundleJson: json };
+    return createReplyLoaders(Array.isArray(json) ? json : [json], (value) => value);
+  });
+  return evidence;
+}
+
+function createReplyLoaders(sources, loadJson) {
+  const replyLoaders = [];
+  for (const source of sources) {
+    checkStep(
+      "format",
+      replyLoaders.length < MAX_REPLY_COUNT,
+      `more than ${MAX_REPLY_COUNT} replies: use the command venire verify`,
+    );
+    replyLoaders.push(() => loadJson(source));
+  }
+  checkStep("format", replyLoaders.length > 0, "the file has no replies");
+  return { replyLoaders };
+}

@@ -1,0 +1,23 @@
+// Strings enter the page only as text nodes. The Content Security Policy disables HTML sinks.
+
+export function createElement(tagName, properties, ...children) {
+  const element = Object.assign(document.createElement(tagName), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createParagraph(text, className = "") {
+  return createElement("p", { className }, text);
+}
+
+export function createDefinitionList(valuesByTerm) {
+  const children = Object.entries(valuesByTerm).flatMap(([term, value]) => [
+    createElement("dt", {}, term),
+    createElement("dd", {}, value),
+  ]);
+  return createElement("dl", {}, ...children);
+}
+
+export function formatCount(count, singular, plural = `${singular}s`) {
+  return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
+}

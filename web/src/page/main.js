@@ -1,0 +1,75 @@
+// Connects the file inputs to the worker. The build defines WORKER_SOURCE.
+
+import { createElement, createParagraph } from "./dom.js";
+import { renderReport, renderVerdict } from "./verdict.js";
+
+// A worker from a blob URL inherits the page's Content Security Policy.
+const workerUrl = trustWorkerUrl(
+  URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" })),
+);
+const form = document.querySelector("form");
+const fileInputs = [...form.querySelectorAll("input")];
+const result = document.querySelector("#result");
+let worker = null;
+
+function trustWorkerUrl(url) {
+  const policy = window.trustedTypes?.createPolicy("worker", { createScriptURL: () => url });
+  return policy?.createScriptURL(url) ?? url;
+}
+
+function stopVerification(...children) {
+  worker?.terminate();
+  worker = null;
+  result.replaceChildren(...children);
+}
+
+function showError(heading, message) {
+  stopVerification(
+    renderVerdict("incomplete", `Not verified: ${heading}`, createParagraph(message)),
+  );
+}
+
+function showProgress({ completedCount, totalCount }) {
+  result.replaceChildren(
+    createParagraph(`Checking ${completedCount + 1} of ${totalCount}…`),
+    createElement("progress", { max: totalCount, value: completedCount }),
+  );
+}
+
+function startVerification() {
+  const inputs = Object.fromEntries(fileInputs.map(({ name, files }) => [name, [...files]]));
+  if (inputs.genesis.length === 0 || inputs.evidence.length === 0) {
+    stopVerification(createParagraph("The check starts once boxes 1 and 2 have a file.", "note"));
+    return;
+  }
+  stopVerification(createParagraph("Reading the files…"), createElement("progress", {}));
+  worker = new Worker(workerUrl);
+  worker.onmessage = ({ target, data: { progress, report } }) => {
+    if (target !== worker) return;
+    if (progress) showProgress(progress);
+    else stopVerification(...renderReport(report));
+  };
+  worker.onerror = ({ message }) =>
+    showError("the check could not finish", message ?? "The browser did not start the worker.");
+  worker.postMessage(inputs);
+}
+
+function handleDrop(event) {
+  // By default, the browser would replace the page with the dropped file.
+  event.preventDefault();
+  const input = event.target.closest("label")?.control;
+  const { files } = event.dataTransfer;
+  if (files.length === 0) return;
+  if (!input || (files.length > 1 && !input.multiple)) {
+    showError("nothing was added", "Drop each file on its own numbered box.");
+    return;
+  }
+  input.files = files;
+  startVerification();
+}
+
+form.addEventListener("change", startVerification);
+form.addEventListener("reset", () => stopVerification());
+document.addEventListener("dragover", (event) => event.preventDefault());
+document.addEventListener("drop", handleDrop);
+startVerification();

@@ -1,0 +1,169 @@
+// States what a report proves, and what it does not.
+
+import { createDefinitionList, createElement, createParagraph, formatCount } from "./dom.js";
+import { BUNDLE_EXPLANATIONS, INPUT_EXPLANATIONS, REPLY_EXPLANATIONS } from "./explanations.js";
+import { renderRows, renderTechnicalCause } from "./rows.js";
+
+const COMMON_LIMITATIONS = [
+  "That a result is legally accurate. A certificate proves only that the model gave it.",
+  "That the genesis file is the right one. A forger can run a network too, so get that file " +
+    "from the operator, or confirm the network ID with them.",
+];
+
+const RENDERERS = {
+  unreadable: renderUnreadableInput,
+  invalidBundle: renderInvalidBundle,
+  bundle: renderBundle,
+  epochsRequired: renderEpochsRequest,
+  answers: renderAnswers,
+};
+
+export function renderReport(report) {
+  return RENDERERS[report.type](report);
+}
+
+export function renderVerdict(state, heading, ...children) {
+  return createElement(
+    "section",
+    { className: `verdict ${state}`, role: "alert" },
+    createElement("h2", {}, heading),
+    ...children,
+  );
+}
+
+function renderLimitations(limitations) {
+  return createElement(
+    "section",
+    {},
+    createElement("h3", {}, "What this does not prove"),
+    createElement("ul", {}, ...limitations.map((text) => createElement("li", {}, text))),
+  );
+}
+
+function renderUnreadableInput({ inputName, failure }) {
+  return [
+    renderVerdict(
+      "incomplete",
+      "Not verified: a file cannot be read",
+      createParagraph(INPUT_EXPLANATIONS[inputName]),
+      renderTechnicalCause(failure),
+    ),
+  ];
+}
+
+function renderEpochsRequest({ firstEpoch }) {
+  return [
+    renderVerdict(
+      "incomplete",
+      "Not verified yet: add the epoch files",
+      createParagraph(
+        "An answer does not include the list of volunteers. Put the files from the epochs directory of " +
+          `the exported log in box 4, including the one numbered ${firstEpoch}.`,
+      ),
+    ),
+  ];
+}
+
+function renderInvalidBundle({ failure }) {
+  const { step, replyStep, clauseIndex } = failure;
+  const location =
+    clauseIndex === undefined ? "" : `The check stopped at clause ${clauseIndex + 1}. `;
+  const explanation = replyStep ? REPLY_EXPLANATIONS[replyStep] : BUNDLE_EXPLANATIONS[step];
+  const heading =
+    step === "document"
+      ? "Not verified: this is a different document"
+      : "Not verified: do not rely on this bundle";
+  return [
+    renderVerdict(
+      "invalid",
+      heading,
+      createParagraph(location + explanation),
+      renderTechnicalCause(failure),
+    ),
+  ];
+}
+
+function renderBundle({ rows, reviewId, documentName, documentHash, networkId, hasDocument }) {
+  return [
+    renderVerdict(
+      "valid",
+      `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
+      createParagraph(
+        "The account below submitted exactly these clauses, in this order, and the network's " +
+          "model gave these results. None has been edited, added, removed or moved since.",
+      ),
+      createParagraph(
+        hasDocument
+          ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording."
+          : "No original document was given. Put it in box 3 to compare its fingerprint.",
+      ),
+    ),
+    createDefinitionList({
+      Document: documentName,
+      "Fingerprint (SHA-256)": documentHash,
+      "Review ID": reviewId,
+      "Account (tenant)": rows[0].tenantId,
+      "Network ID": networkId,
+    }),
+    renderLimitations([
+      ...COMMON_LIMITATIONS,
+      "That the clauses are the document's wording: the submitter chose them, and the network " +
+        "never saw the file. Read them below, or have them compared by venire verify --document.",
+      "That an HTML report or CSV sent with the bundle is unedited. Compare its review ID, " +
+        "clauses and categories with this page.",
+    ]),
+    renderRows("Clauses", rows),
+  ];
+}
+
+function renderAnswers({ rows, networkId, hasDocument }) {
+  const failedRows = rows.filter((row) => row.failure);
+  const validRows = rows.filter((row) => !row.failure);
+  const verdict =
+    failedRows.length > 0
+      ? renderVerdict(
+          "invalid",
+          `Not verified: ${failedRows.length} of ${formatCount(rows.length, "reply", "replies")} failed`,
+          createParagraph(
+            "Do not rely on a reply marked “not verified”. These are listed first, each with its cause.",
+          ),
+        )
+      : renderValidAnswersVerdict(rows);
+  if (hasDocument)
+    verdict.append(
+      createParagraph("The file in box 3 was not checked: only a bundle names a document."),
+    );
+  return [
+    verdict,
+    createDefinitionList({ "Network ID": networkId }),
+    ...(validRows.length > 0 ? [renderLimitations(COMMON_LIMITATIONS)] : []),
+    renderRows("Replies", [...failedRows, ...validRows]),
+  ];
+}
+
+function renderValidAnswersVerdict(rows) {
+  const outcomes = [
+    {
+      status: "certified",
+      noun: "certified answer",
+      meaning:
+        "A certified answer means that the network's model gave this result for exactly this text, and that randomly drawn volunteers confirmed it.",
+    },
+    {
+      status: "refused",
+      noun: "refusal",
+      meaning: "A refusal means that the network received the request and gave no answer to it.",
+    },
+  ]
+    .map((outcome) => ({
+      ...outcome,
+      count: rows.filter((row) => row.status === outcome.status).length,
+    }))
+    .filter(({ count }) => count > 0);
+  const counts = outcomes.map(({ count, noun }) => formatCount(count, noun)).join(" and ");
+  return renderVerdict(
+    "valid",
+    `Verified: ${counts}`,
+    ...outcomes.map(({ meaning }) => createParagraph(meaning)),
+  );
+}

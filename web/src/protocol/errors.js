@@ -1,0 +1,12 @@
+/** Invalid input. `step` is the name of the failed step in docs/protocol.md or docs/bundle.md. */
+export class VerificationError extends Error {
+  constructor(step, message, { cause, clauseIndex } = {}) {
+    super(message, { cause });
+    this.step = step;
+    this.clauseIndex = clauseIndex;
+  }
+}
+
+export function checkStep(step, isSatisfied, message, options) {
+  if (!isSatisfied) throw new VerificationError(step, message, options);
+}

@@ -1,0 +1,100 @@
+// Strict parsers for the protocol's JSON types. A parser takes a JSON value and its path, and
+// returns the parsed value or fails the step `format`.
+
+import { VerificationError, checkStep } from "./errors.js";
+
+const STRING_OR_FRACTION_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|(\d[.eE])/g;
+const BASE64_PATTERN = /^[A-Za-z0-9+/]*={0,2}$/;
+const NAME_PATTERN = /^[a-z0-9][a-z0-9-]{0,62}$/;
+
+function rejectValue(path, expected) {
+  throw new VerificationError("format", `${path} must be ${expected}`);
+}
+
+export function parseJson(text) {
+  let value;
+  try {
+    value = JSON.parse(text);
+  } catch (error) {
+    throw new VerificationError("format", `invalid JSON: ${error.message}`);
+  }
+  // JSON.parse rounds 1.00000000000000000001 to an integer, so the check needs the source text.
+  for (const match of text.matchAll(STRING_OR_FRACTION_PATTERN)) {
+    if (match[1]) rejectValue(`the number at offset ${match.index}`, "an integer");
+  }
+  return value;
+}
+
+export function createIntegerParser(minimum, maximum) {
+  return (value, path) =>
+    Number.isInteger(value) && minimum <= value && value <= maximum
+      ? value
+      : rejectValue(path, `an integer from ${minimum} to ${maximum}`);
+}
+
+export function createEnumParser(...members) {
+  return (value, path) =>
+    members.includes(value) ? value : rejectValue(path, members.join(" or "));
+}
+
+export function parseString(value, path) {
+  return typeof value === "string" && value.isWellFormed()
+    ? value
+    : rejectValue(path, "a string without unpaired surrogates");
+}
+
+export function parseName(value, path) {
+  return NAME_PATTERN.test(parseString(value, path))
+    ? value
+    : rejectValue(path, `a string that matches ${NAME_PATTERN}`);
+}
+
+export function createBytesParser(minSize, maxSize = minSize) {
+  return (value, path) => {
+    if (typeof value !== "string" || value.length % 4 !== 0 || !BASE64_PATTERN.test(value)) {
+      rejectValue(path, "base64 with padding");
+    }
+    const characters = atob(value);
+    checkLength(characters, path, minSize, maxSize);
+    return new Uint8Array(characters.length).map((_, index) => characters.charCodeAt(index));
+  };
+}
+
+export function createArrayParser(parseMember, minLength = 0, maxLength = Infinity) {
+  return (value, path) => {
+    if (!Array.isArray(value)) rejectValue(path, "an array");
+    checkLength(value, path, minLength, maxLength);
+    return value.map((member, index) => parseMember(member, `${path}[${index}]`));
+  };
+}
+
+function checkLength({ length }, path, minLength, maxLength) {
+  if (length < minLength) rejectValue(path, `of length at least ${minLength}, not ${length}`);
+  if (length > maxLength) rejectValue(path, `of length at most ${maxLength}, not ${length}`);
+}
+
+export function createNullableParser(parse) {
+  return (value, path) => (value === null ? null : parse(value, path));
+}
+
+/** The parsed record has the key order of `fieldParsers`. Only fields in `defaults` may be missing. */
+export function createRecordParser(fieldParsers, defaults = {}) {
+  return (value, path) => {
+    if (typeof value !== "object" || value === null || Array.isArray(value)) {
+      rejectValue(path, "an object");
+    }
+    const members = { ...defaults, ...value };
+    const record = {};
+    for (const [name, parse] of Object.entries(fieldParsers)) {
+      checkStep("format", Object.hasOwn(members, name), `${path}.${name} is missing`);
+      record[name] = parse(members[name], `${path}.${name}`);
+    }
+    const unknownName = Object.keys(value).find((name) => !Object.hasOwn(fieldParsers, name));
+    checkStep(
+      "format",
+      unknownName === undefined,
+      `${path} has the unknown field "${unknownName?.slice(0, 40)}"`,
+    );
+    return record;
+  };
+}
