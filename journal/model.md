@@ -7,7 +7,7 @@ training clauses. Every choice was made by five-fold cross-validation on the tra
 contract. That is the harder test: TF-IDF with logistic regression scores 86.5% on it and 90.7% on
 validation. Seeds alone move a result by about 0.25 points.
 
-Validation accuracy was computed twice for this work: 90.44% for the second weights and 90.97% for the
+Two models were scored on validation for this work: 90.44% for the second weights and 90.97% for the
 third, which were selected before it was computed. The review threshold ([review.md](review.md)) was
 also measured on that set, with no effect on training.
 
