@@ -114,7 +114,11 @@ class Membership:
             or keys != set(previous.roster)
         ):
             counters.reference_size = reference_size
-            self.epoch = Epoch(previous.number + 1, keys, policy)
+            # Keys that are already in order sort in linear time.
+            kept_keys = [key for key in previous.roster if key in keys]
+            self.epoch = Epoch(
+                previous.number + 1, [*kept_keys, *keys.difference(kept_keys)], policy
+            )
             self._tables.epochs[self.epoch.number] = self.epoch.build_record(previous)
 
     def _lift_bans(self) -> None:

@@ -89,6 +89,11 @@ class Batch:
     def is_drawn(self) -> bool:
         return bool(self._attempt and self._attempt.checks)
 
+    def measure_vote_time_ms(self) -> float | None:
+        checks = self._attempt.checks if self._attempt else ()
+        times_ms = [check.median_time_ms for check in checks if check.median_time_ms is not None]
+        return sum(times_ms) / len(times_ms) if times_ms else None
+
     def retry_asks(self) -> bool:
         """Ask nodes that have become available. Return whether every committee has enough."""
         if self._attempt is None:

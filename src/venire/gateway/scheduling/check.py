@@ -25,6 +25,9 @@ _TIMEOUT_MARGIN_MS: Final = 10.0
 # If half of a committee is silent, the timeout comes from earlier committees instead.
 _FALLBACK_FACTOR: Final = 4.0
 _FALLBACK_MARGIN_MS: Final = 150.0
+# A failed member needs a replacement, and its skip raises the quorum by one or two.
+_ASKS_PER_FAILURE: Final = 2.5
+_EXTENSION_PROBABILITY: Final = 0.05
 
 
 class CheckListener(Protocol):
@@ -64,7 +67,7 @@ class SegmentCheck(Inquiry):
         self._expected: set[NodeRecord] = set()
         self._spare_count = 0
         self._failure_count = 0
-        self._median_time_ms: float | None = None
+        self.median_time_ms: float | None = None
         self._is_verifying = False
         self.is_exhausted = False
         self.quorum_ranks: Sequence[int] = ()
@@ -107,15 +110,20 @@ class SegmentCheck(Inquiry):
             self._context.absence_rate.add_sample(absent_count / len(self._expected))
 
     def _choose_spare_count(self) -> int:
-        """Return about the 99th percentile of the number of unexpected failures."""
-        config = self._context.config
-        rate = max(
-            self._context.absence_rate.value, self._failure_count / (len(self._expected) + 1) / 2
-        )
+        """Return how many of the members about to be asked may fail without another extension."""
+        config, rate = self._context.config, self._context.absence_rate.value
         mean = rate * self._rule.compute_quorum_size(0)
-        spare_count = math.ceil(mean + 2.3 * math.sqrt(mean))
-        limit = config.max_spare_count + self._failure_count
-        return max(min(spare_count, limit), config.min_spare_count)
+        if self._expected:
+            ask_count = _ASKS_PER_FAILURE * max(-self._spare_count, 1)
+            mean = max(rate, self._failure_count / len(self._expected)) * ask_count
+        # The quantile of a Poisson distribution.
+        spare_count, term = 0, math.exp(-mean)
+        tail = 1 - term
+        while tail > _EXTENSION_PROBABILITY and spare_count < config.max_spare_count:
+            spare_count += 1
+            term *= mean / spare_count
+            tail -= term
+        return max(spare_count, config.min_spare_count)
 
     def _iterate_members(self) -> Iterator[NodeRecord]:
         yield from self._ranks
@@ -128,18 +136,18 @@ class SegmentCheck(Inquiry):
         return (reply.output_root, reply.signature) if isinstance(reply, Vote) else None
 
     def _handle_output(self, node: NodeRecord, output_root: bytes | None) -> None:
-        if self._median_time_ms is None and 2 * len(self._reply_counts) > len(self._expected):
-            self._median_time_ms = self._context.now_ms - self.asked[node]
-            self._context.vote_time_ms.add_sample(self._median_time_ms)
+        if self.median_time_ms is None and 2 * len(self._reply_counts) > len(self._expected):
+            self.median_time_ms = self._context.now_ms - self.asked[node]
+            self._context.vote_time_ms.add_sample(self.median_time_ms)
         if output_root is not None:
             self._examine_votes(output_root)
         if output_root != self._claimed_root:
             self._handle_failures()
 
     def _compute_timeout_ms(self) -> float:
-        if self._median_time_ms is None:
+        if self.median_time_ms is None:
             return _FALLBACK_FACTOR * self._context.vote_time_ms.value + _FALLBACK_MARGIN_MS
-        return _MEDIAN_FACTOR * self._median_time_ms + _TIMEOUT_MARGIN_MS
+        return _MEDIAN_FACTOR * self.median_time_ms + _TIMEOUT_MARGIN_MS
 
     def _handle_failures(self) -> None:
         votes = max(self.signatures.values(), key=len, default={})

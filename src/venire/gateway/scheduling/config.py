@@ -11,11 +11,11 @@ class SchedulingConfig(Struct, frozen=True, kw_only=True):
     # For all gateways together. A batch costs about 230 signatures and node wake-ups whatever
     # its size, so a higher rate trades CPU for a shorter wait in the queue.
     batches_per_second: Annotated[float, Meta(gt=0)] = 45.0
-    max_batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)] = 64
+    max_batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)] = 128
     # With this many batches in flight only full ones start, so batches grow when nodes slow down.
     max_partial_batch_count: Annotated[int, Meta(ge=1)] = 3
-    # Requests in flight at one gateway. The working limit shrinks while batches are slow.
-    max_window_size: Annotated[int, Meta(ge=16)] = 768
+    # Requests in flight per lane. The working limit shrinks while tasks queue at the nodes.
+    max_window_size: Annotated[int, Meta(ge=16)] = 512
     # Workers that must agree on a segment before its commit.
     worker_count: Annotated[int, Meta(ge=1, le=3)] = 2
     # Bounds on the unexpected failures that a committee's first prefix tolerates.

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from itertools import takewhile
 from typing import Final
 
 from msgspec.structs import replace
@@ -15,6 +16,10 @@ from venire.protocol.messages import Task, TaskReply
 TASK_TTL_MS: Final = 3_000
 # Replies count, as votes or as proofs, for this long after the last one could have been sent.
 _REPLY_GRACE_MS: Final = 1_000
+# Others are asked as soon as a node is late, but only a much longer delay counts against it. On
+# a busy machine honest nodes are often late, and avoiding them all would enlarge every quorum.
+_OVERDUE_FACTOR: Final = 2.5
+_OVERDUE_MARGIN_MS: Final = 25
 # A node that is merely farther away than most is not relied on, but neither is it suspended.
 _TOLERATED_DELAY_MS: Final = 500
 
@@ -26,9 +31,10 @@ class Inquiry(ABC):
         context.next_task_id += 1
         self.input_root = input_root
         self.start_time_ms = self.expiry_ms = context.now_ms
-        # When each node was asked, and the subset that has neither replied nor become overdue.
+        # When each node was asked, and the same for those that are silent but not yet overdue.
         self.asked: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
+        self._late: dict[NodeRecord, float] = {}
         self._reply_counts: dict[NodeRecord, int] = {}
         # Unverified signatures, by output root.
         self.signatures: dict[bytes, dict[NodeRecord, bytes]] = {}
@@ -66,7 +72,7 @@ class Inquiry(ABC):
         if node not in self.asked or reply_count >= 2:
             return
         self._reply_counts[node] = reply_count + 1
-        is_timely = self._awaited.pop(node, None) is not None
+        is_timely = self._awaited.pop(node, self._late.pop(node, None)) is not None
         result = self._read_reply(reply)
         if result is None:
             if is_timely:
@@ -88,9 +94,19 @@ class Inquiry(ABC):
 
     def handle_timer(self) -> bool:
         """Return whether any node is still awaited."""
-        if self._mark_overdue_nodes(self._compute_timeout_ms()):
+        now_ms, timeout_ms = self._context.now_ms, self._compute_timeout_ms()
+        if self._awaited and (late := _take_expired(self._awaited, now_ms - timeout_ms)):
+            self._late.update(late)
             self._handle_failures()
-        return bool(self._awaited)
+        if self._late:
+            cutoff_ms = now_ms - _OVERDUE_FACTOR * timeout_ms - _OVERDUE_MARGIN_MS
+            for node, ask_time_ms in _take_expired(self._late, cutoff_ms).items():
+                # A task that was lost with an earlier connection gets no reply to clear the flag.
+                if node.connect_time_ms <= ask_time_ms:
+                    node.record_failure(now_ms)
+                    node.is_overdue = True
+                    node.probe_time_ms = now_ms + TASK_TTL_MS
+        return bool(self._awaited or self._late)
 
     def _ask_nodes(self, nodes: list[NodeRecord]) -> None:
         if not nodes:
@@ -105,18 +121,12 @@ class Inquiry(ABC):
         task = replace(self.task, sent_ms=context.now_ms)
         context.effects.append(SendTask(task, [node.public_key for node in nodes]))
 
-    def _mark_overdue_nodes(self, timeout_ms: float) -> int:
-        """Stop waiting for nodes that were asked over `timeout_ms` ago, and return their number."""
-        now_ms, overdue_count = self._context.now_ms, 0
-        while self._awaited:
-            node, ask_time_ms = next(iter(self._awaited.items()))
-            if now_ms - ask_time_ms <= timeout_ms:
-                break
-            del self._awaited[node]
-            # A task that was lost with an earlier connection gets no reply to clear the flag.
-            if node.connect_time_ms <= ask_time_ms:
-                node.record_failure(now_ms)
-                node.is_overdue = True
-                node.probe_time_ms = now_ms + TASK_TTL_MS
-            overdue_count += 1
-        return overdue_count
+
+def _take_expired(
+    ask_times_ms: dict[NodeRecord, float], cutoff_ms: float
+) -> dict[NodeRecord, float]:
+    """Remove and return the nodes asked before `cutoff_ms`. `ask_times_ms` is in time order."""
+    expired = dict(takewhile(lambda item: item[1] < cutoff_ms, ask_times_ms.items()))
+    for node in expired:
+        del ask_times_ms[node]
+    return expired

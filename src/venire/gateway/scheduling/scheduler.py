@@ -7,6 +7,7 @@ result of `take_effects`.
 from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import Any, Final
 
@@ -17,6 +18,7 @@ from venire.gateway.scheduling.effects import Effect, FlushAccepts, RunJob
 from venire.gateway.scheduling.nodes import NodePool
 from venire.gateway.scheduling.queue import Request, RequestQueue
 from venire.gateway.scheduling.sanctions import Sanctions
+from venire.gateway.scheduling.window import Window
 from venire.gateway.vault import Vault
 from venire.ledger.ledger import CompletedRound
 from venire.protocol.entries import Ban, Commit, Entry, Evict, LoggedEntry, Settle
@@ -29,10 +31,6 @@ from venire.protocol.messages import TaskReply
 BATCH_TIMEOUT_MS: Final = 5_000
 _EXHAUSTED_TIMEOUT_MS: Final = 2_000
 _RETRY_INTERVAL_MS: Final = 100
-# The window halves after a batch slower than this, and otherwise grows by the batch's size.
-_SLOW_BATCH_MS: Final = 2_000
-_MIN_WINDOW_SIZE: Final = 16
-_INITIAL_WINDOW_SIZE: Final = 128
 # Without a settlement for this long, other gateways take over the pending requests.
 _STALL_TIMEOUT_MS: Final = 3_000
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
@@ -44,7 +42,7 @@ _TENANT_RESERVE_SIZE: Final = 128
 class _Lane:
     """Interactive and bulk requests have separate queues and batches, so neither waits."""
 
-    window_share: float
+    window: Window
     # Requests are shed while the queue is this long, or its head has waited this long.
     max_queue_length: int
     max_queue_time_ms: float
@@ -77,14 +75,24 @@ class Scheduler:
         )
         self._context.nodes.set_roster(epoch.roster, now_ms)
         self._sanctions = Sanctions(self._context)
+        create_window = partial(
+            Window, batch_size=config.max_batch_size, max_size=config.max_window_size
+        )
         # Indexed by `Request.is_bulk`.
         self._lanes = (
-            _Lane(window_share=1.0, max_queue_length=1024, max_queue_time_ms=500),
-            _Lane(window_share=0.25, max_queue_length=16_384, max_queue_time_ms=20_000),
+            _Lane(
+                window=create_window(max_queueing_ms=40),
+                max_queue_length=1024,
+                max_queue_time_ms=1_500,
+            ),
+            _Lane(
+                window=create_window(max_queueing_ms=5),
+                max_queue_length=16_384,
+                max_queue_time_ms=20_000,
+            ),
         )
         self.requests: dict[bytes, Request] = {}
         self._tenant_request_counts: Counter[bytes] = Counter()
-        self._window_size = min(_INITIAL_WINDOW_SIZE, config.max_window_size)
         self._progress_time_ms = self._retry_time_ms = self._resume_time_ms = now_ms
 
     def take_effects(self) -> list[Effect]:
@@ -101,7 +109,7 @@ class Scheduler:
     def has_capacity(self, tenant_id: bytes, *, is_bulk: bool, now_ms: float) -> bool:
         lane = self._lanes[is_bulk]
         head = lane.queue.peek()
-        if head is None:
+        if head is None or len(lane.queue) < self._context.config.max_batch_size:
             return True
         fill = max(
             len(lane.queue) / lane.max_queue_length, lane.queue.size_bytes / _MAX_QUEUE_SIZE_BYTES
@@ -228,17 +236,17 @@ class Scheduler:
         self._close_batch(batch)
 
     def _close_batch(self, batch: Batch) -> None:
-        batch.abandon()
         lane = self._lanes[batch.requests[0].is_bulk]
+        lane.window.record_batch(
+            weight=batch.weight,
+            duration_ms=self._context.now_ms - batch.start_time_ms,
+            vote_time_ms=batch.measure_vote_time_ms(),
+        )
+        batch.abandon()
         lane.batches.remove(batch)
         for request in batch.requests:
             if request.is_active:
                 lane.queue.push(request)
-        if self._context.now_ms - batch.start_time_ms > _SLOW_BATCH_MS:
-            self._window_size = max(self._window_size // 2, _MIN_WINDOW_SIZE)
-        else:
-            max_size = self._context.config.max_window_size
-            self._window_size = min(self._window_size + batch.weight, max_size)
 
     def _start_batches(self) -> None:
         context = self._context
@@ -258,9 +266,8 @@ class Scheduler:
     def _choose_batch_size(self, lane: _Lane) -> int:
         """Return the size limit of a batch to start now, or 0 to keep waiting."""
         config = self._context.config
-        window_size = max(int(self._window_size * lane.window_share), _MIN_WINDOW_SIZE)
-        max_size = min(config.max_batch_size, window_size)
-        free_size = window_size - sum(batch.weight for batch in lane.batches)
+        max_size = min(config.max_batch_size, lane.window.size)
+        free_size = lane.window.size - sum(batch.weight for batch in lane.batches)
         if free_size < min(len(lane.queue), max_size):
             return 0
         gateway_count = len(self._context.epoch.policy.gateways)

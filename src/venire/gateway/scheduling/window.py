@@ -1,0 +1,40 @@
+"""Congestion control: the number of requests that one lane may have in flight."""
+
+from typing import Final
+
+# A batch slower than this is too large for the pool, whatever else is in flight.
+_SLOW_BATCH_MS: Final = 2_500
+_MIN_SIZE: Final = 8
+_DECREASE_FACTOR: Final = 0.85
+_BASE_TIME_WEIGHT: Final = 0.1
+
+
+class Window:
+    """Grows until tasks queue at the nodes, which shows as a rise in the median vote time.
+
+    Work beyond that point adds no throughput. It widens the spread of reply times, which makes
+    honest nodes look absent, and each skipped node enlarges a quorum.
+    """
+
+    def __init__(self, *, batch_size: int, max_size: int, max_queueing_ms: float) -> None:
+        self._batch_size = self.size = min(batch_size, max_size)
+        self._max_size = max_size
+        self._max_queueing_ms = max_queueing_ms
+        self._base_time_ms = float("inf")
+
+    def record_batch(self, *, weight: int, duration_ms: float, vote_time_ms: float | None) -> None:
+        """`vote_time_ms` is None if no committee of the batch had half of its replies."""
+        if duration_ms > _SLOW_BATCH_MS:
+            self.size = max(self.size // 2, min(_MIN_SIZE, self._batch_size))
+        elif vote_time_ms is not None:
+            self._base_time_ms = min(self._base_time_ms, vote_time_ms)
+            queueing_ms = vote_time_ms - self._base_time_ms
+            if self.size < self._batch_size:
+                self.size = min(2 * self.size, self._batch_size)
+            elif queueing_ms <= self._max_queueing_ms + self._base_time_ms:
+                self.size = min(self.size + max(weight // 2, 1), self._max_size)
+            elif self.size > self._batch_size:
+                self.size = max(int(self.size * _DECREASE_FACTOR), self._batch_size)
+            else:
+                # One batch alone is this slow, so the cause is distance or slow machines.
+                self._base_time_ms += queueing_ms * _BASE_TIME_WEIGHT
