@@ -41,6 +41,9 @@ class _Pool:
     async def run(self):
         await _wait_forever()
 
+    def is_responsive(self):
+        return True
+
     def submit(self, function, *arguments):
         def run_job():
             if not future.done():

@@ -24,11 +24,17 @@ class Gateway:
             raise ConfigError(f"{config.secret_path} must hold exactly {SECRET_SIZE_BYTES} bytes")
         vault = Vault(secret)
         self.config = config
-        self._relay_sockets = relay_sockets
         self._tasks = BackgroundTasks()
         self.follower = Follower(config, pools)
         self.dispatcher = Dispatcher(config.scheduling, self.follower, vault, self._tasks)
-        self.requests = RequestService(self.follower, self.dispatcher, vault, self._tasks)
+        self._relay_sockets = {RelayConnection(self.dispatcher): end for end in relay_sockets}
+        self.requests = RequestService(
+            self.follower,
+            self.dispatcher,
+            vault,
+            self._tasks,
+            [pools.beacon, pools.general, *self._relay_sockets],
+        )
 
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         await self.follower.run(
@@ -38,6 +44,6 @@ class Gateway:
             self.dispatcher.run(),
             self.dispatcher.registrar.run(),
             self.requests.run(),
-            *(RelayConnection(self.dispatcher).run(end) for end in self._relay_sockets),
+            *(relay.run(end) for relay, end in self._relay_sockets.items()),
             *coroutines,
         )

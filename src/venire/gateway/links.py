@@ -1,17 +1,24 @@
 """The gateway's end of its relays: which node is on which link, and delivery to them."""
 
+import math
 import socket
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Final, Protocol
 
 import msgspec
 
-from venire.gateway.relay import CloseLink, Deliver, RelayEvents
+from venire.gateway.relay import CloseLink, Deliver, Ping, RelayEvents
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
-from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES, ChildExitedError
+from venire.replica.processes import (
+    CHILD_RESPONSE_TIMEOUT_S,
+    MAX_CHILD_BUFFER_SIZE_BYTES,
+    ChildExitedError,
+)
 from venire.transport.messaging import MessageConnection, encode_message
+
+_PING_INTERVAL_S: Final = 0.2
 
 
 @dataclass(slots=True, eq=False)
@@ -54,16 +61,29 @@ class RelayConnection(MessageConnection[RelayEvents]):
         )
         self._listener = listener
         self._links: dict[int, Link] = {}
+        self._response_deadline_s = math.inf
 
     async def run(self, relay_socket: socket.socket) -> None:
         await self._loop.create_unix_connection(lambda: self, sock=relay_socket)
+        self._send_pings()
         try:
             await self.wait_closed()
         finally:
             self.abort()
         raise ChildExitedError("a relay process exited")
 
+    def is_responsive(self) -> bool:
+        return self._loop.time() < self._response_deadline_s
+
+    def _send_pings(self) -> None:
+        if self.is_open:
+            if self._response_deadline_s == math.inf:
+                self._response_deadline_s = self._loop.time() + CHILD_RESPONSE_TIMEOUT_S
+                self.send_message(Ping())
+            self._loop.call_later(_PING_INTERVAL_S, self._send_pings)
+
     def handle_message(self, message: RelayEvents) -> None:
+        self._response_deadline_s = math.inf
         events = []
         for link_id, node_message in message:
             if isinstance(node_message, messages.Hello):

@@ -48,7 +48,11 @@ class CloseLink(messages.Message, frozen=True):
     link_id: int
 
 
-RelayCommand: TypeAlias = Deliver | CloseLink
+class Ping(messages.Message, frozen=True):
+    """The relay answers with its events, even if it has none."""
+
+
+RelayCommand: TypeAlias = Deliver | CloseLink | Ping
 # A link ID with the node's message, or with None when the link has closed.
 RelayEvents: TypeAlias = list[tuple[int, NodeMessage | None]]
 
@@ -132,6 +136,9 @@ class Relay(MessageConnection[RelayCommand]):
         self._claim_size_bytes = 0
 
     def handle_message(self, message: RelayCommand) -> None:
+        if isinstance(message, Ping):
+            self._flush_events()
+            return
         if isinstance(message, CloseLink):
             if link := self.links.get(message.link_id):
                 link.close()

@@ -1,7 +1,7 @@
 """Admission of requests and linearizable reads of their state, independent of HTTP."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from venire.gateway.acceptor import Acceptor
 from venire.gateway.answers import AnswerReader, Input
 from venire.gateway.dispatcher import Dispatcher
 from venire.gateway.follower import Follower, read_clock_ms
+from venire.gateway.links import RelayConnection
 from venire.gateway.takeover import BULK_DEADLINE_MS, Takeover, build_request
 from venire.gateway.vault import Vault
 from venire.ledger.ledger import CompletedRound
@@ -18,6 +19,7 @@ from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.certificate import Reply
 from venire.protocol.requests import compute_request_key
 from venire.replica.messages import Status
+from venire.replica.processes import ProcessPool
 from venire.runtime import BackgroundTasks
 
 _PEER_CHECK_INTERVAL_S: Final = 0.05
@@ -36,8 +38,14 @@ class Query(NamedTuple):
 
 class RequestService:
     def __init__(
-        self, follower: Follower, dispatcher: Dispatcher, vault: Vault, tasks: BackgroundTasks
+        self,
+        follower: Follower,
+        dispatcher: Dispatcher,
+        vault: Vault,
+        tasks: BackgroundTasks,
+        children: Sequence[ProcessPool | RelayConnection],
     ) -> None:
+        self._children = children
         self._follower = follower
         self._ledger = follower.ledger
         self._dispatcher = dispatcher
@@ -127,6 +135,8 @@ class RequestService:
     def _find_serving_error(self) -> str | None:
         if not self._follower.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
+        if not all(child.is_responsive() for child in self._children):
+            return "a child process of the gateway is not responding"
         node_count = len(self._dispatcher.registrar.links)
         for name, status in self._serving_peers.items():
             if node_count < _MIN_NODE_SHARE * status.node_count:

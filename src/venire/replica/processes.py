@@ -21,6 +21,8 @@ _Job: TypeAlias = tuple[bytes, asyncio.Future[Any]]
 
 # Both ends of a child's socket are trusted, so this only turns a defect into an error.
 MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
+# A child that has not answered for this long is paused or stuck. A job takes at most about 50 ms.
+CHILD_RESPONSE_TIMEOUT_S: Final = 0.6
 
 
 class ChildExitedError(VenireError):
@@ -68,6 +70,16 @@ class _Child(FrameConnection):
         self._handle_idle = handle_idle
         self.future: asyncio.Future[Any] | None = None
         self.own_jobs: deque[_Job] = deque()
+        self._job_start_s = 0.0
+
+    def start_job(self, job: _Job) -> None:
+        frame, self.future = job
+        self._job_start_s = self._loop.time()
+        self.send_frame(frame)
+
+    def is_responsive(self) -> bool:
+        elapsed_s = self._loop.time() - self._job_start_s
+        return self.future is None or elapsed_s < CHILD_RESPONSE_TIMEOUT_S
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
         future, self.future = self.future, None
@@ -96,6 +108,9 @@ class ProcessPool:
         await asyncio.wait(closings, return_when=asyncio.FIRST_COMPLETED)
         raise ChildExitedError("a signature verification process exited")
 
+    def is_responsive(self) -> bool:
+        return all(child.is_responsive() for child in self._children)
+
     def submit(self, function: Callable[..., Result], *arguments: Any) -> asyncio.Future[Result]:
         return self._enqueue_job(self._jobs, function, arguments)
 
@@ -115,5 +130,4 @@ class ProcessPool:
     def _dispatch_jobs(self) -> None:
         for child in self._children:
             if child.future is None and (jobs := self._jobs or child.own_jobs):
-                frame, child.future = jobs.popleft()
-                child.send_frame(frame)
+                child.start_job(jobs.popleft())
