@@ -23,7 +23,8 @@ SCENARIOS: Final = {
     "mass-failure": Requirements(strategy=None, has_fault_mix=False),
     "mass-withholding": Requirements(strategy="withhold", has_fault_mix=False),
     "gateway-steps": Requirements(reserves_gateway=True),
-    "no-quorum": Requirements(),
+    # The fault mix would resume the nodes that this scenario pauses.
+    "no-quorum": Requirements(has_fault_mix=False),
     "outages": Requirements(),
     "lost-disks": Requirements(),
     "full-disks": Requirements(has_small_disks=True),

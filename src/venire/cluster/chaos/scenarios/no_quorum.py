@@ -12,6 +12,7 @@ _RETURN_TIMEOUT_S: Final = 10.0
 
 
 def run_scenario(trial: Trial) -> None:
+    trial.cluster.switch_path.touch()
     faults = {"paused": trial.injector.pause_processes, "killed": trial.injector.kill_processes}
     for label, inject_fault in faults.items():
         with inject_fault(*trial.sample_nodes(_ABSENT_SHARE)):
