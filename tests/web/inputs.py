@@ -1,6 +1,7 @@
 """File contents for the browser verifier's inputs, keyed by input name."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.protocol.test_vectors import read_vectors
 from tests.review.bundles import VECTOR_DIRECTORY as BUNDLE_DIRECTORY
@@ -32,10 +33,18 @@ def write_inputs(inputs, directory):
     return {name: [str(directory / name)] for name in inputs}
 
 
+def verify_files(paths):
+    output = run_node_command("node", "tests/verify-files.js", input_text=json.dumps(paths))
+    return json.loads(output)
+
+
 def create_reports(inputs_by_case, directory):
+    """Return each case's report. Two Node.js processes share the cases."""
     paths = [
         write_inputs(inputs, directory / str(index))
         for index, inputs in enumerate(inputs_by_case.values())
     ]
-    output = run_node_command("node", "tests/verify-files.js", input_text=json.dumps(paths))
-    return dict(zip(inputs_by_case, json.loads(output), strict=True))
+    reports = [None] * len(paths)
+    with ThreadPoolExecutor(2) as executor:
+        reports[::2], reports[1::2] = executor.map(verify_files, [paths[::2], paths[1::2]])
+    return dict(zip(inputs_by_case, reports, strict=True))

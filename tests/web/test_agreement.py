@@ -6,6 +6,7 @@ import re
 import string
 
 import jsonpatch
+import msgspec
 import pytest
 
 from tests.protocol.test_vectors import (
@@ -15,6 +16,7 @@ from tests.protocol.test_vectors import (
     verify_document,
 )
 from tests.review.test_bundle import VECTORS as BUNDLE_VECTORS
+from tests.vectors.issuer import issue_answer
 from tests.web.inputs import (
     BASE,
     BUNDLE,
@@ -123,6 +125,20 @@ def test_mutated_genesis_files_fail_at_the_same_step_as_in_python(tmp_path):
     assert {name: get_failed_step(report) for name, report in reports.items()} == {
         name: find_python_failed_step(document) for name, document in documents.items()
     }
+
+
+def test_dishonest_count_above_roster_size_has_no_quorum(tmp_path):
+    ranks_by_segment = dict.fromkeys(range(6), range(100))
+    reply = issue_answer(draw_fields={"dishonest_count": 601}, ranks_by_segment=ranks_by_segment)
+    document = BASE | {"reply": msgspec.to_builtins(reply)}
+    report = create_reports({"answer": build_answer_inputs(document)}, tmp_path)["answer"]
+    assert get_failed_step(report) == find_python_failed_step(document) == "quorum"
+
+
+def test_repeated_epoch_records_are_reported_for_their_input(tmp_path):
+    inputs = build_answer_inputs(BASE)
+    inputs["epochs"] += "\n" + inputs["epochs"]
+    assert create_reports({"repeated": inputs}, tmp_path)["repeated"]["inputName"] == "epochs"
 
 
 def test_layout_of_an_answer_file_does_not_change_its_rows(tmp_path):

@@ -70,6 +70,7 @@ def observations(page_path, probe_socket, tmp_path_factory):
             for name, inputs in build_step_inputs().items()
         },
     }
+    plan["steps"]["bundle"]["query"] = "delaware"
     return json.loads(run_node_command("node", "tests/drive-page.js", input_text=json.dumps(plan)))
 
 
@@ -104,6 +105,12 @@ def test_long_list_is_paginated_with_failures_first(observations):
     view = observations["views"]["many"]
     assert view["rowCount"] == 25
     assert "reply.request_id is missing" in view["text"]
+
+
+def test_search_finds_a_clause_of_a_bundle(observations):
+    view = observations["views"]["bundle"]
+    assert (view["rowCount"], len(view["segments"])) == (1, 6)
+    assert BUNDLE["replies"][3]["request_id"] in view["text"]
 
 
 def test_markup_stays_text(observations):

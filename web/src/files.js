@@ -53,7 +53,11 @@ export async function readEpochRecords(files) {
       parseEpochRecord(parseJson(line), `records[${index}]`),
     ),
   );
-  return recordsByFile.flat();
+  const records = recordsByFile.flat();
+  if (new Set(records.map(({ epoch }) => epoch)).size < records.length) {
+    throw new InputError("epochs", "an epoch has two records: use the files of one export");
+  }
+  return records;
 }
 
 export async function readDocument(files) {

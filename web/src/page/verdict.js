@@ -8,6 +8,8 @@ const COMMON_LIMITATIONS = [
   "That a result is legally accurate. A certificate proves only that the model gave it.",
   "That the genesis file is the right one. A forger can run a network too, so get that file " +
     "from the operator, or confirm the network ID with them.",
+  "That the network was run honestly. The proof assumes that at most a fifth of the volunteers, " +
+    "and a minority of the operator's signing servers, were dishonest.",
 ];
 
 const RENDERERS = {
