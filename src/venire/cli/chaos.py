@@ -1,5 +1,6 @@
 """`venire chaos`."""
 
+import logging
 import sys
 import time
 from pathlib import Path
@@ -96,6 +97,8 @@ def run_scenarios(
     from venire.cluster.chaos.run import RunOptions, prepare_environment, record_scenario
 
     interrupt_on_termination()
+    logging.basicConfig(format="%(message)s")
+    logging.getLogger("venire.cluster.chaos").setLevel(logging.INFO)
     names, failed_names = list(dict.fromkeys(scenario_names or SCENARIOS)), []
     namespaces = prepare_environment(names)
     for name in names:

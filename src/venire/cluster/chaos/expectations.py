@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 from venire.cluster.chaos.history import Expectation, ExpectationKind, Operation, Probe
 from venire.cluster.chaos.promises import RequestHistory
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
 MAX_DELAY_S: Final = 1.5
 MAX_RESUMPTION_S: Final = 2.0
@@ -70,8 +71,14 @@ def _check_outcomes(requests: Sequence[RequestHistory], expected_status: str) ->
 
 
 def check_refusal(observed: Observations, window: Expectation) -> Verdict:
-    requests = filter(RequestHistory.is_acknowledged, observed.select_requests(window))
-    return _check_outcomes(list(requests), "refused")
+    """Bulk items are exempt, because their deadlines outlast the fault."""
+    requests = [
+        request
+        for request in observed.select_requests(window)
+        if request.is_acknowledged()
+        and all((call.deadline_ms or 0) <= DEFAULT_DEADLINE_MS for call in request.calls)
+    ]
+    return _check_outcomes(requests, "refused")
 
 
 def check_takeover(observed: Observations, window: Expectation) -> Verdict:

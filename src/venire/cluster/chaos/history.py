@@ -46,6 +46,8 @@ class Call(Struct, kw_only=True, array_like=True, gc=False):
     content_type: str = ""
     has_retry_after: bool = False
     body_hash: bytes = b""
+    # Whether the body is one line of a bulk response, which has no headers of its own.
+    is_bulk_line: bool = False
 
 
 class Operation(Struct, array_like=True, gc=False):

@@ -1,6 +1,7 @@
 """Faults on a local cluster's real processes. Each lasts for the body of a `with` statement."""
 
 import errno
+import logging
 import os
 import shutil
 import signal
@@ -19,6 +20,8 @@ from venire.cluster.chaos.history import ChaosError, Clock, Fault
 from venire.cluster.chaos.namespaces import Firewall
 from venire.cluster.launcher import LocalCluster
 from venire.files import write_file_atomically
+
+logger = logging.getLogger(__name__)
 
 DiskState: TypeAlias = Literal["own", "old", "empty"]
 
@@ -146,7 +149,11 @@ class Injector:
 
     @contextmanager
     def _record_fault(self, kind: str, names: Sequence[str]) -> Iterator[None]:
-        fault = Fault(f"{kind}: {' '.join(names)}", self.clock.measure_offset(), float("inf"))
+        labels = [name for name in names if not name.startswith("node-")]
+        if node_count := len(names) - len(labels):
+            labels.append(f"({node_count} nodes)")
+        fault = Fault(f"{kind}: {' '.join(labels)}", self.clock.measure_offset(), float("inf"))
+        logger.info("%7.1f s  %s", fault.start_s, fault.description)
         self.faults.append(fault)
         yield
         fault.end_s = self.clock.measure_offset()

@@ -134,6 +134,8 @@ def check_errors(request: RequestHistory) -> Iterator[str]:
         document_status = request.bodies[call.body_hash].status
         if call.status not in _ERROR_STATUSES["POST" if call.text_hash else "GET"]:
             yield f"{_format_call(call)} is not a documented response to a valid call"
+        elif call.is_bulk_line:
+            continue
         elif (call.content_type, document_status) != ("application/problem+json", call.status):
             yield f"{_format_call(call)} is not an RFC 9457 document"
         elif call.status == 429 and not call.has_retry_after:

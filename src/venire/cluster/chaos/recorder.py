@@ -17,15 +17,21 @@ from venire.client.endpoint import create_session
 from venire.cluster.bench.results import save_result
 from venire.cluster.chaos import history
 from venire.cluster.chaos.history import Call, Chunk, Clock, Probe, Session, hash_content
-from venire.protocol.api import Submission, parse_tenant_id
+from venire.protocol.api import BulkSubmission, Submission, parse_tenant_id
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
+_BULK_PATH: Final = "/v1/bulk"
 _CALL_TIMEOUT_S: Final = 20.0
 _PROBE_TIMEOUT_S: Final = 3.0
 _FINAL_READ_CONCURRENCY: Final = 16
 # The final reads at a gateway stop once one ID has been unreadable for this long.
 _FINAL_READ_TIMEOUT_S: Final = 60.0
 _FINAL_RETRY_INTERVAL_S: Final = 0.5
+
+
+class ReplyHead(msgspec.Struct):
+    request_id: str
+    status: str | int
 
 
 class Recorder:
@@ -52,13 +58,14 @@ class Recorder:
     async def post_request(
         self, gateway_url: str, api_key: str, submission: Submission, *, is_async: bool = False
     ) -> tuple[Call, bytes]:
-        self._submitted_ids[api_key, submission.request_id] = None
-        call = self._create_call(gateway_url, api_key, submission.request_id)
-        call.text_hash = hash_content(submission.text.encode())
-        call.deadline_ms = submission.deadline_ms or DEFAULT_DEADLINE_MS
-        headers = {"Prefer": "respond-async"} if is_async else {}
-        body = msgspec.json.encode(submission)
-        return call, await self._send_call(call, api_key, "/v1/requests", body, headers)
+        call = self._create_submission_call(gateway_url, api_key, submission)
+        return call, await self._send_calls([call], api_key, "/v1/requests", submission, is_async)
+
+    async def post_bulk(
+        self, gateway_url: str, api_key: str, submissions: list[Submission], *, is_async: bool
+    ) -> None:
+        calls = [self._create_submission_call(gateway_url, api_key, item) for item in submissions]
+        await self._send_calls(calls, api_key, _BULK_PATH, BulkSubmission(submissions), is_async)
 
     async def get_request(
         self,
@@ -72,7 +79,7 @@ class Recorder:
         call = self._create_call(gateway_url, api_key, request_id)
         call.is_final = is_final
         path = f"/v1/requests/{quote(request_id, safe='')}?wait_ms={wait_ms}"
-        await self._send_call(call, api_key, path, None, {})
+        await self._send_calls([call], api_key, path)
         return call
 
     async def probe_route(self, name: str, url: str, path: str) -> int:
@@ -117,33 +124,66 @@ class Recorder:
             request_id=request_id,
         )
 
-    async def _send_call(
-        self, call: Call, api_key: str, path: str, data: bytes | None, headers: dict[str, str]
+    def _create_submission_call(self, url: str, api_key: str, submission: Submission) -> Call:
+        self._submitted_ids[api_key, submission.request_id] = None
+        call = self._create_call(url, api_key, submission.request_id)
+        call.text_hash = hash_content(submission.text.encode())
+        call.deadline_ms = submission.deadline_ms or DEFAULT_DEADLINE_MS
+        return call
+
+    async def _send_calls(
+        self,
+        calls: list[Call],
+        api_key: str,
+        path: str,
+        submission: Submission | BulkSubmission | None = None,
+        is_async: bool = False,
     ) -> bytes:
+        """Make the one HTTP exchange that `calls` share, and return its body."""
+        headers = {"Prefer": "respond-async"} if is_async else {}
         try:
             async with (
                 asyncio.timeout(_CALL_TIMEOUT_S),
                 self.session.request(
-                    "GET" if data is None else "POST",
-                    URL(call.gateway_url + path, encoded=True),
-                    data=data,
+                    "POST" if submission else "GET",
+                    URL(calls[0].gateway_url + path, encoded=True),
+                    data=submission and msgspec.json.encode(submission),
                     headers={"Authorization": f"Bearer {api_key}", **headers},
                     allow_redirects=False,
                 ) as response,
             ):
                 body = await response.read()
-            call.status, call.content_type = response.status, response.content_type
-            call.has_retry_after = "Retry-After" in response.headers
-            call.body_hash = hash_content(body)
-            if call.body_hash not in self._body_hashes:
-                self._body_hashes.add(call.body_hash)
-                self.chunk.bodies[call.body_hash] = body
-            return body
         except (aiohttp.ClientError, TimeoutError):
             return b""
         finally:
-            call.end_s = self.clock.measure_offset()
-            self.chunk.calls.append(call)
+            for call in calls:
+                call.end_s = self.clock.measure_offset()
+            self.chunk.calls += calls
+        if (path, response.status) == (_BULK_PATH, 200):
+            self._store_bulk_lines({call.request_id: call for call in calls}, body)
+            return body
+        for call in calls:
+            call.content_type = response.content_type
+            call.has_retry_after = "Retry-After" in response.headers
+            self._store_response(call, response.status, body)
+        return body
+
+    def _store_bulk_lines(self, calls: dict[str, Call], body: bytes) -> None:
+        for line in body.splitlines(keepends=True):
+            item = msgspec.json.decode(line, type=ReplyHead)
+            status = 202 if item.status == "pending" else item.status
+            call = calls.pop(item.request_id)
+            call.is_bulk_line = True
+            self._store_response(call, status if isinstance(status, int) else 200, line)
+        # A complete response must have a line for each item, so these are violations.
+        for call in calls.values():
+            self._store_response(call, 200, b"")
+
+    def _store_response(self, call: Call, status: int, body: bytes) -> None:
+        call.status, call.body_hash = status, hash_content(body)
+        if call.body_hash not in self._body_hashes:
+            self._body_hashes.add(call.body_hash)
+            self.chunk.bodies[call.body_hash] = body
 
     async def _save_chunks(self) -> None:
         interval_s = history.CHUNK_INTERVAL_S

@@ -14,18 +14,15 @@ from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.chaos.history import Operation
-from venire.cluster.chaos.recorder import Recorder
-from venire.protocol.api import Submission
+from venire.cluster.chaos.recorder import Recorder, ReplyHead
+from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 
 _OPERATION_TIMEOUT_S: Final = 20.0
 # The share of arrivals that also call for an earlier ID.
 _REVISIT_SHARE: Final = 0.3
 # Around the time that an answer takes, so that settlements race with refusals.
 _MAX_SHORT_DEADLINE_MS: Final = 400
-
-
-class _ReplyStatus(msgspec.Struct):
-    status: str
+_BULK_ITEM_COUNT: Final = 4
 
 
 class Traffic:
@@ -46,12 +43,13 @@ class Traffic:
         self._texts = generate_texts()
         self._issued_ids: list[tuple[str, str]] = []
         self._weights = {
-            None: 78,  # A timed, blocking request.
+            None: 77,  # A timed, blocking request.
             self._poll_request: 10,
             self._submit_short_deadline: 4,
             self._race_duplicates: 3,
             self._race_conflicts: 3,
             self._share_id_between_tenants: 2,
+            self._submit_bulk: 1,
         }
 
     async def handle_arrival(self, scheduled_s: float) -> None:
@@ -79,7 +77,7 @@ class Traffic:
         async def call_gateway(endpoint: Endpoint) -> bool:
             call, body = await self._recorder.post_request(endpoint.url, api_key, submission)
             if call.status == 200:
-                return msgspec.json.decode(body, type=_ReplyStatus).status == "certified"
+                return msgspec.json.decode(body, type=ReplyHead).status == "certified"
             if call.status < 400:
                 raise UnavailableError(f"status={call.status}")
             raise build_status_error(call.status, f"status={call.status}", 1.0)
@@ -135,6 +133,15 @@ class Traffic:
             await self._read_from_all_gateways(other_key, submission.request_id)
             other_submission = self._build_submission(submission.request_id, variant=1)
             await self._submit_with_failover(other_key, other_submission)
+
+    async def _submit_bulk(self, api_key: str, submission: Submission) -> None:
+        request_ids = (submission.request_id + "+" * index for index in range(_BULK_ITEM_COUNT))
+        submissions = [
+            replace(self._build_submission(request_id), deadline_ms=DEFAULT_BULK_DEADLINE_MS)
+            for request_id in request_ids
+        ]
+        url, is_async = self._random.choice(self._submission_urls), self._random.random() < 0.5
+        await self._recorder.post_bulk(url, api_key, submissions, is_async=is_async)
 
     async def _revisit_request(self) -> None:
         """Read an ID whose rank, from the oldest or the newest, is Zipf-distributed."""
