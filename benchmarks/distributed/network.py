@@ -1,0 +1,101 @@
+"""Provisions a throwaway network on one machine, and registers each machine's part of it."""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+from benchmarks.distributed.topology import Machine, list_hosts
+from venire.cluster.launcher import LocalCluster
+from venire.cluster.layout import Layout, ProcessSpec
+from venire.cluster.provisioning import Provisioner
+from venire.cluster.settings import NetworkSettings
+from venire.config import load_config, write_config
+from venire.deploy.storage import write_json
+from venire.gateway.api.tenants import create_api_key
+from venire.gateway.config import GatewayConfig
+from venire.transport.authority import issue_tls_files
+from venire.transport.dialing import parse_address
+from venire.transport.tls import TlsFiles
+
+_FIRST_PORT = 7040
+_EPOCH_DURATION_MS = 2_000
+
+
+class DistributedProvisioner(Provisioner):
+    def __init__(
+        self,
+        directory: Path,
+        machines: Sequence[Machine],
+        *,
+        gateway_overrides: tuple[str, ...],
+        signer_overrides: tuple[str, ...],
+        relay_host: str | None,
+    ) -> None:
+        self._machines = machines
+        self._relay_host = relay_host
+        self._api_key_path = directory / "api.key"
+        settings = NetworkSettings(
+            first_port=_FIRST_PORT,
+            planned_size=sum(machine.node_count for machine in machines),
+            gateway_count=len(list_hosts(machines, "gateway")),
+            signer_count=len(list_hosts(machines, "signer")),
+            log_backend="etcd",
+            log_member_count=len(list_hosts(machines, "log")),
+            epoch_duration_ms=_EPOCH_DURATION_MS,
+            # Each machine chooses these when it adds its nodes.
+            dishonest_share=0,
+            strategy="",
+            gateway_overrides=gateway_overrides,
+            signer_overrides=signer_overrides,
+        )
+        super().__init__(Layout(directory), settings)
+
+    def create_network(self) -> None:
+        self._layout.directory.mkdir(parents=True)
+        write_json(self._layout.genesis_path, self.create_genesis(), is_public=True)
+        self.configure_roles()
+        self._api_key_path.write_text(create_api_key(self._layout.tenants_path, "bench"))
+
+    def register_processes(self, cluster: LocalCluster, machine: Machine) -> None:
+        cluster.create_fleet(
+            gateway_urls=list(map(self.get_gateway_url, range(self._settings.gateway_count))),
+            genesis_path=self._layout.genesis_path,
+            api_key=self._api_key_path.read_text(),
+            ca_path=self._layout.operator_directory / "ca.pem",
+            operator_directory=self._layout.operator_directory,
+            is_dormant=True,
+        )
+        shutil.copytree(self._layout.directory, cluster.directory, dirs_exist_ok=True)
+        for name in machine.process_names:
+            if (role := name.split("-")[0]) != "load":
+                cluster.processes.register_process(ProcessSpec(name=name, role=role))
+
+    def get_address(self, purpose: str, index: int) -> str:
+        host = list_hosts(self._machines, purpose.split("-")[0])[index]
+        if purpose == "gateway-node":
+            host = self._relay_host or host
+        return f"{host}:{parse_address(super().get_address(purpose, index))[1]}"
+
+    def get_gateway_url(self, index: int) -> str:
+        return f"https://{self.get_address('gateway-api', index)}"
+
+    def configure_gateway(self, index: int) -> ProcessSpec:
+        spec = super().configure_gateway(index)
+        path = self._layout.get_config_path(spec.name)
+        tls = load_config(GatewayConfig, path, ()).tls
+        overrides = [
+            f"https.certificate_path={tls.certificate_path}",
+            f"https.key_path={tls.key_path}",
+        ]
+        write_config(path, load_config(GatewayConfig, path, overrides))
+        return spec
+
+    def _compute_child_count(self) -> int:
+        """Return the default of a deployed gateway or signer, whatever this machine's size."""
+        return 3
+
+    def _issue_tls_files(self, role: str, name: str) -> TlsFiles:
+        hosts = [machine.host for machine in self._machines if name in machine.process_names]
+        authority = self._operator.read_keys().authority
+        directory = self._layout.get_key_directory(name)
+        return issue_tls_files(authority, directory, role=role, name=name, hosts=hosts)
