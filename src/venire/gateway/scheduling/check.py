@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from typing import Final, Protocol
 
 from msgspec.structs import replace
@@ -28,6 +29,14 @@ _FALLBACK_MARGIN_MS: Final = 150.0
 # A failed member needs a replacement, and its skip raises the quorum by one or two.
 _ASKS_PER_FAILURE: Final = 2.5
 _EXTENSION_PROBABILITY: Final = 0.05
+
+
+def _compute_poisson_tail(mean: float, count: int) -> float:
+    """Return the probability of more than `count` events."""
+    terms = accumulate(
+        range(1, count + 1), lambda term, k: term * mean / k, initial=math.exp(-mean)
+    )
+    return 1 - sum(terms)
 
 
 class CheckListener(Protocol):
@@ -112,18 +121,18 @@ class SegmentCheck(Inquiry):
     def _choose_spare_count(self) -> int:
         """Return how many of the members about to be asked may fail without another extension."""
         config, rate = self._context.config, self._context.absence_rate.value
-        mean = rate * self._rule.compute_quorum_size(0)
+        base_count = float(self._rule.compute_quorum_size(0))
+        max_spare_count = config.max_spare_count + self._failure_count // 2
         if self._expected:
-            ask_count = _ASKS_PER_FAILURE * max(-self._spare_count, 1)
-            mean = max(rate, self._failure_count / len(self._expected)) * ask_count
-        # The quantile of a Poisson distribution.
-        spare_count, term = 0, math.exp(-mean)
-        tail = 1 - term
-        while tail > _EXTENSION_PROBABILITY and spare_count < config.max_spare_count:
+            base_count = _ASKS_PER_FAILURE * max(-self._spare_count, 0)
+            rate = max(rate, self._failure_count / len(self._expected))
+        spare_count = config.min_spare_count
+        while spare_count < max_spare_count:
+            mean = rate * (base_count + _ASKS_PER_FAILURE * spare_count)
+            if _compute_poisson_tail(mean, spare_count) <= _EXTENSION_PROBABILITY:
+                break
             spare_count += 1
-            term *= mean / spare_count
-            tail -= term
-        return max(spare_count, config.min_spare_count)
+        return spare_count
 
     def _iterate_members(self) -> Iterator[NodeRecord]:
         yield from self._ranks
