@@ -5,6 +5,7 @@ from tests.support.signed_log import create_log
 from venire.ledger import membership
 from venire.protocol import authorization
 from venire.protocol.entries import Ban, ReportAbsence
+from venire.protocol.epochs import EpochHistory
 
 
 def report_absence(log, nodes, gateway_names=("gateway-0", "gateway-1")):
@@ -144,3 +145,10 @@ def test_only_a_lower_planned_size_lowers_the_dishonest_count(log):
         assert log.change_policy(planned_size=planned_size)
         log.advance_epoch()
         assert log.ledger.header.dishonest_count == expected_count
+
+
+def test_new_epoch_is_built_once_and_equals_its_records(log):
+    log.add_nodes(1)
+    epoch = log.ledger.membership.epoch
+    assert log.ledger.epochs.get_epoch(epoch.number) is epoch
+    assert vars(EpochHistory(log.ledger.tables.epochs.get).get_epoch(epoch.number)) == vars(epoch)

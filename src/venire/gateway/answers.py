@@ -50,6 +50,7 @@ class AnswerReader:
     def __init__(self, ledger: Ledger, vault: Vault) -> None:
         self._ledger = ledger
         self._vault = vault
+        self._manifests: dict[bytes, ModelManifest] = {}
         self._get_texts = lru_cache(_CACHED_ACCEPT_COUNT)(self._decrypt_payload)
         self._get_batch = lru_cache(_CACHED_BATCH_COUNT)(self._load_batch)
         self._get_outcome_round = lru_cache(_CACHED_BATCH_COUNT)(self._load_outcome_round)
@@ -141,10 +142,12 @@ class AnswerReader:
         if output_tree.root != entry.evidence.roots[-1]:
             raise UnreadablePayloadError("the stored outputs do not match the certified root")
         draw_round = tables.rounds[location.round]
-        epoch = self._ledger.epochs.get_epoch(draw_round.header.epoch)
+        # A model ID is the hash of its manifest, so one old roster at most is rebuilt per model.
+        if entry.evidence.model_id not in self._manifests:
+            self._manifests |= self._ledger.epochs.get_epoch(draw_round.header.epoch).manifests
         return _SettledBatch(
             evidence=entry.evidence,
-            manifest=epoch.manifests[entry.evidence.model_id],
+            manifest=self._manifests[entry.evidence.model_id],
             draw=Inclusion(
                 draw_round.header,
                 tables.signatures[location.round],

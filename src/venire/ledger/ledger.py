@@ -176,6 +176,7 @@ class Ledger:
         self.time_ms = time_ms
         self.requests.refuse_expired_requests(time_ms)
         self.membership.advance_epoch(time_ms)
+        self.epochs.add_epoch(self.membership.epoch)
         if not self.membership.can_draw():
             # The open round will pin a roster that is too small for its commits.
             for commitment in self.tables.open_commits.rows.keys() & self._commitments:

@@ -54,10 +54,14 @@ class EpochHistory:
     def get_epoch(self, number: int) -> Epoch:
         """Raise MissingEpochError with the first record that `load_record` lacks."""
         if number not in self._epochs:
-            self._epochs[number] = self._build_epoch(number)
-            if len(self._epochs) > _CACHED_EPOCH_COUNT:
-                del self._epochs[next(iter(self._epochs))]
+            self.add_epoch(self._build_epoch(number))
         return self._epochs[number]
+
+    def add_epoch(self, epoch: Epoch) -> None:
+        """Cache `epoch`, which must equal the epoch that its records describe."""
+        self._epochs[epoch.number] = epoch
+        if len(self._epochs) > _CACHED_EPOCH_COUNT:
+            del self._epochs[next(iter(self._epochs))]
 
     def get_pinned_epoch(self, header: Header) -> Epoch:
         epoch = self.get_epoch(header.epoch)
