@@ -1,6 +1,7 @@
 import pytest
 
 from tests.support.batches import ManualBatch
+from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_DEADLINE_MS
 from venire.protocol.requests import compute_certified_leaf, compute_refused_leaf
@@ -78,3 +79,21 @@ def test_pending_request_is_refused_after_thousands_of_others_are_certified(log)
     log.advance_time(MAX_DEADLINE_MS)
     assert isinstance(unsettled.get_states()[0], Outcome)
     assert log.ledger.counters.refused_count == 1
+
+
+def test_pending_summary_follows_bindings_outcomes_and_restarts(log):
+    def assert_summary(model_counts, oldest_position):
+        log.cut_round()
+        for ledger in (log.ledger, Ledger(log.keys.genesis, log.store)):
+            assert dict(ledger.requests.model_pending_counts) == model_counts
+            assert ledger.requests.get_oldest_pending_position() == oldest_position
+
+    other_model_id, position = bytes(32), log.ledger.position + 1
+    first = ManualBatch(log, ["a", "b", "a"])
+    second = ManualBatch(log, ["b", "c"], model_id=other_model_id)
+    assert first.accept() and first.accept() and second.accept(deadline_ms=100)
+    assert_summary({log.keys.model_id: 2, other_model_id: 1}, position)
+    assert first.commit() and first.settle()
+    assert_summary({other_model_id: 1}, position + 2)
+    log.advance_time(200)
+    assert_summary({}, None)

@@ -73,7 +73,8 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
     if not latest.pruned_round <= pruned_round <= ledger.header.round:
         return f"{pruned_round=} must be between {latest.pruned_round} and {ledger.header.round}"
     position = ledger.tables.rounds[pruned_round].header.log_position
-    if any(row.accept_position <= position for row in ledger.tables.pending.rows.values()):
+    pending_position = ledger.requests.get_oldest_pending_position()
+    if pending_position is not None and pending_position <= position:
         return f"{pruned_round=} would delete the text of a pending request"
     return None
 

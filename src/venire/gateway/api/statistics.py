@@ -2,7 +2,6 @@
 
 from bisect import bisect_left
 from collections import Counter
-from operator import attrgetter
 from typing import Final
 
 from venire.gateway.gateway import Gateway
@@ -39,7 +38,7 @@ class Statistics:
         policy, live_peers = membership.epoch.policy, follower.peers.get_live_peers()
         names = {spec.name for spec in policy.signers} | {spec.name for spec in policy.gateways}
         capture_probability = counters.commit_count * SEGMENT_COUNT / 2**SECURITY_BITS
-        pending_counts = Counter(map(attrgetter("model_id"), ledger.tables.pending.rows.values()))
+        pending_counts = ledger.requests.model_pending_counts
         return GatewayStatus(
             name=follower.name,
             is_ready=readiness_error is None,
@@ -73,13 +72,14 @@ class Statistics:
         )
 
     def _find_prunable_round(self) -> int:
-        tables, header = self._gateway.follower.ledger.tables, self._gateway.follower.signed_header
-        if not tables.pending.rows:
+        ledger, header = self._gateway.follower.ledger, self._gateway.follower.signed_header
+        pending_position = ledger.requests.get_oldest_pending_position()
+        if pending_position is None:
             return header.round
         return bisect_left(
             range(1, header.round + 1),
-            min(map(attrgetter("accept_position"), tables.pending.rows.values())),
-            key=lambda number: tables.rounds[number].header.log_position,
+            pending_position,
+            key=lambda number: ledger.tables.rounds[number].header.log_position,
         )
 
     def _list_installed_models(self) -> list[str]:
