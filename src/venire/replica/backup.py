@@ -9,7 +9,7 @@ from typing import Final
 from venire.errors import VenireError
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.messages import SnapshotTaken, TakeSnapshot
-from venire.replica.peers import OutboundPeer
+from venire.replica.peers import OutboundPeer, PeerBudget
 from venire.transport.dialing import parse_address
 from venire.transport.tls import create_client_context, format_identity
 
@@ -25,7 +25,7 @@ async def back_up_replica(config: ReplicaConfig, role: str, output_directory: Pa
     if output_directory.exists():
         raise BackupError(f"output directory {output_directory} already exists")
     _, peer = await asyncio.get_running_loop().create_connection(
-        lambda: OutboundPeer(lambda share: None),
+        lambda: OutboundPeer(lambda share: None, PeerBudget()),
         *parse_address(config.peer_listen_address),
         ssl=create_client_context(config.tls),
         server_hostname=format_identity(role, config.name),

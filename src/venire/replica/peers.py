@@ -1,6 +1,7 @@
 """Mutually authenticated connections to the other gateways and signers."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Final
 
@@ -13,12 +14,31 @@ from venire.replica.messages import Query, Response, Share, Status
 from venire.transport import tls
 from venire.transport.dialing import enable_keepalive, maintain_connection, parse_address
 from venire.transport.messaging import MessageConnection, PeerError
+from venire.transport.rates import TokenBucket
 
 POLL_INTERVAL_S: Final = 0.1
 # A peer that has answered no poll for this long counts as down.
 STATUS_TIMEOUT_S: Final = 0.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
 RECONNECT_TIMEOUT_S: Final = 3.0
+# An honest peer sends 10 polls and at most 20 fetches a second.
+MAX_QUERIES_PER_SECOND: Final = 100
+# An honest signer sends one share per round, and the ledger allows 500 rounds a second.
+MAX_RESPONSES_PER_SECOND: Final = 1_000
+# The backlog that a paused replica reads on resuming fits this much of either rate.
+BURST_DURATION_S: Final = 2
+_MAX_UNSOLICITED_SIZE_BYTES: Final = 4 * messages.MAX_QUERY_SIZE_BYTES
+
+
+class PeerBudget:
+    """The work that one peer may cause. It outlives connections, so redialing gains nothing."""
+
+    def __init__(self) -> None:
+        self.queries, self.responses = (
+            TokenBucket(tokens_per_second=rate, capacity=rate * BURST_DURATION_S)
+            for rate in (MAX_QUERIES_PER_SECOND, MAX_RESPONSES_PER_SECOND)
+        )
+        self.next_transfer_s = 0.0
 
 
 class InboundPeer(MessageConnection[Query]):
@@ -34,18 +54,20 @@ class InboundPeer(MessageConnection[Query]):
         self.signed_round: int | None = None
         self.last_shared_round = 0
         self.is_transfer_pending = False
-        self.next_transfer_s = 0.0
 
     def handle_open(self) -> None:
         self.role, self.name = tls.get_peer_identity(self.transport)
         if self.role not in ("gateway", "signer"):
             raise PeerError(f"a peer with role={self.role!r} is not a replica")
+        self.budget = self._mesh.budgets[self.name]
         enable_keepalive(self.transport)
         if previous := self._mesh.inbound.get(self.name):
             previous.abort()
         self._mesh.inbound[self.name] = self
 
     def handle_message(self, message: Query) -> None:
+        if not self.budget.queries.take_token(self.last_received_s):
+            raise PeerError(f"{self.name} exceeded {MAX_QUERIES_PER_SECOND=}")
         self._mesh.handle_query(self, message)
 
     def handle_close(self) -> None:
@@ -56,12 +78,13 @@ class InboundPeer(MessageConnection[Query]):
 class OutboundPeer(MessageConnection[Response]):
     decoder = msgspec.msgpack.Decoder(Response)
 
-    def __init__(self, handle_share: Callable[[Share], None]) -> None:
+    def __init__(self, handle_share: Callable[[Share], None], budget: PeerBudget) -> None:
         super().__init__(
-            max_frame_size_bytes=4 * messages.MAX_QUERY_SIZE_BYTES,
+            max_frame_size_bytes=_MAX_UNSOLICITED_SIZE_BYTES,
             max_buffer_size_bytes=64 * messages.MAX_QUERY_SIZE_BYTES,
         )
         self._handle_share = handle_share
+        self._budget = budget
         self._response: asyncio.Future[Response | None] | None = None
         self.status: Status | None = None
 
@@ -73,14 +96,21 @@ class OutboundPeer(MessageConnection[Response]):
         if not self.send_message(query):
             return None
         self._response = self._loop.create_future()
-        size_limit_bytes = self.max_frame_size_bytes
         self.max_frame_size_bytes = messages.MAX_RESPONSE_SIZE_BYTES
         timer = self._loop.call_later(timeout_s, self.abort)
         try:
             return await self._response
         finally:
             timer.cancel()
-            self.max_frame_size_bytes = size_limit_bytes
+            self.max_frame_size_bytes = _MAX_UNSOLICITED_SIZE_BYTES
+
+    def handle_frame(self, payload: bytes | memoryview) -> None:
+        if not self._budget.responses.take_token(self.last_received_s):
+            raise PeerError(f"the peer exceeded {MAX_RESPONSES_PER_SECOND=}")
+        if len(payload) > _MAX_UNSOLICITED_SIZE_BYTES:
+            # Each query permits one large frame.
+            self.max_frame_size_bytes = _MAX_UNSOLICITED_SIZE_BYTES
+        super().handle_frame(payload)
 
     def handle_message(self, message: Response) -> None:
         if isinstance(message, Share):
@@ -112,6 +142,7 @@ class PeerMesh:
         self._dialers: dict[tuple[str, str, str], asyncio.Task[None]] = {}
         self._outbound: dict[str, OutboundPeer] = {}
         self.inbound: dict[str, InboundPeer] = {}
+        self.budgets: defaultdict[str, PeerBudget] = defaultdict(PeerBudget)
 
     async def run(self) -> None:
         context = tls.create_server_context(self._config.tls, require_client_certificate=True)
@@ -159,7 +190,9 @@ class PeerMesh:
 
     async def _dial_peer(self, role: str, name: str, address: str) -> None:
         def create_connection() -> OutboundPeer:
-            self._outbound[name] = OutboundPeer(lambda share: self._handle_share(name, share))
+            self._outbound[name] = OutboundPeer(
+                lambda share: self._handle_share(name, share), self.budgets[name]
+            )
             return self._outbound[name]
 
         await maintain_connection(

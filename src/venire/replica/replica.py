@@ -175,7 +175,7 @@ class Replica(ABC):
                 peer.send_message(self.get_status())
             case messages.FetchRounds() if not peer.is_transfer_pending:
                 peer.is_transfer_pending = True
-                self._loop.call_at(peer.next_transfer_s, self._send_transfer, peer, query)
+                self._loop.call_at(peer.budget.next_transfer_s, self._send_transfer, peer, query)
             case messages.TakeSnapshot() if peer.name == self.name:
                 shutil.rmtree(self._snapshot_directory, ignore_errors=True)
                 self.store.create_snapshot(self._snapshot_directory)
@@ -189,7 +189,7 @@ class Replica(ABC):
             round_numbers = range(query.first_round, self.signed_header.round + 1)
             peer.send_message(build_transfer(self.ledger, round_numbers))
             peer.is_transfer_pending = False
-            peer.next_transfer_s = start_s + _TRANSFER_INTERVAL_S
+            peer.budget.next_transfer_s = start_s + _TRANSFER_INTERVAL_S
 
     async def _poll_peers(self) -> None:
         while True:

@@ -10,6 +10,7 @@ from typing import Final, Self
 
 from venire.gateway.api.problems import HttpError
 from venire.gateway.errors import OverloadedError
+from venire.transport.rates import TokenBucket
 
 # The share of the loop that one `CpuBudget` may use, with and without requests in the scheduler.
 _BUSY_CPU_SHARE: Final = 0.15
@@ -21,21 +22,15 @@ class RateLimit:
 
     def __init__(self, requests_per_minute: int | None) -> None:
         self.requests_per_minute = requests_per_minute
-        self._token_count = float(requests_per_minute or 0)
-        self._refill_time_s = time.monotonic()
+        capacity = requests_per_minute or 0
+        self._bucket = TokenBucket(tokens_per_second=capacity / 60, capacity=capacity)
 
     def consume_token(self) -> None:
-        if (limit := self.requests_per_minute) is None:
-            return
-        now_s = time.monotonic()
-        new_token_count = (now_s - self._refill_time_s) * limit / 60
-        self._token_count = min(limit, self._token_count + new_token_count)
-        self._refill_time_s = now_s
-        if self._token_count < 1:
-            retry_after_s = math.ceil((1 - self._token_count) * 60 / limit)
+        limit = self.requests_per_minute
+        if limit is not None and not self._bucket.take_token(time.monotonic()):
+            retry_after_s = math.ceil((1 - self._bucket.token_count) * 60 / limit)
             detail = f"the tenant exceeded its limit of {limit} requests per minute"
             raise HttpError(429, detail, {"Retry-After": str(retry_after_s)})
-        self._token_count -= 1
 
 
 class MemoryBudget:

@@ -1,0 +1,19 @@
+"""Rate limits."""
+
+
+class TokenBucket:
+    """Starts full. The caller supplies the readings of one monotonic clock."""
+
+    def __init__(self, *, tokens_per_second: float, capacity: float) -> None:
+        self._tokens_per_second = tokens_per_second
+        self._capacity = self.token_count = capacity
+        self._refill_time_s = 0.0
+
+    def take_token(self, now_s: float) -> bool:
+        new_token_count = (now_s - self._refill_time_s) * self._tokens_per_second
+        self.token_count = min(self._capacity, self.token_count + new_token_count)
+        self._refill_time_s = now_s
+        if self.token_count < 1:
+            return False
+        self.token_count -= 1
+        return True
