@@ -57,5 +57,4 @@ last long enough for a suspension: 2,000 seeds produced 337 absence reports.
 ## Not covered
 
 Resharing, adding or retiring a gateway and model rollouts are not among the faults. Pruning has
-only a scripted test. Nothing limits or tests the rate of valid peer messages from a corrupt signer,
-or the number of connections that never finish their handshake within its 20 s timeout.
+only a scripted test. So do the limits on peer messages and on handshakes (`user-waits.md`).

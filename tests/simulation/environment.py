@@ -25,6 +25,7 @@ from venire.replica.processes import ProcessPool, fork_child
 from venire.runtime import tune_garbage_collector
 from venire.service import run_service
 from venire.transport import tls
+from venire.transport.accepting import open_server_sockets
 
 
 class _ProcessRandom:
@@ -110,6 +111,7 @@ def simulate_environment(cluster, *, is_real):
                 (fork_child, _fork_child),
                 (ProcessPool, _Pool),
                 (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
+                (open_server_sockets, cluster.loop.open_server_sockets),
                 (open_log, connect_log),
                 (serve_api, publish_gateway),
                 (tls.create_server_context, _do_nothing),

@@ -2,12 +2,14 @@
 
 import asyncio
 from collections import Counter
+from contextlib import nullcontext
 from hashlib import sha256
 from types import SimpleNamespace
 
 import msgspec
 
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop
+from venire.transport.dialing import parse_address
 from venire.transport.messaging import encode_message
 from venire.transport.tls import format_identity
 
@@ -179,10 +181,25 @@ class NetworkLoop(SimulatedLoop):
         return first, second
 
     async def create_server(self, protocol_factory, host, port, **options):
-        if (process := CURRENT_PROCESS.get()).is_alive:
-            self._listeners.setdefault((host, port), []).append((process, protocol_factory))
-            process.exit_listeners.append(lambda: self._listeners.pop((host, port), None))
+        self._add_listener(lambda endpoint: endpoint.attach(protocol_factory()), host, port)
         return SimpleNamespace(close=lambda: None)
+
+    def open_server_sockets(self, address):
+        backlog = asyncio.Queue()
+        self._add_listener(backlog.put_nowait, *parse_address(address))
+        return [nullcontext(backlog)]
+
+    async def sock_accept(self, backlog):
+        endpoint = await backlog.get()
+        return endpoint, endpoint.get_extra_info("peername")
+
+    async def connect_accepted_socket(self, protocol_factory, sock, **options):
+        return await self.create_unix_connection(protocol_factory, sock=sock)
+
+    def _add_listener(self, accept_endpoint, host, port):
+        if (process := CURRENT_PROCESS.get()).is_alive:
+            self._listeners.setdefault((host, port), []).append((process, accept_endpoint))
+            process.exit_listeners.append(lambda: self._listeners.pop((host, port), None))
 
     async def create_connection(self, protocol_factory, host, port, **options):
         process, server_name = CURRENT_PROCESS.get(), host.partition(".")[0]
@@ -193,9 +210,9 @@ class NetworkLoop(SimulatedLoop):
             await asyncio.sleep(0.05)
         if not listeners:
             raise ConnectionRefusedError(f"nothing listens on {host}:{port}")
-        server, create_server_protocol = random.choice(listeners)
+        server, accept_endpoint = random.choice(listeners)
         local, remote = self.create_endpoints(process, server)
-        server.call_soon(lambda: remote.attach(create_server_protocol()))
+        server.call_soon(accept_endpoint, remote)
         return await self.create_unix_connection(protocol_factory, sock=local)
 
     async def create_unix_connection(self, protocol_factory, *, sock):

@@ -22,12 +22,15 @@ from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BY
 from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES
 from venire.service import run_service
 from venire.transport import tls
-from venire.transport.dialing import enable_keepalive, parse_address
+from venire.transport.accepting import AnonymousConnection, Listener
+from venire.transport.dialing import enable_keepalive
 from venire.transport.messaging import MessageConnection, PeerError
 
 logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT_S: Final = 20.0
+# Per relay. At about 4 ms of CPU each, this many finish well within the timeout.
+_MAX_HANDSHAKE_COUNT: Final = 2048
 _MAX_HELLO_SIZE_BYTES: Final = 1024
 # A paused node costs at most this much, after which its tasks are dropped.
 _MAX_NODE_BUFFER_SIZE_BYTES: Final = 2 * MAX_MESSAGE_SIZE_BYTES
@@ -57,7 +60,7 @@ RelayCommand: TypeAlias = Deliver | CloseLink | Ping
 RelayEvents: TypeAlias = list[tuple[int, NodeMessage | None]]
 
 
-class _NodeLink(MessageConnection[NodeMessage]):
+class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     decoder = msgspec.msgpack.Decoder(NodeMessage)
 
     def __init__(self, relay: "Relay", link_id: int) -> None:
@@ -78,7 +81,6 @@ class _NodeLink(MessageConnection[NodeMessage]):
         self._challenge = messages.Challenge(
             1, secrets.token_bytes(HASH_SIZE_BYTES), read_clock_ms()
         )
-        self._handshake_timer = self._loop.call_later(_HANDSHAKE_TIMEOUT_S, self.abort)
         self.send_message(self._challenge)
 
     def handle_message(self, message: NodeMessage) -> None:
@@ -111,7 +113,7 @@ class _NodeLink(MessageConnection[NodeMessage]):
         ):
             raise PeerError("the node's Hello is repeated or has an invalid signature")
         self._is_authenticated = True
-        self._handshake_timer.cancel()
+        self.handshake_end_event.set()
         relay.links[self._link_id] = self
         relay.add_event(self._link_id, hello)
 
@@ -190,16 +192,17 @@ def run_relay(
         relay = Relay(config, network_id=network_id, shipped_model_id=shipped_model_id)
         await loop.create_unix_connection(lambda: relay, sock=parent_socket)
         context = tls.create_server_context(config.tls, require_client_certificate=False)
-        await loop.create_server(
+        listener = Listener(
             lambda: _NodeLink(relay, next(link_ids)),
-            *parse_address(config.node_listen_address),
-            ssl=context,
-            ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
-            reuse_port=True,
-            backlog=4096,
+            ssl_context=context,
+            max_handshake_count=_MAX_HANDSHAKE_COUNT,
+            handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
         )
-        reloader = asyncio.create_task(tls.reload_certificates(config.tls, context))
-        await relay.wait_closed()
-        reloader.cancel()
+        async with asyncio.TaskGroup() as group:
+            server = group.create_task(listener.run(config.node_listen_address))
+            reloader = group.create_task(tls.reload_certificates(config.tls, context))
+            await relay.wait_closed()
+            server.cancel()
+            reloader.cancel()
 
     run_service(serve(), name=f"{config.name}/relay")

@@ -1,0 +1,113 @@
+"""Incoming TLS connections from peers that have no certificate and authenticate by message."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import Final
+
+from venire.runtime import BackgroundTasks, run_together
+from venire.transport.dialing import parse_address
+from venire.transport.framing import FrameConnection
+
+logger = logging.getLogger(__name__)
+
+_BACKLOG_SIZE: Final = 4096
+_ACCEPT_RETRY_S: Final = 0.1
+
+
+class AnonymousConnection(FrameConnection):
+    def __init__(self, *, max_frame_size_bytes: int, max_buffer_size_bytes: int) -> None:
+        super().__init__(
+            max_frame_size_bytes=max_frame_size_bytes, max_buffer_size_bytes=max_buffer_size_bytes
+        )
+        # A subclass sets this once the peer has authenticated.
+        self.handshake_end_event = asyncio.Event()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.handshake_end_event.set()
+        super().connection_lost(exc)
+
+
+class Listener:
+    """Bounds the number and the duration of handshakes, from the TCP accept to authentication.
+
+    At the limit, a new connection replaces the oldest handshake of the host that has the most, or
+    is closed if its own host has about as many. One host therefore cannot exclude the others,
+    and in a burst of honest reconnections the handshakes in progress still finish.
+    """
+
+    def __init__(
+        self,
+        create_connection: Callable[[], AnonymousConnection],
+        *,
+        ssl_context: ssl.SSLContext,
+        max_handshake_count: int,
+        handshake_timeout_s: float,
+    ) -> None:
+        self._create_connection = create_connection
+        self._ssl_context = ssl_context
+        self._max_handshake_count = max_handshake_count
+        self._handshake_timeout_s = handshake_timeout_s
+        self._loop = asyncio.get_running_loop()
+        self._tasks = BackgroundTasks()
+        self._hosts: dict[asyncio.Task[None], str] = {}
+
+    async def run(self, address: str) -> None:
+        """Listen until cancelled. Several processes may share `address`."""
+        with ExitStack() as stack:
+            server_sockets = [stack.enter_context(item) for item in open_server_sockets(address)]
+            await run_together(self._tasks.run(), *map(self._accept_connections, server_sockets))
+
+    async def _accept_connections(self, server_socket: socket.socket) -> None:
+        while True:
+            try:
+                peer_socket, (host, *_) = await self._loop.sock_accept(server_socket)
+            except OSError as error:
+                logger.warning("cannot accept a connection", extra={"error": error})
+                await asyncio.sleep(_ACCEPT_RETRY_S)
+                continue
+            if len(self._hosts) < self._max_handshake_count or self._evict_handshake(host):
+                task = self._tasks.start(self._run_handshake(peer_socket))
+                self._hosts[task] = host
+                task.add_done_callback(lambda task: self._hosts.pop(task, None))
+            else:
+                peer_socket.close()
+
+    def _evict_handshake(self, new_host: str) -> bool:
+        counts = Counter(self._hosts.values())
+        [(busiest_host, count)] = counts.most_common(1)
+        if count <= counts[new_host] + 1:
+            return False
+        task = next(task for task, host in self._hosts.items() if host == busiest_host)
+        del self._hosts[task]
+        task.cancel()
+        return True
+
+    async def _run_handshake(self, peer_socket: socket.socket) -> None:
+        connection = self._create_connection()
+        try:
+            async with asyncio.timeout(self._handshake_timeout_s):
+                await self._loop.connect_accepted_socket(
+                    lambda: connection, peer_socket, ssl=self._ssl_context
+                )
+                await connection.handshake_end_event.wait()
+        except OSError as error:
+            logger.debug("handshake failed", extra={"error": error})
+        finally:
+            if not connection.handshake_end_event.is_set():
+                connection.abort()
+
+
+def open_server_sockets(address: str) -> Iterator[socket.socket]:
+    """Yield a listening socket for each IP address of `address`."""
+    results = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+    for family, *_, socket_address in dict.fromkeys(results):
+        server_socket = socket.create_server(
+            socket_address, family=family, backlog=_BACKLOG_SIZE, reuse_port=True
+        )
+        server_socket.setblocking(False)
+        yield server_socket

@@ -1,0 +1,92 @@
+import asyncio
+import contextlib
+import socket
+from unittest.mock import patch
+
+from tests.transport.peers import open_connection
+from venire.transport import accepting
+from venire.transport.framing import encode_frame
+from venire.transport.tls import create_client_context, create_server_context
+
+MAX_HANDSHAKE_COUNT = 3
+
+
+class EchoConnection(accepting.AnonymousConnection):
+    """Any frame authenticates its sender."""
+
+    def __init__(self):
+        super().__init__(max_frame_size_bytes=1024, max_buffer_size_bytes=1024)
+
+    def handle_frame(self, payload):
+        peer_socket = self.transport.get_extra_info("socket")
+        assert peer_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+        self.handshake_end_event.set()
+        self.send_frame(encode_frame(payload))
+
+
+@contextlib.asynccontextmanager
+async def start_listener(server_files, *, handshake_timeout_s=60):
+    """Yield the port, and a function that opens a TCP connection and returns its reader."""
+
+    async def open_silent_connection():
+        reader, writer = await asyncio.open_connection(*address, local_addr=("127.0.0.2", 0))
+        stack.callback(writer.close)
+        return reader
+
+    listener = accepting.Listener(
+        EchoConnection,
+        ssl_context=create_server_context(server_files, require_client_certificate=False),
+        max_handshake_count=MAX_HANDSHAKE_COUNT,
+        handshake_timeout_s=handshake_timeout_s,
+    )
+    server_sockets = list(accepting.open_server_sockets("127.0.0.1:0"))
+    address = server_sockets[0].getsockname()
+    async with asyncio.timeout(30), asyncio.TaskGroup() as group:
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(
+                patch.object(accepting, "open_server_sockets", lambda _: server_sockets)
+            )
+            stack.callback(group.create_task(listener.run("")).cancel)
+            yield address[1], open_silent_connection
+
+
+async def assert_echo(connection):
+    connection.payloads.clear()
+    connection.send_frame(encode_frame(b"hello"))
+    while connection.is_open and not connection.payloads:
+        await asyncio.sleep(0.005)
+    assert connection.payloads == [b"hello"]
+
+
+async def test_host_at_the_limit_is_refused_and_excludes_no_other(server_files, client_files):
+    async with start_listener(server_files) as (port, open_silent_connection):
+        readers = [await open_silent_connection() for _ in range(MAX_HANDSHAKE_COUNT + 1)]
+        assert await readers[-1].read() == b""
+        assert not readers[0].at_eof()
+        async with open_connection(port, create_client_context(client_files)) as connection:
+            await assert_echo(connection)
+        assert await readers[0].read() == b""
+        assert not any(reader.at_eof() for reader in readers[1:-1])
+
+
+async def test_authenticated_and_closed_connections_do_not_count(server_files, client_files):
+    context = create_client_context(client_files)
+    async with start_listener(server_files) as (port, _), contextlib.AsyncExitStack() as stack:
+        for _ in range(2 * MAX_HANDSHAKE_COUNT):
+            async with open_connection(port, context):
+                pass
+            await assert_echo(await stack.enter_async_context(open_connection(port, context)))
+
+
+async def test_timeout_ends_only_unfinished_handshakes(server_files, client_files):
+    context = create_client_context(client_files)
+    async with (
+        start_listener(server_files, handshake_timeout_s=1.5) as (port, open_silent_connection),
+        open_connection(port, context) as authenticated,
+    ):
+        await assert_echo(authenticated)
+        reader = await open_silent_connection()
+        async with open_connection(port, context) as unauthenticated:
+            await unauthenticated.wait_closed()
+        assert await reader.read() == b""
+        await assert_echo(authenticated)
