@@ -1,5 +1,6 @@
 """The checked engines of this process, by model ID. Forked nodes share their parent's."""
 
+from collections.abc import Set
 from functools import cache
 from pathlib import Path
 
@@ -38,6 +39,17 @@ class EngineSet:
     def add_downloaded_model(self, model_id: bytes, data: bytes) -> None:
         self._add_engine(model_id, data)
         write_file_atomically(self._get_path(model_id), data)
+
+    def remove_models(self, retained_ids: Set[bytes], *, includes_unloaded: bool) -> None:
+        """Remove the engine and the file of each other model, except the shipped one."""
+        removed_ids = self.engines.keys() - retained_ids - {load_shipped_engine()[0]}
+        for model_id in removed_ids:
+            del self.engines[model_id]
+        paths = set(map(self._get_path, removed_ids))
+        if includes_unloaded:
+            paths.update(self._cache_directory.glob("*.model"))
+        for path in paths.difference(map(self._get_path, retained_ids)):
+            path.unlink(missing_ok=True)
 
     def _get_path(self, model_id: bytes) -> Path:
         return self._cache_directory / f"{model_id.hex()}.model"

@@ -111,6 +111,7 @@ class Node:
 
     def handle_close(self, session: Session) -> None:
         self._sessions.pop(session, None)
+        self._remove_unlisted_models()
         if self._download and self._download.session is session:
             self._download = None
             self._start_download()
@@ -175,19 +176,35 @@ class Node:
         session.unavailable_model_ids.clear()
         # Any gateway can add addresses to dial, but only a majority changes the stored list.
         lists = [directory.gateways for directory in self._sessions.values()]
-        names = {other.gateway_name for other in self._sessions} & self.identity.gateways.keys()
         if (
             directory.gateways != self.identity.gateways
             and lists.count(directory.gateways) == len(lists)
-            and 2 * len(names) > len(self.identity.gateways)
+            and self._has_gateway_majority()
         ):
             self.identity = replace(self.identity, gateways=directory.gateways)
             save_identity(self._config.identity_path, self.identity)
         self._update_dialers()
+        self._remove_unlisted_models()
         self._start_download()
         self._announce_models(session)
         if self._is_leaving:
             self.leave_network()
+
+    def _has_gateway_majority(self) -> bool:
+        names = {session.gateway_name for session in self._sessions} & self.identity.gateways.keys()
+        return 2 * len(names) > len(self.identity.gateways)
+
+    def _remove_unlisted_models(self) -> None:
+        """An outage removes nothing, and one stale gateway removes no file of an earlier run."""
+        if not (directories := self._sessions.values()):
+            return
+        try:
+            self._engine_set.remove_models(
+                {model_id for directory in directories for model_id in directory.model_ids},
+                includes_unloaded=self._has_gateway_majority(),
+            )
+        except OSError as error:
+            logger.warning("cannot remove a model file", extra={"error": error})
 
     def _announce_models(self, session: Session) -> None:
         model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
@@ -223,6 +240,7 @@ class Node:
             self._finish(error)
             return
         self._download = None
+        self._remove_unlisted_models()
         self._start_download()
         for other_session in self._sessions:
             self._announce_models(other_session)
