@@ -22,8 +22,9 @@ logger = logging.getLogger(__name__)
 
 _MAX_BUFFERED_RECORD_COUNT: Final = 4 * MAX_ROUND_ENTRY_COUNT
 _BARRIER_TIMEOUT_S: Final = 3.0
-# Each barrier costs the network a round, so concurrent readers share one.
-_BARRIER_INTERVAL_S: Final = 0.02
+# Each barrier costs the network a round, so concurrent readers share one. The gap after a
+# barrier equals its duration, up to this limit, so barriers become rarer under load.
+_MAX_BARRIER_GAP_S: Final = 0.1
 # The estimate of log time may fall at this rate, which exceeds the drift of any real clock.
 _MAX_CLOCK_DRIFT: Final = 1e-3
 
@@ -88,8 +89,12 @@ class Follower(Replica):
                 if not all(waiter.done() for waiter in waiters)
             }
             nonce = secrets.token_bytes(HASH_SIZE_BYTES)
-            self._waiters_by_nonce[nonce], self._barrier_waiters = self._barrier_waiters, []
-            await asyncio.gather(self.append_entry(Sync(nonce)), asyncio.sleep(_BARRIER_INTERVAL_S))
+            waiters, self._barrier_waiters = self._barrier_waiters, []
+            self._waiters_by_nonce[nonce] = waiters
+            start_s = self._loop.time()
+            await self.append_entry(Sync(nonce))
+            await asyncio.wait(waiters[-1:], timeout=_MAX_BARRIER_GAP_S)
+            await asyncio.sleep(min(self._loop.time() - start_s, _MAX_BARRIER_GAP_S))
 
     async def track_currency(self) -> None:
         while True:
