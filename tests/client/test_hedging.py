@@ -71,3 +71,24 @@ def test_uniformly_slow_network_receives_few_hedges():
     endpoints = [FakeEndpoint(1.2) for _ in range(3)]
     run_in_virtual_time(measure_latencies_s(GatewayPool(endpoints), 600))
     assert sum(endpoint.call_count for endpoint in endpoints) < 1.2 * 600
+
+
+def test_stalled_network_receives_a_bounded_number_of_hedges():
+    endpoints = [FakeEndpoint(4) for _ in range(6)]
+
+    async def run_calls():
+        pool = GatewayPool(endpoints)
+        await asyncio.gather(*(measure_latencies_s(pool, 1) for _ in range(500)))
+
+    run_in_virtual_time(run_calls())
+    assert sum(endpoint.call_count for endpoint in endpoints) < 1.2 * 500
+
+
+def test_all_calls_leave_a_paused_gateway_at_once():
+    endpoints = [FakeEndpoint(math.inf), FakeEndpoint(0.05)]
+
+    async def run_calls():
+        pool = GatewayPool(endpoints)
+        return await asyncio.gather(*(measure_latencies_s(pool, 1) for _ in range(500)))
+
+    assert max(run_in_virtual_time(run_calls())) == [pytest.approx(0.55, abs=0.01)]

@@ -15,6 +15,8 @@ _MIN_PROBE_TIMEOUT_S: Final = 0.4
 _MAX_PROBE_TIMEOUT_S: Final = 5.0
 _MIN_BACKOFF_S: Final = 0.05
 _MAX_BACKOFF_S: Final = 0.5
+_HEDGES_PER_SECOND: Final = 10
+_HEDGE_BURST_SIZE: Final = 32
 
 
 def compute_backoff_s(error: VenireError, failure_count: int) -> float:
@@ -29,11 +31,30 @@ async def cancel_tasks(*tasks: asyncio.Task[Any]) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
+class HedgeBudget:
+    """Limits the hedges for which nothing shows that another gateway would do better.
+
+    A hedge ends with a closed connection, and so with a TLS handshake that costs a gateway more
+    than a request. Without a limit, a network that is slow as a whole never recovers.
+    """
+
+    def __init__(self) -> None:
+        self._refill_time_s = float("-inf")
+
+    def claim_hedge(self, now_s: float) -> bool:
+        refill_time_s = max(self._refill_time_s, now_s) + 1 / _HEDGES_PER_SECOND
+        if refill_time_s - now_s > _HEDGE_BURST_SIZE / _HEDGES_PER_SECOND:
+            return False
+        self._refill_time_s = refill_time_s
+        return True
+
+
 class GatewayPool:
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
         self.endpoints = list(endpoints)
         self._rotation = random.randrange(len(endpoints))
         self.success_times_s = dict.fromkeys(endpoints, 0.0)
+        self.hedge_budget = HedgeBudget()
         # An unhealthy gateway is tried last, until its task sees it ready.
         self._recovery_tasks: dict[Endpoint, asyncio.Task[None]] = {}
 

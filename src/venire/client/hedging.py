@@ -17,6 +17,7 @@ Result = TypeVar("Result")
 _HEDGE_DELAY_S: Final = 0.5
 # A gateway that answers other calls is merely slow, and early hedges would add to the overload.
 _MAX_HEDGE_DELAY_S: Final = 1.5
+_BUDGET_POLL_INTERVAL_S: Final = 0.2
 
 
 class HedgedCall(Generic[Result]):
@@ -64,9 +65,22 @@ class HedgedCall(Generic[Result]):
             due_time_s = max(due_time_s, min(hedge_time_s, start_time_s + _MAX_HEDGE_DELAY_S))
         if due_time_s > now_s:
             return due_time_s
+        if self._attempts and not self._claim_hedge(now_s):
+            return now_s + _BUDGET_POLL_INTERVAL_S
         del self._retry_times_s[candidate]
         self._attempts[asyncio.create_task(self._call_gateway(candidate))] = candidate, now_s
         return now_s + _HEDGE_DELAY_S
+
+    def _claim_hedge(self, now_s: float) -> bool:
+        """Leaving silent gateways while another one answers needs no budget."""
+        answering = {
+            endpoint
+            for endpoint, success_time_s in self._pool.success_times_s.items()
+            if now_s - success_time_s < _HEDGE_DELAY_S
+        }
+        if answering and answering.isdisjoint(endpoint for endpoint, _ in self._attempts.values()):
+            return True
+        return self._pool.hedge_budget.claim_hedge(now_s)
 
     async def _wait_for_attempts(self, timeout_s: float) -> set[asyncio.Task[Result]]:
         if not self._attempts:

@@ -17,6 +17,7 @@ import msgspec
 import uvloop
 
 from venire.client.config import ClientConfig
+from venire.client.failover import HedgeBudget
 from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
 from venire.cluster.bench.schedule import Schedule
@@ -47,6 +48,7 @@ class LoadConfig:
     texts_path: Path | None = None
     # As in the client library, an attempt stays open and another gateway is tried too once its
     # gateway has answered nothing for `silence_timeout_s`, and after `hedge_delay_s` in any case.
+    # Both need budget, unless the gateway is silent while another one answers.
     silence_timeout_s: float = 0.5
     hedge_delay_s: float = 1.5
     request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
@@ -71,6 +73,7 @@ class LoadGenerator:
         ]
         self._avoided_until_s = [_HEALTHY] * len(self._pools)
         self._answer_offsets_s = [0.0] * len(self._pools)
+        self._hedge_budget = HedgeBudget()
         self._random = Random()
         self._offsets_s = schedule.generate_arrivals(self._random, rate_share=rate_share)
         self._lags_s = [0.0] * len(self._offsets_s)
@@ -185,10 +188,23 @@ class LoadGenerator:
                 due_s = max(due_s, min(silent_s, hedge_s))
                 if silent_s <= now_s:
                     self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
-            if due_s <= now_s:
+            if due_s > now_s:
+                heappush(self._retry_timers, (due_s, index, attempt_count))
+            elif self._claim_attempt(index, now_s):
                 self._start_attempt(index)
             else:
-                heappush(self._retry_timers, (due_s, index, attempt_count))
+                heappush(self._retry_timers, (now_s + _BACKOFF_S, index, attempt_count))
+
+    def _claim_attempt(self, index: int, now_s: float) -> bool:
+        awaited = self._get_open_exchanges(index)
+        answering = {
+            gateway_index
+            for gateway_index, answer_offset_s in enumerate(self._answer_offsets_s)
+            if now_s - answer_offset_s < self._config.silence_timeout_s
+        }
+        if not awaited or (answering and answering.isdisjoint(awaited)):
+            return True
+        return self._hedge_budget.claim_hedge(now_s)
 
     def _finish_request(self, index: int, outcome: Outcome) -> None:
         self._latencies_s[index] = self._measure_offset() - self._offsets_s[index]
