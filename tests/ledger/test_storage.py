@@ -92,3 +92,15 @@ def test_store_of_another_network_is_refused():
 if __name__ == "__main__":
     encoded = msgspec.json.encode(generate_fixture(0, cycle_count=1))
     FIXTURE_PATH.write_bytes(msgspec.json.format(encoded, indent=1) + b"\n")
+
+
+def test_reopened_store_keeps_its_cache_and_bloom_filter(tmp_path):
+    capacities = []
+    for key in (b"first", b"second"):
+        store = RocksStore(tmp_path)
+        store.write({key: b""})
+        store._database.flush()
+        capacities.append(store._database.property_int_value("rocksdb.block-cache-capacity"))
+        store.close()
+        assert b"bloomfilter" in max(tmp_path.glob("*.sst")).read_bytes()
+    assert capacities == [128 * 2**20] * 2

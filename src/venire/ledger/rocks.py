@@ -54,8 +54,11 @@ class RocksStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        options = _build_options()
         with self._translate_errors():
-            self._database = Rdict(str(directory), _build_options())
+            # Unless the column family is named, rocksdict reopens it with an 8 MiB cache and
+            # without a Bloom filter, whatever `options` says.
+            self._database = Rdict(str(directory), options, {"default": options})
         stored_version = self.get(_VERSION_KEY)
         if stored_version is None:
             self.write({_VERSION_KEY: STORE_VERSION.to_bytes(4)})
