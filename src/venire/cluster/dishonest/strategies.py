@@ -14,6 +14,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.cluster.dishonest.forgeries import record_forgery
+from venire.gateway.scheduling.nodes import FAILURE_PENALTY, MAX_RELIABLE_PENALTY
 from venire.node.config import NodeConfig
 from venire.node.execution import run_task, sign_result
 from venire.node.node import Node
@@ -26,13 +27,10 @@ from venire.protocol.requests import build_activation_tree
 # The complement reverses the order of the logits, so a forged answer has another label.
 _COMPLEMENT_TABLE: Final = bytes(range(255, -1, -1))
 # The scheduler awaits a checker for twice the median reply time plus 10 ms, and a worker for
-# three times the mean plus 6 ms. It counts a reply after 500 ms towards a suspension.
+# three times the mean plus 6 ms.
 _CHECKER_MARGIN_MS: Final = 8
 _WORKER_MARGIN_MS: Final = 4
 _LATE_REPLY_TIME_MS: Final = 450
-# A late reply adds this many strikes, a timely one removes one, and the scheduler stops relying
-# on a node that has more.
-_STRIKES_PER_LATE_REPLY: Final = 2
 _MALFORMED_SIGNATURE_PERIOD: Final = 8
 
 
@@ -82,14 +80,14 @@ class WithholdingNode(DishonestNode):
 class DelayingNode(DishonestNode):
     """Replies correctly, as late as it can while each gateway still relies on it.
 
-    It tracks its strikes at each gateway. With none it misses the timeout, either as a worker or
+    It tracks its penalty at each gateway. When that allows, it misses the timeout as a worker or
     together with its accomplices in one committee of each batch, which exhausts that committee's
     spares. Every other reply arrives just before the timeout.
     """
 
     def __init__(self, config: NodeConfig, switch_path: Path) -> None:
         super().__init__(config, switch_path)
-        self._strike_counts: Counter[str] = Counter()
+        self._penalties: Counter[str] = Counter()
 
     def answer_dishonestly(self, session: Session, task: Task) -> None:
         sent_time_ms = time.monotonic() * 1000 - session.measure_age_ms(task.sent_ms)
@@ -99,12 +97,12 @@ class DelayingNode(DishonestNode):
         is_target = (
             task.draw is None or task.draw.commitment[0] % SEGMENT_COUNT == task.segment_index
         )
-        strike_count = self._strike_counts[session.gateway_name]
-        if is_target and strike_count == 0:
-            self._strike_counts[session.gateway_name] = _STRIKES_PER_LATE_REPLY
+        penalty = self._penalties[session.gateway_name]
+        if is_target and penalty + FAILURE_PENALTY <= MAX_RELIABLE_PENALTY:
+            self._penalties[session.gateway_name] += FAILURE_PENALTY
             reply_time_ms: float = _LATE_REPLY_TIME_MS
         else:
-            self._strike_counts[session.gateway_name] = max(strike_count - 1, 0)
+            self._penalties[session.gateway_name] = max(penalty - 1, 0)
             margin_ms = _WORKER_MARGIN_MS if task.draw is None else _CHECKER_MARGIN_MS
             reply_time_ms = 2 * elapsed_ms + margin_ms
         delay_s = max(reply_time_ms - elapsed_ms, 0) / 1000

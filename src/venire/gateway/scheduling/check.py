@@ -23,6 +23,8 @@ from venire.protocol.messages import TaskReply, Vote
 # A pool that is slow as a whole raises the median too, and so causes no extra asks.
 _MEDIAN_FACTOR: Final = 2.0
 _TIMEOUT_MARGIN_MS: Final = 10.0
+# Queueing beyond this counts twice: on saturated nodes an extra ask only waits behind the others.
+_SATURATION_QUEUEING_MS: Final = 25.0
 # If half of a committee is silent, the timeout comes from earlier committees instead.
 _FALLBACK_FACTOR: Final = 4.0
 _FALLBACK_MARGIN_MS: Final = 150.0
@@ -89,7 +91,7 @@ class SegmentCheck(Inquiry):
             return
         rule, model_id, now_ms = self._rule, self.task.model_id, self._context.now_ms
         self._spare_count = spare_count = self._choose_spare_count()
-        votes = max(self.signatures.values(), key=len, default={})
+        votes = self._get_leading_votes()
         chosen: list[NodeRecord] = []
         passed_over: list[NodeRecord] = []
         signer_count = 0
@@ -114,7 +116,7 @@ class SegmentCheck(Inquiry):
 
     def handle_expiry(self) -> None:
         if self._expected:
-            votes = max(self.signatures.values(), key=len, default={})
+            votes = self._get_leading_votes()
             absent_count = len(self._expected.difference(votes))
             self._context.absence_rate.add_sample(absent_count / len(self._expected))
 
@@ -134,6 +136,9 @@ class SegmentCheck(Inquiry):
             spare_count += 1
         return spare_count
 
+    def _get_leading_votes(self) -> dict[NodeRecord, bytes]:
+        return max(self.signatures.values(), key=len, default={})
+
     def _iterate_members(self) -> Iterator[NodeRecord]:
         yield from self._ranks
         for roster_index in self._ranking:
@@ -147,6 +152,9 @@ class SegmentCheck(Inquiry):
     def _handle_output(self, node: NodeRecord, output_root: bytes | None) -> None:
         if self.median_time_ms is None and 2 * len(self._reply_counts) > len(self._expected):
             self.median_time_ms = self._context.now_ms - self.asked[node]
+            self._context.min_vote_time_ms = min(
+                self._context.min_vote_time_ms, self.median_time_ms
+            )
             self._context.vote_time_ms.add_sample(self.median_time_ms)
         if output_root is not None:
             self._examine_votes(output_root)
@@ -156,10 +164,14 @@ class SegmentCheck(Inquiry):
     def _compute_timeout_ms(self) -> float:
         if self.median_time_ms is None:
             return _FALLBACK_FACTOR * self._context.vote_time_ms.value + _FALLBACK_MARGIN_MS
-        return _MEDIAN_FACTOR * self.median_time_ms + _TIMEOUT_MARGIN_MS
+        queueing_ms = self.median_time_ms - self._context.min_vote_time_ms
+        saturation_ms = max(
+            queueing_ms - _SATURATION_QUEUEING_MS - self._context.min_vote_time_ms, 0
+        )
+        return _MEDIAN_FACTOR * (self.median_time_ms + saturation_ms) + _TIMEOUT_MARGIN_MS
 
     def _handle_failures(self) -> None:
-        votes = max(self.signatures.values(), key=len, default={})
+        votes = self._get_leading_votes()
         failure_count = len(self._expected.difference(votes, self._awaited))
         self._spare_count -= failure_count - self._failure_count
         self._failure_count = failure_count

@@ -47,5 +47,6 @@ class Context:
     # The time to a stage's first claim, and to half of a committee's votes.
     claim_time_ms: MovingAverage = field(default_factory=lambda: MovingAverage(20, weight=0.05))
     vote_time_ms: MovingAverage = field(default_factory=lambda: MovingAverage(50, weight=0.05))
+    min_vote_time_ms: float = float("inf")
     # The share of reliable checkers that never sent the winning vote.
     absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))

@@ -9,19 +9,17 @@ from msgspec.structs import replace
 
 from venire.gateway.scheduling.context import Context
 from venire.gateway.scheduling.effects import SendTask
-from venire.gateway.scheduling.nodes import NodeRecord
+from venire.gateway.scheduling.nodes import LATE_PENALTY, NodeRecord
 from venire.protocol.evidence import Execution
 from venire.protocol.messages import Task, TaskReply
 
 TASK_TTL_MS: Final = 3_000
 # Replies count, as votes or as proofs, for this long after the last one could have been sent.
 _REPLY_GRACE_MS: Final = 1_000
-# Others are asked as soon as a node is late, but only a much longer delay counts against it. On
+# Others are asked as soon as a node is late, but only a much longer delay counts as absence. On
 # a busy machine honest nodes are often late, and avoiding them all would enlarge every quorum.
 _OVERDUE_FACTOR: Final = 2.5
 _OVERDUE_MARGIN_MS: Final = 25
-# A node that is merely farther away than most is not relied on, but neither is it suspended.
-_TOLERATED_DELAY_MS: Final = 500
 
 
 class Inquiry(ABC):
@@ -72,17 +70,19 @@ class Inquiry(ABC):
         if node not in self.asked or reply_count >= 2:
             return
         self._reply_counts[node] = reply_count + 1
-        is_timely = self._awaited.pop(node, self._late.pop(node, None)) is not None
+        is_timely = self._awaited.pop(node, None) is not None
+        is_late = self._late.pop(node, None) is not None
         result = self._read_reply(reply)
         if result is None:
-            if is_timely:
+            if is_timely or is_late:
                 node.record_failure(self._context.now_ms)
             self._handle_output(node, None)
             return
         if is_timely:
             node.record_success()
-        elif self._context.now_ms - self.asked[node] < _TOLERATED_DELAY_MS:
-            node.failing_since_ms = None
+        elif is_late and self.task.draw is not None:
+            # A worker's timeout comes from batches of other sizes, so its lateness means little.
+            node.record_failure(self._context.now_ms, LATE_PENALTY)
         output_root, signature = result
         self.signatures.setdefault(output_root, {}).setdefault(node, signature)
         if self.audit_signature is not None:

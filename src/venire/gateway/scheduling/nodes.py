@@ -6,17 +6,23 @@ from dataclasses import dataclass
 from random import Random
 from typing import Final
 
-# A late reply adds two strikes and a timely one removes one. A single pause therefore leaves a
-# node reliable, and a node that is late a third of the time does not stay so.
-_RELIABLE_STRIKE_COUNT: Final = 2
-_MAX_STRIKE_COUNT: Final = 8
-_PROBE_INTERVAL_PER_STRIKE_MS: Final = 500
+# A timely reply lowers a node's penalty by one. A single pause therefore leaves a node reliable,
+# as does the occasional lateness of a busy machine, but being late a third of the time does not.
+LATE_PENALTY: Final = 2
+FAILURE_PENALTY: Final = 4
+MAX_RELIABLE_PENALTY: Final = 5
+_MAX_PENALTY: Final = 10
+_PROBE_INTERVAL_PER_PENALTY_MS: Final = 500
 # Longer than a pause of 10 s, which suspension would only prolong.
 ABSENCE_TIMEOUT_MS: Final = 12_000
 _REPORT_INTERVAL_MS: Final = 10_000
 # Covers the time until a ban or an eviction removes the node from the roster.
 _EXCLUSION_MS: Final = 60_000
 _WORKER_POOL_SIZE: Final = 256
+# Cumulative random draws before `choose_worker` relaxes its criteria, and before it gives up.
+_POOL_ATTEMPT_COUNT: Final = 8
+_RELIABLE_ATTEMPT_COUNT: Final = 32
+_MAX_CHOICE_ATTEMPT_COUNT: Final = 48
 
 
 @dataclass(slots=True, eq=False)
@@ -30,7 +36,7 @@ class NodeRecord:
     is_overdue: bool = False
     # A node that returns from a suspension is reported again only after a new failure.
     has_failed_in_roster: bool = False
-    strike_count: int = 0
+    penalty: int = 0
     probe_time_ms: float = 0.0
     report_time_ms: float = 0.0
     excluded_until_ms: float | None = None
@@ -41,7 +47,7 @@ class NodeRecord:
     def is_reliable(self, model_id: bytes) -> bool:
         return (
             not self.is_overdue
-            and self.strike_count <= _RELIABLE_STRIKE_COUNT
+            and self.penalty <= MAX_RELIABLE_PENALTY
             and self.is_reachable(model_id)
         )
 
@@ -49,19 +55,20 @@ class NodeRecord:
         """Return whether this unreliable node is due a task on which nothing depends."""
         if now_ms < self.probe_time_ms:
             return False
-        self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_STRIKE_MS * self.strike_count
+        self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_PENALTY_MS * self.penalty
         return True
 
     def record_success(self) -> None:
-        self.failing_since_ms = None
-        if self.strike_count:
-            self.strike_count -= 1
+        if self.penalty:
+            self.penalty -= 1
             self.probe_time_ms = 0.0
+        if self.penalty <= MAX_RELIABLE_PENALTY:
+            self.failing_since_ms = None
 
-    def record_failure(self, now_ms: float) -> None:
+    def record_failure(self, now_ms: float, penalty: int = FAILURE_PENALTY) -> None:
         self.has_failed_in_roster = True
         if not self.is_overdue:
-            self.strike_count = min(self.strike_count + 2, _MAX_STRIKE_COUNT)
+            self.penalty = min(self.penalty + penalty, _MAX_PENALTY)
         if self.failing_since_ms is None:
             self.failing_since_ms = now_ms
 
@@ -73,7 +80,7 @@ class NodeRecord:
             self.failing_since_ms is not None
             and now_ms - self.failing_since_ms >= ABSENCE_TIMEOUT_MS
             and (self.has_failed_in_roster or not self.model_ids)
-            and (self.is_overdue or not self.model_ids or self.strike_count == _MAX_STRIKE_COUNT)
+            and (self.is_overdue or not self.model_ids or self.penalty == _MAX_PENALTY)
         )
 
 
@@ -105,7 +112,7 @@ class NodePool:
         elif model_ids and not record.model_ids:
             record.connect_time_ms = now_ms
             record.is_overdue = False
-            if record.strike_count < _MAX_STRIKE_COUNT:
+            if record.penalty < _MAX_PENALTY:
                 record.failing_since_ms = None
         record.model_ids = model_ids
 
@@ -116,12 +123,16 @@ class NodePool:
         """Try the worker pool, then reliable roster members, then any that are connected."""
         if not self._roster:
             return None
-        for attempt_index in range(48):
-            if self._workers and attempt_index < 8:
+        for attempt_index in range(_MAX_CHOICE_ATTEMPT_COUNT):
+            if self._workers and attempt_index < _POOL_ATTEMPT_COUNT:
                 record = self._random.choice(self._workers)
             else:
                 record = self._records[self._random.choice(self._roster)]
-            is_suitable = record.is_reliable if attempt_index < 32 else record.is_reachable
+            is_suitable = (
+                record.is_reliable
+                if attempt_index < _RELIABLE_ATTEMPT_COUNT
+                else record.is_reachable
+            )
             if record.is_in_roster and is_suitable(model_id) and record not in unusable:
                 return record
         return None
