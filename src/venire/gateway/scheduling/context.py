@@ -1,7 +1,7 @@
 """The state that all parts of one scheduler share."""
 
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Final, Protocol
 
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.effects import Effect
@@ -9,6 +9,9 @@ from venire.gateway.scheduling.nodes import NodePool, NodeRecord
 from venire.gateway.vault import Vault
 from venire.protocol.epochs import Epoch
 from venire.protocol.messages import TaskReply
+
+# A committee that is never faster than this is taken to be distant, and not merely busy.
+_MIN_ROUND_TRIP_MS: Final = 35
 
 
 class MovingAverage:
@@ -50,3 +53,8 @@ class Context:
     min_vote_time_ms: float = float("inf")
     # The share of reliable checkers that never sent the winning vote.
     absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))
+
+    def estimate_round_trip_ms(self) -> float:
+        """Return the round trip to a typical node, or 0 if nodes are near or none has voted."""
+        is_distant = _MIN_ROUND_TRIP_MS <= self.min_vote_time_ms < float("inf")
+        return self.min_vote_time_ms if is_distant else 0.0

@@ -30,6 +30,8 @@ from venire.protocol.messages import TaskReply
 # A batch is given up after this time, or after the shorter one if a committee lacks members.
 BATCH_TIMEOUT_MS: Final = 5_000
 _EXHAUSTED_TIMEOUT_MS: Final = 2_000
+# Batches that start within this many round trips are in transit, and do not indicate slow nodes.
+_TRANSIT_ROUND_TRIP_COUNT: Final = 20
 _RETRY_INTERVAL_MS: Final = 100
 # Without a settlement for this long, other gateways take over the pending requests.
 _STALL_TIMEOUT_MS: Final = 3_000
@@ -241,6 +243,7 @@ class Scheduler:
             weight=batch.weight,
             duration_ms=self._context.now_ms - batch.start_time_ms,
             vote_time_ms=batch.measure_vote_time_ms(),
+            round_trip_ms=self._context.estimate_round_trip_ms(),
         )
         batch.abandon()
         lane.batches.remove(batch)
@@ -265,15 +268,16 @@ class Scheduler:
 
     def _choose_batch_size(self, lane: _Lane) -> int:
         """Return the size limit of a batch to start now, or 0 to keep waiting."""
-        config = self._context.config
-        max_size = min(config.max_batch_size, lane.window.size)
+        config, round_trip_ms = self._context.config, self._context.estimate_round_trip_ms()
+        max_size = min(config.max_batch_size, lane.window.compute_batch_limit(round_trip_ms))
         free_size = lane.window.size - sum(batch.weight for batch in lane.batches)
         if free_size < min(len(lane.queue), max_size):
             return 0
         gateway_count = len(self._context.epoch.policy.gateways)
         interval_ms = 1000 * gateway_count / config.batches_per_second
+        transit_count = _TRANSIT_ROUND_TRIP_COUNT * round_trip_ms // interval_ms
         is_due = (
-            len(lane.batches) < config.max_partial_batch_count
+            len(lane.batches) < config.max_partial_batch_count + transit_count
             and self._context.now_ms - lane.last_start_ms >= interval_ms
         )
         is_full = len(lane.queue) >= max_size or lane.queue.size_bytes >= MAX_BATCH_TEXT_SIZE_BYTES

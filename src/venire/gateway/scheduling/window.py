@@ -1,12 +1,20 @@
 """Congestion control: the number of requests that one lane may have in flight."""
 
+import math
 from typing import Final
+
+from venire.protocol.limits import SEGMENT_COUNT
 
 # A batch slower than this is too large for the pool, whatever else is in flight.
 _SLOW_BATCH_MS: Final = 2_500
 _MIN_SIZE: Final = 8
 _DECREASE_FACTOR: Final = 0.85
 _BASE_TIME_WEIGHT: Final = 0.1
+# TCP's initial window holds the activations of this many requests, and doubles each round trip.
+_INITIAL_TCP_WEIGHT: Final = 8
+# A batch is sent to each segment's workers and back, and then to the checkers.
+_TRANSFER_COUNT: Final = 2 * SEGMENT_COUNT - 1
+_MAX_TRANSFER_TIME_MS: Final = 2_000
 
 
 class Window:
@@ -22,16 +30,24 @@ class Window:
         self._max_queueing_ms = max_queueing_ms
         self._base_time_ms = float("inf")
 
-    def record_batch(self, *, weight: int, duration_ms: float, vote_time_ms: float | None) -> None:
+    def compute_batch_limit(self, round_trip_ms: float) -> int:
+        """Distant nodes get many small batches, because each transfer is in TCP's slow start."""
+        doubling_count = _MAX_TRANSFER_TIME_MS / _TRANSFER_COUNT / max(round_trip_ms, 1)
+        return min(self.size, int(_INITIAL_TCP_WEIGHT * max(2**doubling_count - 1, 1)))
+
+    def record_batch(
+        self, *, weight: int, duration_ms: float, vote_time_ms: float | None, round_trip_ms: float
+    ) -> None:
         """`vote_time_ms` is None if no committee of the batch had half of its replies."""
-        if duration_ms > _SLOW_BATCH_MS:
+        transfer_ms = round_trip_ms * math.log2(1 + weight / _INITIAL_TCP_WEIGHT)
+        if duration_ms - _TRANSFER_COUNT * transfer_ms > _SLOW_BATCH_MS:
             self.size = max(self.size // 2, min(_MIN_SIZE, self._batch_size))
         elif vote_time_ms is not None:
             self._base_time_ms = min(self._base_time_ms, vote_time_ms)
             queueing_ms = vote_time_ms - self._base_time_ms
             if self.size < self._batch_size:
                 self.size = min(2 * self.size, self._batch_size)
-            elif queueing_ms <= self._max_queueing_ms + self._base_time_ms:
+            elif queueing_ms <= self._max_queueing_ms + self._base_time_ms + transfer_ms:
                 self.size = min(self.size + max(weight // 2, 1), self._max_size)
             elif self.size > self._batch_size:
                 self.size = max(int(self.size * _DECREASE_FACTOR), self._batch_size)
