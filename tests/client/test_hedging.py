@@ -92,3 +92,16 @@ def test_all_calls_leave_a_paused_gateway_at_once():
         return await asyncio.gather(*(measure_latencies_s(pool, 1) for _ in range(500)))
 
     assert max(run_in_virtual_time(run_calls())) == [pytest.approx(0.55, abs=0.01)]
+
+
+def test_calls_that_take_the_usual_time_are_not_hedged():
+    endpoints = [FakeEndpoint(1.8) for _ in range(3)]
+
+    async def run_calls():
+        pool = GatewayPool(endpoints)
+        await measure_latencies_s(pool, 1)
+        first_count = sum(endpoint.call_count for endpoint in endpoints)
+        await measure_latencies_s(pool, 100)
+        assert sum(endpoint.call_count for endpoint in endpoints) == first_count + 100
+
+    run_in_virtual_time(run_calls())

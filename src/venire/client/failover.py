@@ -17,6 +17,9 @@ _MIN_BACKOFF_S: Final = 0.05
 _MAX_BACKOFF_S: Final = 0.5
 _HEDGES_PER_SECOND: Final = 10
 _HEDGE_BURST_SIZE: Final = 32
+# A call is not late until it has taken this multiple of the fastest call so far, or this long.
+_LATENESS_FACTOR: Final = 3
+_MAX_LATENESS_S: Final = 3.0
 
 
 def compute_backoff_s(error: VenireError, failure_count: int) -> float:
@@ -40,6 +43,12 @@ class HedgeBudget:
 
     def __init__(self) -> None:
         self._refill_time_s = float("-inf")
+        self.min_delay_s = 0.0
+
+    def record_latency(self, latency_s: float) -> None:
+        # The floor keeps a call within one tick of the loop's clock from resetting the minimum.
+        delay_s = max(_LATENESS_FACTOR * latency_s, _MIN_BACKOFF_S)
+        self.min_delay_s = min(delay_s, self.min_delay_s or _MAX_LATENESS_S)
 
     def claim_hedge(self, now_s: float) -> bool:
         refill_time_s = max(self._refill_time_s, now_s) + 1 / _HEDGES_PER_SECOND

@@ -35,7 +35,8 @@ class HedgedCall(Generic[Result]):
         self._error: VenireError | None = None
 
     async def run(self, timeout_s: float) -> Result:
-        end_time_s = self._loop.time() + timeout_s
+        start_time_s = self._loop.time()
+        end_time_s = start_time_s + timeout_s
         try:
             while (self._attempts or self._retry_times_s) and self._loop.time() < end_time_s:
                 wake_time_s = min(self._start_due_attempt(), end_time_s)
@@ -45,6 +46,7 @@ class HedgedCall(Generic[Result]):
                         self._handle_failure(endpoint, error)
                     else:
                         self._pool.success_times_s[endpoint] = self._loop.time()
+                        self._pool.hedge_budget.record_latency(self._loop.time() - start_time_s)
                         return task.result()
             raise self._error or UnavailableError(f"no gateway replied within {timeout_s:g} s")
         finally:
@@ -59,10 +61,12 @@ class HedgedCall(Generic[Result]):
         candidate = min(self._retry_times_s, key=self._retry_times_s.__getitem__)
         due_time_s = self._retry_times_s[candidate]
         for endpoint, start_time_s in self._attempts.values():
-            hedge_time_s = max(start_time_s, self._pool.success_times_s[endpoint]) + _HEDGE_DELAY_S
-            if hedge_time_s <= now_s:
+            late_time_s = start_time_s + self._pool.hedge_budget.min_delay_s
+            silent_time_s = max(start_time_s, self._pool.success_times_s[endpoint]) + _HEDGE_DELAY_S
+            if max(late_time_s, silent_time_s) <= now_s:
                 self._pool.mark_unhealthy(endpoint)
-            due_time_s = max(due_time_s, min(hedge_time_s, start_time_s + _MAX_HEDGE_DELAY_S))
+            hedge_time_s = min(silent_time_s, start_time_s + _MAX_HEDGE_DELAY_S)
+            due_time_s = max(due_time_s, late_time_s, hedge_time_s)
         if due_time_s > now_s:
             return due_time_s
         if self._attempts and not self._claim_hedge(now_s):

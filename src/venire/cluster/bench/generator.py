@@ -160,6 +160,7 @@ class LoadGenerator:
         self._avoided_until_s[gateway_index] = _HEALTHY
         if status == 200:
             self._answer_offsets_s[gateway_index] = now_s
+            self._hedge_budget.record_latency(now_s - self._offsets_s[index])
             self._bodies[index] = body
             self._finish_request(index, Outcome.CERTIFIED)
         elif status in (CONNECTION_ERROR, 202) or status >= 500:
@@ -185,8 +186,9 @@ class LoadGenerator:
             for gateway_index, exchange in self._get_open_exchanges(index).items():
                 silent_s = self._answer_offsets_s[gateway_index] + self._config.silence_timeout_s
                 hedge_s = exchange.send_time_s - self._origin_s + self._config.hedge_delay_s
-                due_s = max(due_s, min(silent_s, hedge_s))
-                if silent_s <= now_s:
+                late_s = self._offsets_s[index] + self._hedge_budget.min_delay_s
+                due_s = max(due_s, late_s, min(silent_s, hedge_s))
+                if max(late_s, silent_s) <= now_s:
                     self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
             if due_s > now_s:
                 heappush(self._retry_timers, (due_s, index, attempt_count))
