@@ -1,11 +1,11 @@
-"""BLS12-381 signatures in G1 with public keys in G2. No other module imports a curve library.
+"""BLS12-381 signatures in G1 with public keys in G2. Only `roster_keys` also uses a curve library.
 
 blst handles every secret, key and verification. arkworks only converts and adds uncompressed
 votes, and blst checks the sum.
 """
 
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, reduce
 from operator import add, mul
 from typing import Annotated, Final, TypeAlias
@@ -31,8 +31,7 @@ _G1_INFINITY: Final = BlstP1Element()
 _G2_INFINITY: Final = BlstP2Element()
 
 
-@lru_cache(maxsize=2**17)
-def _decode_key(public_key: bytes) -> BlstP2Element:
+def _decode_uncached_key(public_key: bytes) -> BlstP2Element:
     try:
         point = BlstP2Element.uncompress(public_key)
     except ValueError as error:
@@ -40,6 +39,9 @@ def _decode_key(public_key: bytes) -> BlstP2Element:
     if point == _G2_INFINITY:
         raise InvalidPointError("public key is the point at infinity")
     return point
+
+
+_decode_key: Final = lru_cache(maxsize=2**17)(_decode_uncached_key)
 
 
 def _decode_signature(signature: bytes) -> BlstP1Element:
@@ -80,10 +82,27 @@ def verify_statements(statements: Sequence[Statement], domain: bytes = SIGNATURE
     Each key needs a verified proof of possession. Only the sum of the signatures is checked, so
     with several statements one signature is not unique and must not be used as randomness.
     """
+    return _verify_pairings(statements, domain, _sum_keys)
+
+
+def verify_aggregated_statements(
+    statements: Sequence[Statement], aggregate_keys: Callable[[Sequence[bytes]], bytes]
+) -> bool:
+    """Like `verify_statements`, with each sum of keys from `aggregate_keys`, checked as a key."""
+    return _verify_pairings(
+        statements, SIGNATURE_DOMAIN, lambda keys: _decode_uncached_key(aggregate_keys(keys))
+    )
+
+
+def _verify_pairings(
+    statements: Sequence[Statement],
+    domain: bytes,
+    sum_keys: Callable[[Sequence[bytes]], BlstP2Element],
+) -> bool:
     try:
         total = reduce(add, (_decode_signature(signature) for _, _, signature in statements))
         loops = [
-            miller_loop(BlstP1Element.hash_to_group(message, domain), _sum_keys(public_keys))
+            miller_loop(BlstP1Element.hash_to_group(message, domain), sum_keys(public_keys))
             for public_keys, message, _ in statements
         ]
     except InvalidPointError:

@@ -1,7 +1,7 @@
 """The offline verifier. It trusts the genesis file and nothing else."""
 
-from collections.abc import Callable
-from functools import lru_cache
+from collections.abc import Callable, Sequence
+from functools import lru_cache, partial
 from typing import Final
 
 from venire.protocol import bls, requests
@@ -20,9 +20,22 @@ from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest, encode_logits
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.policy import Genesis
+from venire.protocol.roster_keys import aggregate_roster_keys
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
+
+
+def _require_statements(
+    statements: Sequence[bls.Statement],
+    verify_statements: Callable[[Sequence[bls.Statement]], bool],
+    description: str,
+) -> None:
+    if not verify_statements(statements):
+        segment_indices = [
+            index for index, item in enumerate(statements) if not verify_statements([item])
+        ]
+        raise VerificationError(f"{description} for {segment_indices=}")
 
 
 class Verifier:
@@ -137,13 +150,14 @@ class Verifier:
             )
         epoch = self._epochs.get_pinned_epoch(draw.header)
         statements = resolve_statements(evidence, draw, epoch)
-        for description, group in (
-            ("the worker signature does not match the worker", statements.workers),
-            ("the aggregate signature does not match the committee bitmap", statements.committees),
-        ):
-            if not bls.verify_statements(group):
-                segment_indices = [
-                    index for index, item in enumerate(group) if not bls.verify_statements([item])
-                ]
-                raise VerificationError(f"{description} for {segment_indices=}")
+        _require_statements(
+            statements.workers,
+            bls.verify_statements,
+            "the worker signature does not match the worker",
+        )
+        _require_statements(
+            statements.committees,
+            partial(bls.verify_aggregated_statements, aggregate_keys=aggregate_roster_keys),
+            "the aggregate signature does not match the committee bitmap",
+        )
         return epoch.manifests[evidence.model_id], evidence.compute_hash()
