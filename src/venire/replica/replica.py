@@ -262,18 +262,24 @@ class Replica(ABC):
         transfer = await peer.send_query(query, timeout_s=_FETCH_TIMEOUT_S)
         if not isinstance(transfer, messages.Transfer) or not transfer.rounds:
             return False
-        pairs = [(signed.header.compute_hash(), signed.signature) for signed, _ in transfer.rounds]
+        chunks = list(split_chunks(transfer.rounds, _SIGNATURES_PER_JOB))
         verdicts = [
-            self.pools.general.submit(bls.verify_each_signature, genesis.beacon_key, chunk)
-            for chunk in split_chunks(pairs, _SIGNATURES_PER_JOB)
+            self.pools.general.submit(
+                bls.verify_each_signature,
+                genesis.beacon_key,
+                [(signed.header.compute_hash(), signed.signature) for signed, _ in chunk],
+            )
+            for chunk in chunks
         ]
         is_consistent = is_consistent_transfer(transfer, previous, genesis)
-        if not (all(await asyncio.gather(*verdicts)) and is_consistent):
-            logger.warning("invalid transfer", extra={"first_round": query.first_round})
-            peer.abort()
-            return False
-        for signed, payloads in transfer.rounds:
-            self._apply_signed_round(signed, zip(signed.entries, payloads, strict=True))
+        # Each chunk is applied while other processes verify the following ones.
+        for chunk, verdict in zip(chunks, verdicts, strict=True):
+            if not (await verdict and is_consistent):
+                logger.warning("invalid transfer", extra={"first_round": query.first_round})
+                peer.abort()
+                return False
+            for signed, payloads in chunk:
+                self._apply_signed_round(signed, zip(signed.entries, payloads, strict=True))
         return True
 
     async def _maintain_store(self) -> None:
