@@ -31,37 +31,47 @@ from venire.protocol.requests import build_input_tree
 TICK_INTERVAL_MS, ANSWERS_PER_TICK = 200, 100
 
 
-def append_batch(log, batch_size):
+def generate_hashes(log, count):
+    return tuple(log.keys.random.randbytes(32) for _ in range(count))
+
+
+def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves):
+    """Accept, commit and settle the `request_keys` and `input_commitments` in `leaves`."""
     keys, roster = log.keys, log.ledger.membership.epoch.roster
 
-    def generate_hashes(count):
-        return tuple(keys.random.randbytes(32) for _ in range(count))
+    def append_entry(entry_type, payload, **fields):
+        payload_hash = entries.hash_payload(payload)
+        log.append_entry(entry_type(payload_hash=payload_hash, **leaves, **fields), payload)
 
     def sign_segment(index, draw, members):
         secret_key = sum(keys.nodes[roster[member]].secret_key for member in members)
         message = evidence.get_execution(index).compute_message(keys.network_id, draw)
         return bls.sign_message(secret_key % bls.GROUP_ORDER, message)
 
-    leaves = {name: generate_hashes(batch_size) for name in ("request_keys", "input_commitments")}
-    fields, indices = leaves | {"payload_hash": entries.hash_payload(b"")}, range(SEGMENT_COUNT)
-    deadlines_ms = (log.ledger.time_ms + 10_000,) * batch_size
-    log.append_entry(
-        entries.Accept(
-            gateway="gateway-0", model_id=keys.model_id, deadlines_ms=deadlines_ms, **fields
-        )
+    indices = range(SEGMENT_COUNT)
+    append_entry(
+        entries.Accept,
+        payloads[0],
+        gateway="gateway-0",
+        model_id=keys.model_id,
+        deadlines_ms=(log.ledger.time_ms + 10_000,) * len(leaves["request_keys"]),
     )
-    ranks = log.ledger.header.get_quorum_rule().find_quorum(range(2, 512))
+    ranks = log.ledger.header.get_quorum_rule().find_quorum(live_ranks)
     evidence = Evidence(
         nonce=bytes(32),
         model_id=keys.model_id,
-        roots=(build_input_tree(**leaves).root, *generate_hashes(SEGMENT_COUNT)),
+        roots=(
+            build_input_tree(**leaves).root,
+            *generate_hashes(log, SEGMENT_COUNT - 1),
+            output_root,
+        ),
         workers=tuple(indices),
         worker_signatures=(),
         bitmaps=(encode_bitmap(ranks),) * SEGMENT_COUNT,
         aggregates=(),
     )
     evidence = replace(
-        evidence, worker_signatures=[sign_segment(index, None, [index]) for index in indices]
+        evidence, worker_signatures=tuple(sign_segment(index, None, [index]) for index in indices)
     )
     log.append_entry(entries.Commit(evidence.compute_commitment()))
     draw = Draw(
@@ -70,9 +80,10 @@ def append_batch(log, batch_size):
     aggregates = []
     for index in indices:
         ranking = rank_committee(**asdict(draw), segment_index=index, roster_size=len(roster))
-        aggregates.append(sign_segment(index, draw, islice(ranking, ranks.start, ranks.stop)))
-    evidence = replace(evidence, aggregates=aggregates)
-    log.append_entry(entries.Settle(evidence=evidence, randomness=draw.randomness, **fields))
+        members = list(islice(ranking, ranks[-1] + 1))
+        aggregates.append(sign_segment(index, draw, [members[rank] for rank in ranks]))
+    evidence = replace(evidence, aggregates=tuple(aggregates))
+    append_entry(entries.Settle, payloads[1], evidence=evidence, randomness=draw.randomness)
 
 
 @click.command(help=__doc__)
@@ -89,7 +100,13 @@ def main(directory, answer_count, batch_size, node_count, process_counts):
                 NetworkKeys(load_model().manifest, planned_size=node_count), node_count=node_count
             )
             for first_index in range(0, answer_count, batch_size):
-                append_batch(log, batch_size)
+                append_batch(
+                    log,
+                    output_root=log.keys.random.randbytes(32),
+                    live_ranks=range(2, 512),
+                    request_keys=generate_hashes(log, batch_size),
+                    input_commitments=generate_hashes(log, batch_size),
+                )
                 if first_index % ANSWERS_PER_TICK < batch_size:
                     log.advance_time(TICK_INTERVAL_MS)
         write_export(log.ledger, directory)
