@@ -131,6 +131,7 @@ class MachineRun:
 @click.option("--strategy", type=click.Choice(STRATEGY_NAMES), default="mixed")
 @click.option("--set", "gateway_overrides", multiple=True, metavar="KEY=VALUE")
 @click.option("--set-signer", "signer_overrides", multiple=True, metavar="KEY=VALUE")
+@click.option("--set-log", "log_overrides", multiple=True, metavar="KEY=VALUE")
 @click.option("--gateway-command", help="Replaces `venire` for gateways, in an experiment.")
 @click.option("--relay-host", help="The host that nodes dial, in an experiment.")
 def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: Any) -> None:
@@ -150,12 +151,13 @@ def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: A
     provisioner = DistributedProvisioner(
         directory / "network",
         machines,
-        **{name: options[name] for name in ("gateway_overrides", "signer_overrides", "relay_host")},
+        relay_host=options["relay_host"],
+        **{name: value for name, value in options.items() if name.endswith("_overrides")},
     )
-    directory.mkdir(parents=True)
+    directory.mkdir(mode=0o700, parents=True)
     if index == 0:
         provisioner.create_network()
-    run.exchange.share_files(directory, directory.iterdir())
+    run.exchange.share_files(directory, directory.rglob("*"))
     provisioner.register_processes(run.cluster, machines[index])
     if command := options["gateway_command"]:
         for status in run.cluster.list_processes("gateway"):

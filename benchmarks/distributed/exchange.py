@@ -5,12 +5,12 @@ The connections are not encrypted, so use it on a private network and with throw
 
 import io
 import socket
-import tarfile
 import time
 from collections.abc import Iterable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+from zipfile import ZipFile
 
 _PORT = 6999
 _TIMEOUT_S = 400.0
@@ -24,13 +24,13 @@ class Exchange:
     def share_files(self, directory: Path, paths: Iterable[Path]) -> None:
         """Copy each machine's `paths`, which are below its `directory`, to all the others."""
         buffer = io.BytesIO()
-        with tarfile.open(fileobj=buffer, mode="w") as archive:
+        with ZipFile(buffer, "w") as archive:
             for path in paths:
-                archive.add(path, path.relative_to(directory))
+                archive.write(path, path.relative_to(directory))
         for index, payload in enumerate(self.gather_payloads(buffer.getvalue())):
             if index != self.host_index:
-                with tarfile.open(fileobj=io.BytesIO(payload)) as archive:
-                    archive.extractall(directory, filter="data")
+                with ZipFile(io.BytesIO(payload)) as archive:
+                    archive.extractall(directory)
 
     def gather_payloads(self, payload: bytes = b"") -> list[bytes]:
         """Return every machine's `payload` in the order of `hosts`, once all have called."""

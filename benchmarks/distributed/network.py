@@ -13,6 +13,7 @@ from venire.config import load_config, write_config
 from venire.deploy.storage import write_json
 from venire.gateway.api.tenants import create_api_key
 from venire.gateway.config import GatewayConfig
+from venire.log.config import LogMemberConfig
 from venire.transport.authority import issue_tls_files
 from venire.transport.dialing import parse_address
 from venire.transport.tls import TlsFiles
@@ -29,9 +30,11 @@ class DistributedProvisioner(Provisioner):
         *,
         gateway_overrides: tuple[str, ...],
         signer_overrides: tuple[str, ...],
+        log_overrides: tuple[str, ...],
         relay_host: str | None,
     ) -> None:
         self._machines = machines
+        self._log_overrides = log_overrides
         self._relay_host = relay_host
         self._api_key_path = directory / "api.key"
         settings = NetworkSettings(
@@ -53,7 +56,10 @@ class DistributedProvisioner(Provisioner):
     def create_network(self) -> None:
         self._layout.directory.mkdir(parents=True)
         write_json(self._layout.genesis_path, self.create_genesis(), is_public=True)
-        self.configure_roles()
+        for spec in self.configure_roles():
+            if spec.role == "log":
+                path = self._layout.get_config_path(spec.name)
+                write_config(path, load_config(LogMemberConfig, path, self._log_overrides))
         self._api_key_path.write_text(create_api_key(self._layout.tenants_path, "bench"))
 
     def register_processes(self, cluster: LocalCluster, machine: Machine) -> None:
