@@ -3,11 +3,13 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 
 from venire.cluster.bench.results import BenchError
 from venire.model.interface import BaseEngine
+from venire.model.weights import load_model
 from venire.protocol.certificate import Certificate, Reply, decode_reply
 from venire.protocol.errors import VerificationError
 from venire.protocol.verifier import Verifier
@@ -18,6 +20,12 @@ class AnswerFindings:
     counts: Counter[str] = field(default_factory=Counter)
     violations: list[str] = field(default_factory=list)
     last_round: int = 0
+
+
+def load_engines(model_paths: Iterable[Path]) -> dict[bytes, BaseEngine]:
+    from venire.model.engine import Engine
+
+    return {model.model_id: Engine(model) for model in map(load_model, model_paths)}
 
 
 class AnswerChecker:

@@ -12,18 +12,17 @@ from typing import Final
 from venire.client.config import ClientConfig
 from venire.client.errors import GatewayError
 from venire.client.export import export_public_log
-from venire.client.public_log import create_epoch_loader, iterate_rounds, load_verifier
+from venire.client.public_log import load_verifier
 from venire.cluster.bench import results
-from venire.cluster.bench.answers import AnswerChecker, AnswerFindings
+from venire.cluster.bench.answers import AnswerChecker, AnswerFindings, load_engines
 from venire.cluster.bench.concurrency import PROCESS_CONTEXT
 from venire.cluster.bench.public_log import (
     LogSummary,
     check_log_agreement,
     check_sanctions,
-    summarise_log,
+    summarise_export,
 )
 from venire.cluster.bench.results import BenchError, CheckResult, NodeCensus
-from venire.model.weights import load_model
 from venire.protocol.api import parse_tenant_id
 
 _MAX_LISTED_REPLY_VIOLATION_COUNT: Final = 10
@@ -32,18 +31,15 @@ _REPLY_DIRECTORIES_PER_PROCESS: Final = 4
 
 
 def _export_log(client: ClientConfig, url: str, log_directory: Path) -> LogSummary:
-    manifest = asyncio.run(export_public_log(url, log_directory, ca_path=client.ca_path))
-    epochs = map(create_epoch_loader(log_directory), range(manifest.epoch + 1))
-    return summarise_log(iterate_rounds(log_directory), filter(None, epochs))
+    asyncio.run(export_public_log(url, log_directory, ca_path=client.ca_path))
+    return summarise_export(log_directory)
 
 
 @cache
 def _load_checker(
     log_directory: Path, genesis_path: Path, tenant_id: bytes, *model_paths: Path
 ) -> AnswerChecker:
-    from venire.model.engine import Engine
-
-    engines = {model.model_id: Engine(model) for model in map(load_model, model_paths)}
+    engines = load_engines(model_paths)
     return AnswerChecker(load_verifier(log_directory, genesis_path), engines, tenant_id)
 
 

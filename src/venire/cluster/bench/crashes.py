@@ -27,11 +27,14 @@ def check_redundancy(cluster: LocalCluster) -> None:
         raise BenchError("failover needs a local network with etcd, 3 gateways and 3 signers")
 
 
+def open_member_channel(cluster: LocalCluster, name: str) -> MemberChannel:
+    config = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
+    return MemberChannel(config.listen_address, create_channel_context(config.tls))
+
+
 async def find_log_leader(cluster: LocalCluster, names: list[str]) -> str:
     for name in names:
-        config = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
-        channel = MemberChannel(config.listen_address, create_channel_context(config.tls))
-        with closing(channel), suppress(*CALL_ERRORS):
+        with closing(open_member_channel(cluster, name)) as channel, suppress(*CALL_ERRORS):
             async with asyncio.timeout(_STATUS_TIMEOUT_S):
                 status = await channel.send_request(messages.StatusRequest())
             if status.leader == status.header.member_id:

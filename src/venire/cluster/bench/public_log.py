@@ -3,9 +3,11 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from hashlib import sha256
+from pathlib import Path
 
 import msgspec
 
+from venire.client.public_log import create_epoch_loader, iterate_rounds, read_manifest
 from venire.cluster.bench.results import CheckResult, NodeSummary
 from venire.protocol.entries import Ban, Evict, PublicRound, Settle
 from venire.protocol.epochs import EpochRecord
@@ -38,6 +40,11 @@ def summarise_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) 
                 case Ban():
                     summary.banned_keys.update(entry.public_keys)
     return summary
+
+
+def summarise_export(log_directory: Path) -> LogSummary:
+    epochs = map(create_epoch_loader(log_directory), range(read_manifest(log_directory).epoch + 1))
+    return summarise_log(iterate_rounds(log_directory), filter(None, epochs))
 
 
 def check_log_agreement(summaries: Mapping[str, LogSummary], *, last_round: int) -> list[str]:

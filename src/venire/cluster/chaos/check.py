@@ -9,8 +9,9 @@ from pathlib import Path
 from typing import Final
 
 from venire.client.public_log import load_verifier
+from venire.cluster.bench.answers import load_engines
 from venire.cluster.bench.concurrency import PROCESS_CONTEXT
-from venire.cluster.bench.public_log import check_log_agreement, check_sanctions
+from venire.cluster.bench.public_log import check_log_agreement, check_sanctions, summarise_export
 from venire.cluster.bench.results import NodeCensus, iterate_results
 from venire.cluster.chaos import history, public_log
 from venire.cluster.chaos.expectations import EXPECTATION_CHECKERS, Observations
@@ -19,7 +20,7 @@ from venire.cluster.chaos.promises import REQUEST_CHECKERS, RequestHistory
 from venire.cluster.chaos.replies import BodySummary, summarise_body
 from venire.cluster.chaos.report import Report
 from venire.cluster.chaos.resources import ResourceSamples, check_growth, compute_peaks
-from venire.model.weights import DEFAULT_MODEL_PATH, load_model
+from venire.model.weights import DEFAULT_MODEL_PATH
 
 # Starting a process costs about as much as checking this much history.
 _SIZE_BYTES_PER_PROCESS: Final = 8 * 1024 * 1024
@@ -34,7 +35,7 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
     size_bytes = sum(path.stat().st_size for path in directory.glob("calls/*/*"))
     process_count = min(len(os.sched_getaffinity(0)), 1 + size_bytes // _SIZE_BYTES_PER_PROCESS)
     with ProcessPoolExecutor(process_count, PROCESS_CONTEXT) as executor:
-        summaries = executor.map(public_log.summarise_export, log_directories)
+        summaries = executor.map(summarise_export, log_directories)
         logs = dict(zip(map(str, log_directories), summaries, strict=True))
         log_directory = Path(max(logs, key=lambda name: len(logs[name].round_hashes)))
         bound_keys = executor.submit(public_log.collect_bound_keys, log_directory)
@@ -80,11 +81,8 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
 def _load_summariser(
     log_directory: Path, genesis_path: Path, *model_paths: Path
 ) -> Callable[[bytes], BodySummary]:
-    from venire.model.engine import Engine
-
-    engines = {model.model_id: Engine(model) for model in map(load_model, model_paths)}
     verifier = load_verifier(log_directory, genesis_path)
-    return partial(summarise_body, verifier=verifier, engines=engines)
+    return partial(summarise_body, verifier=verifier, engines=load_engines(model_paths))
 
 
 def _summarise_chunks(

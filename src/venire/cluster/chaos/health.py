@@ -9,11 +9,10 @@ import aiohttp
 import psutil
 
 from venire.client.endpoint import create_session
+from venire.cluster.bench.crashes import open_member_channel
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.ports import format_address
-from venire.config import load_config
-from venire.log.config import LogMemberConfig
-from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+from venire.log.etcd.channel import CALL_ERRORS, messages
 
 _TIMEOUT_S: Final = 2.0
 _HTTP_PORTS: Final = {"gateway": "gateway-api", "signer": "signer-monitoring"}
@@ -32,9 +31,7 @@ async def probe_readiness(cluster: LocalCluster, name: str) -> bool:
         async with asyncio.timeout(_TIMEOUT_S):
             if status.role != "log":
                 return (await _fetch_route(cluster, name, "/readyz")).status == 200
-            config = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
-            context = create_channel_context(config.tls)
-            with closing(MemberChannel(config.listen_address, context)) as channel:
+            with closing(open_member_channel(cluster, name)) as channel:
                 await channel.send_request(messages.RangeRequest(key=b"health", count_only=True))
             # Until the launcher has become etcd, a temporary child of it answers.
             return psutil.Process(status.pid).name() == "etcd"

@@ -13,9 +13,7 @@ from venire.client.public_log import (
     MANIFEST_NAME,
     create_epoch_loader,
     iterate_rounds,
-    read_manifest,
 )
-from venire.cluster.bench.public_log import LogSummary, summarise_log
 from venire.cluster.chaos.history import ChaosError
 from venire.cluster.chaos.promises import RequestHistory
 from venire.errors import VenireError
@@ -43,11 +41,6 @@ def export_logs(client: ClientConfig, directory: Path) -> None:
 
 def list_log_directories(directory: Path) -> list[Path]:
     return sorted(path.parent for path in directory.glob(f"logs/*/{MANIFEST_NAME}"))
-
-
-def summarise_export(log_directory: Path) -> LogSummary:
-    epochs = map(create_epoch_loader(log_directory), range(read_manifest(log_directory).epoch + 1))
-    return summarise_log(iterate_rounds(log_directory), filter(None, epochs))
 
 
 def collect_bound_keys(log_directory: Path) -> set[bytes]:

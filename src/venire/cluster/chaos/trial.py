@@ -58,6 +58,7 @@ class Trial:
 
     def order_log_members(self) -> list[str]:
         """Return the leader, followed by the other members."""
+        self.wait_until_ready()
         leader = asyncio.run(find_log_leader(self.cluster, self.log_members))
         return sorted(self.log_members, key=lambda name: name != leader)
 
