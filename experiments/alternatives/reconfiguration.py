@@ -60,7 +60,7 @@ class ReconfiguredDispatcher(Dispatcher):
                 context.absence_rate.value = initial_absence_rate
                 for node in context.nodes._records.values():
                     if node.model_ids:
-                        node.is_overdue, node.strike_count, node.failing_since_ms = False, 0, None
+                        node.is_overdue, node.penalty, node.failing_since_ms = False, 0, None
 
 
 def install_patches():

@@ -8,6 +8,7 @@ strategy run in random order. A strategy that gets its nodes banned or evicted m
 import json
 import os
 import random
+import sys
 from itertools import groupby
 from pathlib import Path
 from statistics import median
@@ -17,13 +18,15 @@ import click
 import msgspec
 
 from experiments.alternatives.designs import DESIGN_VARIABLE, DESIGNS, replace_attribute
+from experiments.alternatives.offline_verification import measure_verification
+from experiments.alternatives.reconfiguration import TrialConfig
 from experiments.alternatives.trials import SETTINGS_VARIABLE, parse_trial
 from venire.cluster.bench.faults import FaultConfig, FaultMix
 from venire.cluster.bench.local import run_benchmark
 from venire.cluster.bench.scenarios import Workload
 from venire.files import write_file_atomically
 
-# The previous trial's unanswered tasks time out before the gateways forget their strikes.
+# The previous trial's unanswered tasks time out before the gateways forget penalties.
 RESET_DELAY_S = 0.7
 COLUMNS = (
     "trial certified/min share p50 p99 median-1s-p99 | queue execute draw check verify settle | "
@@ -78,6 +81,15 @@ def format_phase(phase):
     return "|".join([*columns, " ".join(f"{cpu_ms[role]:.1f}" for role in roles)])
 
 
+def restart_patched(design):
+    """A design must replace record types before any module that embeds them is imported."""
+    package_directory = Path(__file__).resolve().parent
+    paths = [package_directory / "startup", package_directory.parents[1], os.getenv("PYTHONPATH")]
+    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, paths)))
+    os.environ[DESIGN_VARIABLE] = design
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
 @click.command(help=__doc__, epilog=f"Output columns: {COLUMNS}")
 @click.option("--design", type=click.Choice(DESIGNS), default="product")
 @click.option("--nodes", "node_count", default=4000)
@@ -89,8 +101,8 @@ def format_phase(phase):
 @click.option("--output", "output_directory", type=click.Path(path_type=Path))
 @click.argument("trials", nargs=-1, required=True, type=parse_trial)
 def run_trials(design, duration_s, warm_up_s, texts_path, output_directory, trials, **options):
-    from experiments.alternatives.reconfiguration import TrialConfig
-
+    if DESIGN_VARIABLE not in os.environ:
+        restart_patched(design)
     for trial in trials:
         msgspec.convert(trial.settings, TrialConfig, strict=False)
     order = shuffle_trials(trials)
@@ -102,24 +114,23 @@ def run_trials(design, duration_s, warm_up_s, texts_path, output_directory, tria
         warm_up_s=warm_up_s,
         texts_path=texts_path,
     )
-    package_directory = Path(__file__).resolve().parent
-    paths = [package_directory / "startup", package_directory.parents[1], os.getenv("PYTHONPATH")]
     with TemporaryDirectory(prefix="venire-alternatives-") as directory:
-        os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, paths)))
-        os.environ[DESIGN_VARIABLE] = design
         os.environ[SETTINGS_VARIABLE] = f"{directory}/settings.json"
+        output_directory = output_directory or Path(directory, "results")
         report = run_benchmark(
             workload,
             FaultConfig(),
             cluster_options={"log_backend": "etcd", "dishonest_share": 0.2, **options},
             output_directory=output_directory,
         )
-    for index in range(len(trials)):
-        click.echo(f"{index} {format_phase(report.phases[order.index(index)])}")
+        for index in range(len(trials)):
+            click.echo(f"{index} {format_phase(report.phases[order.index(index)])}")
+        single_ms, bulk_rate = measure_verification(output_directory)
     click.echo(
         f"{design}: order {','.join(map(str, order))}; "
         f"verified {report.check_counts.get('verified_answers', 0)}; "
-        f"certificate {report.mean_certificate_size_bytes:.0f} B"
+        f"certificate {report.mean_certificate_size_bytes:.0f} B; "
+        f"verification {single_ms:.1f} ms, {bulk_rate:.0f}/s"
     )
     if report.violations:
         raise click.ClickException(f"{len(report.violations)} violations: {report.violations[0]}")
