@@ -17,6 +17,7 @@ from venire.gateway.vault import Vault
 from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.runtime import BackgroundTasks
+from venire.transport.compression import compress_task
 
 _BUSY_TIMER_INTERVAL_S: Final = 0.003
 _IDLE_TIMER_INTERVAL_S: Final = 0.1
@@ -85,7 +86,8 @@ class Dispatcher:
             match effect:
                 case effects.SendTask():
                     links = map(self.registrar.links.get, effect.public_keys)
-                    deliver_message(effect.task, filter(None, links))
+                    task = compress_task(effect.task) if effect.is_distant else effect.task
+                    deliver_message(task, filter(None, links))
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():

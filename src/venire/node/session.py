@@ -5,7 +5,8 @@ from typing import Final, Protocol
 
 import msgspec
 
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, GatewayMessage
+from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, CompressedTask, GatewayMessage
+from venire.transport.compression import decompress_task
 from venire.transport.messaging import MessageConnection
 
 # The estimated clock offset may rise at this rate, which exceeds the drift of any real clock.
@@ -34,6 +35,8 @@ class Session(MessageConnection[GatewayMessage]):
         self._sample_time_ms = 0.0
 
     def handle_message(self, message: GatewayMessage) -> None:
+        if isinstance(message, CompressedTask):
+            message = decompress_task(message)
         self._handler.handle_message(self, message)
 
     def handle_close(self) -> None:

@@ -89,6 +89,10 @@ class Task(Message, frozen=True, kw_only=True):
     inputs: tuple[bytes, ...] | bytes
 
 
+class CompressedTask(Message, frozen=True):
+    data: bytes  # One Zstandard frame of an encoded Task, with its content size.
+
+
 class Claim(Message, frozen=True):
     task_id: Uint
     outputs: bytes
@@ -108,5 +112,5 @@ class Decline(Message, frozen=True):
 
 
 TaskReply: TypeAlias = Claim | Vote | Decline
-GatewayMessage: TypeAlias = Challenge | Directory | ModelChunk | Standing | Task
+GatewayMessage: TypeAlias = Challenge | Directory | ModelChunk | Standing | Task | CompressedTask
 NodeMessage: TypeAlias = Hello | FetchModel | Ready | Depart | TaskReply

@@ -23,8 +23,6 @@ from venire.protocol.messages import TaskReply, Vote
 # A pool that is slow as a whole raises the median too, and so causes no extra asks.
 _MEDIAN_FACTOR: Final = 2.0
 _TIMEOUT_MARGIN_MS: Final = 10.0
-# Queueing beyond this counts twice: on saturated nodes an extra ask only waits behind the others.
-_SATURATION_QUEUEING_MS: Final = 25.0
 # If half of a committee is silent, the timeout comes from earlier committees instead.
 _FALLBACK_FACTOR: Final = 4.0
 _FALLBACK_MARGIN_MS: Final = 150.0
@@ -124,7 +122,9 @@ class SegmentCheck(Inquiry):
         """Return how many of the members about to be asked may fail without another extension."""
         config, rate = self._context.config, self._context.absence_rate.value
         base_count = float(self._rule.compute_quorum_size(0))
-        max_spare_count = config.max_spare_count + self._failure_count // 2
+        max_spare_count = self._failure_count // 2
+        if not self._context.compute_saturation_ms(self._context.vote_time_ms.value):
+            max_spare_count += config.max_spare_count
         if self._expected:
             base_count = _ASKS_PER_FAILURE * max(-self._spare_count, 0)
             rate = max(rate, self._failure_count / len(self._expected))
@@ -164,10 +164,7 @@ class SegmentCheck(Inquiry):
     def _compute_timeout_ms(self) -> float:
         if self.median_time_ms is None:
             return _FALLBACK_FACTOR * self._context.vote_time_ms.value + _FALLBACK_MARGIN_MS
-        queueing_ms = self.median_time_ms - self._context.min_vote_time_ms
-        saturation_ms = max(
-            queueing_ms - _SATURATION_QUEUEING_MS - self._context.min_vote_time_ms, 0
-        )
+        saturation_ms = self._context.compute_saturation_ms(self.median_time_ms)
         return _MEDIAN_FACTOR * (self.median_time_ms + saturation_ms) + _TIMEOUT_MARGIN_MS
 
     def _handle_failures(self) -> None:

@@ -12,6 +12,7 @@ from venire.protocol.messages import TaskReply
 
 # A committee that is never faster than this is taken to be distant, and not merely busy.
 _MIN_ROUND_TRIP_MS: Final = 35
+_SATURATION_MARGIN_MS: Final = 25
 
 
 class MovingAverage:
@@ -53,6 +54,10 @@ class Context:
     min_vote_time_ms: float = float("inf")
     # The share of reliable checkers that never sent the winning vote.
     absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))
+
+    def compute_saturation_ms(self, vote_time_ms: float) -> float:
+        """Return the part of `vote_time_ms` that shows saturated nodes, where extra asks hurt."""
+        return max(vote_time_ms - 2 * self.min_vote_time_ms - _SATURATION_MARGIN_MS, 0)
 
     def estimate_round_trip_ms(self) -> float:
         """Return the round trip to a typical node, or 0 if nodes are near or none has voted."""

@@ -20,6 +20,8 @@ _REPLY_GRACE_MS: Final = 1_000
 # a busy machine honest nodes are often late, and avoiding them all would enlarge every quorum.
 _OVERDUE_FACTOR: Final = 2.5
 _OVERDUE_MARGIN_MS: Final = 25
+# One lost packet can delay a distant node by a retransmission timeout, which is not its fault.
+_LOSS_ROUND_TRIP_COUNT: Final = 4
 
 
 class Inquiry(ABC):
@@ -72,6 +74,9 @@ class Inquiry(ABC):
         self._reply_counts[node] = reply_count + 1
         is_timely = self._awaited.pop(node, None) is not None
         is_late = self._late.pop(node, None) is not None
+        if is_late and (loss_ms := self._estimate_loss_delay_ms()):
+            delay_ms = self._context.now_ms - self.asked[node]
+            is_timely = delay_ms <= self._compute_timeout_ms() + loss_ms
         result = self._read_reply(reply)
         if result is None:
             if is_timely or is_late:
@@ -100,6 +105,7 @@ class Inquiry(ABC):
             self._handle_failures()
         if self._late:
             cutoff_ms = now_ms - _OVERDUE_FACTOR * timeout_ms - _OVERDUE_MARGIN_MS
+            cutoff_ms -= 2 * self._estimate_loss_delay_ms()
             for node, ask_time_ms in _take_expired(self._late, cutoff_ms).items():
                 # A task that was lost with an earlier connection gets no reply to clear the flag.
                 if node.connect_time_ms <= ask_time_ms:
@@ -107,6 +113,9 @@ class Inquiry(ABC):
                     node.is_overdue = True
                     node.probe_time_ms = now_ms + TASK_TTL_MS
         return bool(self._awaited or self._late)
+
+    def _estimate_loss_delay_ms(self) -> float:
+        return _LOSS_ROUND_TRIP_COUNT * self._context.estimate_round_trip_ms()
 
     def _ask_nodes(self, nodes: list[NodeRecord]) -> None:
         if not nodes:
@@ -119,7 +128,8 @@ class Inquiry(ABC):
         context.open_tasks.pop(self.task.task_id, None)  # Keeps the tasks in order of expiry.
         context.open_tasks[self.task.task_id] = context.timed_tasks[self.task.task_id] = self
         task = replace(self.task, sent_ms=context.now_ms)
-        context.effects.append(SendTask(task, [node.public_key for node in nodes]))
+        public_keys = [node.public_key for node in nodes]
+        context.effects.append(SendTask(task, public_keys, bool(context.estimate_round_trip_ms())))
 
 
 def _take_expired(

@@ -7,7 +7,6 @@ result of `take_effects`.
 from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
-from functools import partial
 from random import Random
 from typing import Any, Final
 
@@ -32,6 +31,7 @@ BATCH_TIMEOUT_MS: Final = 5_000
 _EXHAUSTED_TIMEOUT_MS: Final = 2_000
 # Batches that start within this many round trips are in transit, and do not indicate slow nodes.
 _TRANSIT_ROUND_TRIP_COUNT: Final = 20
+_PACING_ROUND_TRIP_COUNT: Final = 16
 _RETRY_INTERVAL_MS: Final = 100
 # Without a settlement for this long, other gateways take over the pending requests.
 _STALL_TIMEOUT_MS: Final = 3_000
@@ -51,6 +51,18 @@ class _Lane:
     queue: RequestQueue = field(default_factory=RequestQueue)
     batches: list[Batch] = field(default_factory=list)
     last_start_ms: float = float("-inf")
+
+
+def _create_lanes(config: SchedulingConfig) -> tuple[_Lane, _Lane]:
+    """Return the lanes, indexed by `Request.is_bulk`."""
+    batch_size, max_size = config.max_batch_size, config.max_window_size
+    # With two batches, one keeps the nodes busy while the other waits for workers or the log.
+    interactive_window = Window(normal_size=2 * batch_size, max_size=max_size, max_queueing_ms=40)
+    bulk_window = Window(normal_size=batch_size, max_size=max_size, max_queueing_ms=5)
+    return (
+        _Lane(window=interactive_window, max_queue_length=1024, max_queue_time_ms=1_500),
+        _Lane(window=bulk_window, max_queue_length=16_384, max_queue_time_ms=20_000),
+    )
 
 
 class Scheduler:
@@ -77,22 +89,7 @@ class Scheduler:
         )
         self._context.nodes.set_roster(epoch.roster, now_ms)
         self._sanctions = Sanctions(self._context)
-        create_window = partial(
-            Window, batch_size=config.max_batch_size, max_size=config.max_window_size
-        )
-        # Indexed by `Request.is_bulk`.
-        self._lanes = (
-            _Lane(
-                window=create_window(max_queueing_ms=40),
-                max_queue_length=1024,
-                max_queue_time_ms=1_500,
-            ),
-            _Lane(
-                window=create_window(max_queueing_ms=5),
-                max_queue_length=16_384,
-                max_queue_time_ms=20_000,
-            ),
-        )
+        self._lanes = _create_lanes(config)
         self.requests: dict[bytes, Request] = {}
         self._tenant_request_counts: Counter[bytes] = Counter()
         self._progress_time_ms = self._retry_time_ms = self._resume_time_ms = now_ms
@@ -106,7 +103,9 @@ class Scheduler:
         return bool(self.requests or self._context.timed_tasks) or self._sanctions.has_work()
 
     def is_stalled(self, *, now_ms: float) -> bool:
-        return bool(self.requests) and now_ms - self._progress_time_ms > _STALL_TIMEOUT_MS
+        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.estimate_round_trip_ms()
+        idle_ms = now_ms - self._progress_time_ms
+        return bool(self.requests) and idle_ms > _STALL_TIMEOUT_MS + transit_ms
 
     def has_capacity(self, tenant_id: bytes, *, is_bulk: bool, now_ms: float) -> bool:
         lane = self._lanes[is_bulk]
@@ -224,11 +223,13 @@ class Scheduler:
             open_tasks.pop(task_id).handle_expiry()
 
     def _retry_batches(self) -> None:
+        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.estimate_round_trip_ms()
         for batch in [batch for lane in self._lanes for batch in lane.batches]:
             age_ms = self._context.now_ms - batch.start_time_ms
             if age_ms < _RETRY_INTERVAL_MS:
                 continue
             timeout_ms = BATCH_TIMEOUT_MS if batch.retry_asks() else _EXHAUSTED_TIMEOUT_MS
+            timeout_ms += round(transit_ms)
             if age_ms > timeout_ms or not any(request.is_active for request in batch.requests):
                 self._abandon_batch(batch)
 
@@ -273,6 +274,12 @@ class Scheduler:
         free_size = lane.window.size - sum(batch.weight for batch in lane.batches)
         if free_size < min(len(lane.queue), max_size):
             return 0
+        if lane.batches:
+            # Starting a whole window at once would overflow the uplink's buffers.
+            share = lane.batches[-1].weight / lane.window.size
+            pacing_ms = share * _PACING_ROUND_TRIP_COUNT * round_trip_ms
+            if self._context.now_ms - lane.last_start_ms < pacing_ms:
+                return 0
         gateway_count = len(self._context.epoch.policy.gateways)
         interval_ms = 1000 * gateway_count / config.batches_per_second
         transit_count = _TRANSIT_ROUND_TRIP_COUNT * round_trip_ms // interval_ms

@@ -15,6 +15,9 @@ _INITIAL_TCP_WEIGHT: Final = 8
 # A batch is sent to each segment's workers and back, and then to the checkers.
 _TRANSFER_COUNT: Final = 2 * SEGMENT_COUNT - 1
 _MAX_TRANSFER_TIME_MS: Final = 2_000
+# A distant committee's median vote takes at most this many round trips, besides slow start.
+_VOTE_ROUND_TRIP_COUNT: Final = 3
+_MIN_DISTANT_SIZE: Final = 32
 
 
 class Window:
@@ -24,8 +27,9 @@ class Window:
     honest nodes look absent, and each skipped node enlarges a quorum.
     """
 
-    def __init__(self, *, batch_size: int, max_size: int, max_queueing_ms: float) -> None:
-        self._batch_size = self.size = min(batch_size, max_size)
+    def __init__(self, *, normal_size: int, max_size: int, max_queueing_ms: float) -> None:
+        """Queueing alone never takes the window below `normal_size`."""
+        self._normal_size = self.size = min(normal_size, max_size)
         self._max_size = max_size
         self._max_queueing_ms = max_queueing_ms
         self._base_time_ms = float("inf")
@@ -39,18 +43,24 @@ class Window:
         self, *, weight: int, duration_ms: float, vote_time_ms: float | None, round_trip_ms: float
     ) -> None:
         """`vote_time_ms` is None if no committee of the batch had half of its replies."""
-        transfer_ms = round_trip_ms * math.log2(1 + weight / _INITIAL_TCP_WEIGHT)
-        if duration_ms - _TRANSFER_COUNT * transfer_ms > _SLOW_BATCH_MS:
-            self.size = max(self.size // 2, min(_MIN_SIZE, self._batch_size))
+        if round_trip_ms:
+            round_trip_count = _VOTE_ROUND_TRIP_COUNT + math.log2(1 + weight / _INITIAL_TCP_WEIGHT)
+            limit_ms = round_trip_count * round_trip_ms + self._max_queueing_ms
+            # Many small batches report one congestion, so each adjusts only its own share.
+            is_congested = vote_time_ms is None or vote_time_ms > limit_ms
+            change = -math.ceil(weight / 2) if is_congested else math.ceil(weight / 4)
+            self.size = min(max(self.size + change, _MIN_DISTANT_SIZE), self._max_size)
+        elif duration_ms > _SLOW_BATCH_MS:
+            self.size = max(self.size // 2, min(_MIN_SIZE, self._normal_size))
         elif vote_time_ms is not None:
             self._base_time_ms = min(self._base_time_ms, vote_time_ms)
             queueing_ms = vote_time_ms - self._base_time_ms
-            if self.size < self._batch_size:
-                self.size = min(2 * self.size, self._batch_size)
-            elif queueing_ms <= self._max_queueing_ms + self._base_time_ms + transfer_ms:
+            if self.size < self._normal_size:
+                self.size = min(2 * self.size, self._normal_size)
+            elif queueing_ms <= self._max_queueing_ms + self._base_time_ms:
                 self.size = min(self.size + max(weight // 2, 1), self._max_size)
-            elif self.size > self._batch_size:
-                self.size = max(int(self.size * _DECREASE_FACTOR), self._batch_size)
+            elif self.size > self._normal_size:
+                self.size = max(int(self.size * _DECREASE_FACTOR), self._normal_size)
             else:
-                # One batch alone is this slow, so the cause is distance or slow machines.
+                # The smallest window is this slow, so the cause is distance or slow machines.
                 self._base_time_ms += queueing_ms * _BASE_TIME_WEIGHT
