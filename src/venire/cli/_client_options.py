@@ -2,13 +2,11 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Final
 
 import click
 
-from venire.cli._options import CallbackT
-
-EXISTING_FILE: Final = click.Path(exists=True, dir_okay=False, path_type=Path)
+from venire.cli._options import CallbackT, add_genesis_option
+from venire.cli._types import EXISTING_FILE
 
 
 def add_gateway_options(callback: CallbackT) -> CallbackT:
@@ -53,10 +51,7 @@ def add_client_options(callback: CallbackT) -> CallbackT:
         show_default=False,
         help="API key. Other users of a machine can see a command line, but not a variable.",
     )
-    add_genesis_path = click.option(
-        "--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file."
-    )
-    return add_gateway_options(add_api_key(add_genesis_path(callback)))
+    return add_gateway_options(add_api_key(add_genesis_option(callback)))
 
 
 def _load_defaults(context: click.Context, _: click.Parameter, config_path: Path | None) -> None:

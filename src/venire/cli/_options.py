@@ -1,12 +1,24 @@
-"""Options that the role commands share."""
+"""Options that several commands share."""
 
 from collections.abc import Callable
-from pathlib import Path
 from typing import TypeVar
 
 import click
 
+from venire.cli._types import EXISTING_FILE
+
 CallbackT = TypeVar("CallbackT", bound=Callable[..., object])
+
+add_genesis_option = click.option(
+    "--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file."
+)
+add_gateway_overrides_option = click.option(
+    "--set",
+    "gateway_overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    help="Override a field of every gateway's configuration. Repeatable.",
+)
 
 
 def add_config_options(callback: CallbackT) -> CallbackT:
@@ -15,7 +27,7 @@ def add_config_options(callback: CallbackT) -> CallbackT:
         "--config",
         "config_path",
         required=True,
-        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        type=EXISTING_FILE,
         help="TOML configuration file.",
     )
     add_overrides = click.option(

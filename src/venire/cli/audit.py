@@ -6,14 +6,13 @@ from pathlib import Path
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._options import add_genesis_option
+from venire.cli._types import EXISTING_DIRECTORY
 
 
 @click.command()
-@click.argument(
-    "log_directory", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path)
-)
-@click.option("--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file.")
+@click.argument("log_directory", metavar="DIR", type=EXISTING_DIRECTORY)
+@add_genesis_option
 @click.option(
     "--processes",
     "process_count",

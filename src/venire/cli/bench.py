@@ -1,10 +1,9 @@
 """`venire bench`."""
 
-import signal
 import sys
 from collections.abc import Callable
 from dataclasses import fields
-from functools import partial, reduce
+from functools import reduce
 from pathlib import Path
 from threading import Event
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -13,7 +12,9 @@ import click
 import msgspec
 from click.core import ParameterSource
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._options import add_gateway_overrides_option
+from venire.cli._signals import interrupt_on_termination
+from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.cluster.bench.scenarios import SCENARIO_DEFAULTS, Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.dishonest import STRATEGY_NAMES
@@ -23,9 +24,6 @@ if TYPE_CHECKING:
     from venire.cluster.bench.report import Report
 
 _Decorator: TypeAlias = Callable[[Callable[..., None]], Callable[..., None]]
-
-_DIRECTORY = click.Path(file_okay=False, path_type=Path)
-_EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 
 
 def _combine_options(*options: _Decorator) -> _Decorator:
@@ -38,16 +36,16 @@ _add_schedule_options = _combine_options(
         "--rate",
         "rates_per_minute",
         multiple=True,
-        type=click.FloatRange(1, 10_000_000),
+        type=FiniteFloatRange(1, 10_000_000),
         help="Requests per minute. Repeat it to run several rates in turn.",
     ),
     click.option(
-        "--duration", "duration_s", type=click.FloatRange(1, 3600), help="Seconds per timed phase."
+        "--duration", "duration_s", type=FiniteFloatRange(1, 3600), help="Seconds per timed phase."
     ),
     click.option(
         "--warm-up",
         "warm_up_s",
-        type=click.FloatRange(0, 3600),
+        type=FiniteFloatRange(0, 3600),
         default=Workload.warm_up_s,
         help="Untimed seconds before each rate.",
     ),
@@ -79,14 +77,14 @@ _add_fault_options = _combine_options(
     click.option(
         "--paused",
         "paused_share",
-        type=click.FloatRange(0, 1),
+        type=FiniteFloatRange(0, 1),
         show_default="0.05",
         help="The share of nodes that is paused at any moment.",
     ),
     click.option(
         "--churn",
         "churn_per_minute",
-        type=click.FloatRange(0, 100_000),
+        type=FiniteFloatRange(0, 100_000),
         show_default="5% of the nodes",
         help="Joins plus leaves per minute.",
     ),
@@ -107,7 +105,7 @@ _add_part_options = _combine_options(
         "--output",
         "output_directory",
         required=True,
-        type=_DIRECTORY,
+        type=DIRECTORY,
         help="This machine's results.",
     ),
 )
@@ -127,7 +125,7 @@ _add_client_config = click.option(
 @click.option(
     "--dir",
     "cluster_directory",
-    type=_EXISTING_DIRECTORY,
+    type=EXISTING_DIRECTORY,
     help="Use this running cluster instead of starting one.",
 )
 @click.option("--nodes", "node_count", type=click.IntRange(2, 100_000), default=200)
@@ -137,18 +135,12 @@ _add_client_config = click.option(
 @click.option(
     "--dishonest",
     "dishonest_share",
-    type=click.FloatRange(0, 1),
+    type=FiniteFloatRange(0, 1),
     show_default="0.2",
     help="The share of nodes that is dishonest.",
 )
 @click.option("--strategy", type=click.Choice(STRATEGY_NAMES), default="mixed")
-@click.option(
-    "--set",
-    "gateway_overrides",
-    multiple=True,
-    metavar="KEY=VALUE",
-    help="Override a gateway setting.",
-)
+@add_gateway_overrides_option
 @click.option(
     "--set-signer",
     "signer_overrides",
@@ -159,7 +151,7 @@ _add_client_config = click.option(
 @click.option(
     "--output",
     "output_directory",
-    type=_DIRECTORY,
+    type=DIRECTORY,
     help="Keep the results and the started cluster's files here.",
 )
 @_add_report_options
@@ -187,10 +179,7 @@ def command(
         raise click.ClickException("the benchmark needs Linux")
     context = click.get_current_context()
     # An interruption resumes paused nodes and stops a started cluster.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        if signal.getsignal(signal_number) == signal.SIG_DFL:
-            signal.signal(signal_number, signal.default_int_handler)
-            context.call_on_close(partial(signal.signal, signal_number, signal.SIG_DFL))
+    interrupt_on_termination()
     if context.invoked_subcommand:
         _reject_options(context.params, "cannot precede a subcommand")
         return
@@ -232,7 +221,7 @@ def offer_load(
 
 
 @command.command("faults")
-@click.option("--dir", "cluster_directory", required=True, type=_EXISTING_DIRECTORY)
+@click.option("--dir", "cluster_directory", required=True, type=EXISTING_DIRECTORY)
 @_add_part_options
 @_add_schedule_options
 @_add_fault_options
@@ -259,7 +248,7 @@ def inject_faults(
     type=EXISTING_FILE,
     help="A model file that the network runs, besides the shipped one.",
 )
-@click.argument("directory", type=_EXISTING_DIRECTORY)
+@click.argument("directory", type=EXISTING_DIRECTORY)
 def check_directory(config_path: Path, model_paths: tuple[Path, ...], directory: Path) -> None:
     """Check one machine's results against the running network's log."""
     from venire.client.config import load_client_config
@@ -273,7 +262,7 @@ def check_directory(config_path: Path, model_paths: tuple[Path, ...], directory:
 
 
 @command.command("report")
-@click.argument("directories", nargs=-1, required=True, type=_EXISTING_DIRECTORY)
+@click.argument("directories", nargs=-1, required=True, type=EXISTING_DIRECTORY)
 @_add_report_options
 def report_directories(directories: tuple[Path, ...], **options: bool) -> None:
     """Merge the checked results of all machines."""

@@ -10,8 +10,9 @@ from typing import TYPE_CHECKING, Any
 import click
 import msgspec
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._options import add_gateway_overrides_option
 from venire.cli._signals import interrupt_on_termination
+from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.cluster.chaos.scenarios import SCENARIOS
 
 if TYPE_CHECKING:
@@ -28,14 +29,14 @@ _add_output_option = click.option(
     "--output",
     "output_directory",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY,
     callback=_require_empty_directory,
     help="A new directory for the history.",
 )
 _add_rate_option = click.option(
     "--rate",
     "rate_per_minute",
-    type=click.FloatRange(60, 1_000_000),
+    type=FiniteFloatRange(60, 1_000_000),
     default=600,
     help="New request IDs per minute.",
 )
@@ -61,18 +62,12 @@ def command() -> None:
 @click.option(
     "--duration",
     "duration_s",
-    type=click.FloatRange(1, 86_400),
+    type=FiniteFloatRange(1, 86_400),
     default=120,
     help="Seconds of random-faults.",
 )
 @click.option("--seed", default=0, help="Chooses the processes and the random faults.")
-@click.option(
-    "--set",
-    "gateway_overrides",
-    multiple=True,
-    metavar="KEY=VALUE",
-    help="Override a gateway setting.",
-)
+@add_gateway_overrides_option
 @_add_output_option
 @_add_json_option
 def run_scenarios(
@@ -124,7 +119,7 @@ def run_scenarios(
     help="A file with another tenant's API key, to test their isolation.",
 )
 @_add_rate_option
-@click.option("--duration", "duration_s", type=click.FloatRange(1, 86_400), default=60)
+@click.option("--duration", "duration_s", type=FiniteFloatRange(1, 86_400), default=60)
 @_add_output_option
 def record_history(
     config_path: Path,
@@ -163,7 +158,7 @@ def record_history(
 
 
 @command.command("check")
-@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("directory", type=EXISTING_DIRECTORY)
 @click.option(
     "--model",
     "model_paths",

@@ -7,16 +7,18 @@ from typing import Any, TextIO
 import click
 import msgspec
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._options import add_gateway_overrides_option
 from venire.cli._signals import interrupt_on_termination
+from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.client.config import load_client_config
+from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
 
 _add_directory = click.option(
     "--dir",
     "cluster",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY,
     callback=lambda context, parameter, directory: LocalCluster(directory),
     help="The cluster's directory.",
 )
@@ -26,11 +28,16 @@ _add_node_count = click.option(
 _add_dishonest_share = click.option(
     "--dishonest",
     "dishonest_share",
-    type=click.FloatRange(0, 1),
+    type=FiniteFloatRange(0, 1),
     default=0.0,
     help="The share of these nodes that is dishonest.",
 )
-_add_strategy = click.option("--strategy", default="mixed", help="What dishonest nodes do.")
+_add_strategy = click.option(
+    "--strategy",
+    type=click.Choice(STRATEGY_NAMES),
+    default="mixed",
+    help="What dishonest nodes do.",
+)
 _add_dormant = click.option(
     "--dormant",
     "is_dormant",
@@ -57,13 +64,7 @@ def command() -> None:
 @_add_dishonest_share
 @_add_strategy
 @_add_dormant
-@click.option(
-    "--set",
-    "gateway_overrides",
-    multiple=True,
-    metavar="KEY=VALUE",
-    help="Override a field of every gateway's configuration. Repeatable.",
-)
+@add_gateway_overrides_option
 @click.option("--detach", is_flag=True, help="Return once all nodes serve, and keep them running.")
 def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
     """Create a network, or resume a stopped one, and run it until interrupted."""
@@ -98,7 +99,7 @@ def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
 @click.option(
     "--operator",
     "operator_directory",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    type=EXISTING_DIRECTORY,
     help="The operator's directory, to sign invites instead.",
 )
 @_add_dishonest_share

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from venire.cli._client_options import add_gateway_options
+from venire.cli._types import DIRECTORY
 
 
 @click.command()
@@ -13,7 +14,7 @@ from venire.cli._client_options import add_gateway_options
     "--output",
     "output_directory",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY,
     help="Directory to create, or an earlier export to bring up to date.",
 )
 @click.option("--epochs-only", is_flag=True, help="Skip the rounds, which only an audit needs.")

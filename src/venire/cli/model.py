@@ -9,6 +9,7 @@ from typing import Final
 import click
 import msgspec
 
+from venire.cli._types import EXISTING_FILE, FILE
 from venire.errors import VenireError
 from venire.files import write_file_atomically
 from venire.model.datasets import (
@@ -20,7 +21,6 @@ from venire.model.datasets import (
 )
 
 RUN_BATCH_SIZE: Final = 64
-INPUT_FILE: Final = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.group()
@@ -29,7 +29,7 @@ def command() -> None:
 
 
 @command.command("run")
-@click.argument("texts_path", metavar="TEXTS", type=INPUT_FILE)
+@click.argument("texts_path", metavar="TEXTS", type=EXISTING_FILE)
 @click.option(
     "--reference",
     "use_reference",
@@ -39,7 +39,7 @@ def command() -> None:
 @click.option(
     "--model",
     "model_path",
-    type=INPUT_FILE,
+    type=EXISTING_FILE,
     help="A model file.",
     show_default="the shipped clause classifier",
 )
@@ -71,18 +71,18 @@ def run_model(texts_path: Path, use_reference: bool, model_path: Path | None) ->
 
 
 @command.command("train")
-@click.argument("examples_path", metavar="EXAMPLES", type=INPUT_FILE)
+@click.argument("examples_path", metavar="EXAMPLES", type=EXISTING_FILE)
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE,
     required=True,
     help="The model file to create.",
 )
 @click.option(
     "--validation",
     "validation_path",
-    type=INPUT_FILE,
+    type=EXISTING_FILE,
     help="Examples on which to report accuracy. They do not influence the model.",
 )
 @click.option(

@@ -11,6 +11,7 @@ import click
 from msgspec.structs import replace
 
 from venire.cli._options import CallbackT
+from venire.cli._types import DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.config import load_config
 from venire.node.config import NodeConfig, load_identity
 from venire.node.signals import CONTROL_SIGNALS, LEAVE_SIGNAL, STATUS_SIGNAL
@@ -56,14 +57,14 @@ def _add_location_options(callback: CallbackT) -> CallbackT:
     add_directory = click.option(
         "--dir",
         "directory",
-        type=click.Path(file_okay=False, path_type=Path),
+        type=DIRECTORY,
         show_default="~/.config/venire/node on Linux",
         help="Holds the node's key, models and status.",
     )
     add_config_path = click.option(
         "--config",
         "config_path",
-        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        type=EXISTING_FILE,
         help="TOML configuration file, instead of --dir.",
     )
     add_overrides = click.option(
@@ -76,7 +77,7 @@ def _add_location_options(callback: CallbackT) -> CallbackT:
 @click.option("--invite", envvar="VENIRE_INVITE", help="Needed at the first start only.")
 @click.option(
     "--cpu-limit",
-    type=click.FloatRange(0, 1, min_open=True),
+    type=FiniteFloatRange(0, 1, min_open=True),
     envvar="VENIRE_CPU_LIMIT",
     show_default="1",
     help="The share of one core above which tasks are declined.",

@@ -1,18 +1,11 @@
 """`venire plan`."""
 
-import math
-
 import click
 
 from venire.analysis.plan import CommitteeDesign, build_fixed_design
 from venire.analysis.plan_report import format_plan
+from venire.cli._types import FiniteFloatRange
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_COMMITS_PER_SECOND
-
-
-def _require_finite(context: click.Context, parameter: click.Parameter, value: float) -> float:
-    if not math.isfinite(value):
-        raise click.BadParameter(f"{value} is not a finite number")
-    return value
 
 
 def _parse_fixed_design(text: str, node_count: int) -> CommitteeDesign:
@@ -35,16 +28,14 @@ def _parse_fixed_design(text: str, node_count: int) -> CommitteeDesign:
     "--dishonest",
     "dishonest_share",
     # A higher share needs a planned size above twice the roster, which draws no committees.
-    type=click.FloatRange(0, 0.4),
-    callback=_require_finite,
+    type=FiniteFloatRange(0, 0.4),
     default=0.2,
     help="Share of dishonest nodes to plan for. Quorums never assume less than 0.2.",
 )
 @click.option(
     "--absent",
     "absent_share",
-    type=click.FloatRange(0, 1),
-    callback=_require_finite,
+    type=FiniteFloatRange(0, 1),
     default=0.05,
     help="Share of nodes that do not reply, including dishonest ones that withhold.",
 )

@@ -9,6 +9,7 @@ import click
 
 from venire.cli._client_options import add_client_options
 from venire.cli._review_options import add_min_confidence_option
+from venire.cli._types import DIRECTORY
 from venire.client import AsyncClient
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.limits import MAX_DEADLINE_MS
@@ -21,7 +22,7 @@ from venire.review.batch import ReviewBatch
 @click.option(
     "--output",
     "output_directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY,
     default="review",
     help="Directory for the reports and bundles.",
 )

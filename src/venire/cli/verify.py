@@ -6,8 +6,9 @@ from typing import TextIO
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._options import add_genesis_option
 from venire.cli._review_options import add_min_confidence_option
+from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 
 
 @click.command()
@@ -15,10 +16,10 @@ from venire.cli._review_options import add_min_confidence_option
 @click.option(
     "--log",
     "log_directory",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    type=EXISTING_DIRECTORY,
     help="Output directory of `venire export`. Required for answers; a bundle needs none.",
 )
-@click.option("--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file.")
+@add_genesis_option
 @click.option(
     "--tenant", "tenant_id", type=bytes.fromhex, metavar="HEX", help="Reject any other tenant ID."
 )
@@ -31,7 +32,7 @@ from venire.cli._review_options import add_min_confidence_option
 @click.option(
     "--write-report",
     "report_directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY,
     help="Rebuild a verified bundle's HTML report and CSV in this directory.",
 )
 @add_min_confidence_option

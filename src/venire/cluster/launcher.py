@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from venire.client.config import load_client_config
 from venire.cluster import ports
+from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.fork_client import HoldPort, send_request
 from venire.cluster.layout import ClusterError, Layout, ProcessSpec, Role
 from venire.cluster.processes import ProcessStatus, ProcessTable
@@ -322,11 +323,8 @@ def _assign_strategies(node_count: int, dishonest_share: float, strategy: str) -
     if not 0 <= dishonest_share <= 1:
         raise ClusterError(f"{dishonest_share=} must be between 0 and 1")
     dishonest_count = round(node_count * dishonest_share)
-    if dishonest_count:
-        from venire.cluster.dishonest import STRATEGY_NAMES
-
-        if strategy not in STRATEGY_NAMES:
-            raise ClusterError(f"{strategy=} must be one of {', '.join(STRATEGY_NAMES)}")
+    if dishonest_count and strategy not in STRATEGY_NAMES:
+        raise ClusterError(f"{strategy=} must be one of {', '.join(STRATEGY_NAMES)}")
     return [
         strategy if (index + 1) * dishonest_count % node_count < dishonest_count else None
         for index in range(node_count)

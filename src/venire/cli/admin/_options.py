@@ -8,14 +8,13 @@ from typing import Any, Final
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE, add_gateway_options
+from venire.cli._client_options import add_gateway_options
+from venire.cli._types import DIRECTORY
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol.policy import Policy
 from venire.transport.dialing import parse_address
 
-DIRECTORY: Final = click.Path(file_okay=False, path_type=Path)
-FILE: Final = click.Path(dir_okay=False, path_type=Path)
 _SECONDS_BY_UNIT: Final = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
 
 add_operator_option = click.option(
@@ -33,9 +32,6 @@ add_ceremony_option = click.option(
     type=DIRECTORY,
     callback=lambda context, parameter, directory: Ceremony(directory),
     help="The directory of the ceremony's public files.",
-)
-add_genesis_option = click.option(
-    "--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file."
 )
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from venire.cli._options import add_config_options
-from venire.cli.admin import _options
+from venire.cli._types import DIRECTORY
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.replica.config import ReplicaConfig
@@ -14,7 +14,7 @@ from venire.signer.config import SignerConfig
 
 _CONFIG_TYPES: dict[str, type[ReplicaConfig]] = {"gateway": GatewayConfig, "signer": SignerConfig}
 _add_role = click.argument("role", type=click.Choice(list(_CONFIG_TYPES)))
-_add_backup_directory = click.argument("backup_directory", type=_options.DIRECTORY)
+_add_backup_directory = click.argument("backup_directory", type=DIRECTORY)
 
 
 @click.command("backup")

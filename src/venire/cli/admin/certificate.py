@@ -5,7 +5,7 @@ from typing import Any
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._types import DIRECTORY, EXISTING_FILE, FILE
 from venire.cli.admin import _options
 from venire.deploy.certificates import TlsDirectory, get_identity
 from venire.deploy.operator import OperatorDirectory
@@ -17,7 +17,7 @@ _add_tls_directory = click.option(
     "--tls",
     "tls_directory",
     required=True,
-    type=_options.DIRECTORY,
+    type=DIRECTORY,
     callback=lambda context, parameter, directory: TlsDirectory(directory),
     help="The process's directory for key.pem, certificate.pem and ca.pem.",
 )
@@ -52,7 +52,7 @@ def request_certificate(tls_directory: TlsDirectory) -> None:
     type=click.IntRange(1, authority.AUTHORITY_VALIDITY_DAYS),
     default=authority.CERTIFICATE_VALIDITY_DAYS,
 )
-@click.option("--output", "output_path", required=True, type=_options.FILE)
+@click.option("--output", "output_path", required=True, type=FILE)
 def issue_certificate(
     request_path: Path, operator: OperatorDirectory, output_path: Path, **options: Any
 ) -> None:

@@ -5,6 +5,8 @@ from pathlib import Path
 import click
 
 from venire.cli._client_options import add_gateway_options
+from venire.cli._options import add_genesis_option
+from venire.cli._types import FILE
 from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.dkg import Participant, Plan, Resharing
@@ -12,7 +14,7 @@ from venire.deploy.storage import read_json
 from venire.protocol.policy import Genesis
 
 _add_keys = click.option(
-    "--keys", "keys_path", required=True, type=_options.FILE, help="The signer's private key file."
+    "--keys", "keys_path", required=True, type=FILE, help="The signer's private key file."
 )
 
 
@@ -50,7 +52,7 @@ def plan_new_key(ceremony: Ceremony) -> None:
 
 @command.command("plan-reshare")
 @_options.add_ceremony_option
-@_options.add_genesis_option
+@add_genesis_option
 @add_gateway_options
 @click.option(
     "--dealer",
@@ -109,7 +111,7 @@ def confirm_transcript(ceremony: Ceremony, keys_path: Path) -> None:
 @command.command("delete-old-shares")
 @_options.add_ceremony_option
 @_add_keys
-@_options.add_genesis_option
+@add_genesis_option
 @add_gateway_options
 def delete_old_shares(
     ceremony: Ceremony,

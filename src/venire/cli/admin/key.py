@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._types import EXISTING_FILE, FILE
 from venire.cli.admin import _options
 from venire.gateway.api import tenants
 
@@ -18,7 +18,7 @@ def command() -> None:
 
 @command.command("create")
 @click.argument("tenant_name", metavar="TENANT", type=_options.NAME)
-@click.option("--tenants", "tenants_path", required=True, type=_options.FILE)
+@click.option("--tenants", "tenants_path", required=True, type=FILE)
 @click.option(
     "--requests-per-minute", type=click.IntRange(1), help="The tenant's limit at each gateway."
 )

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._types import DIRECTORY, EXISTING_FILE
 from venire.cli.admin import _options
 from venire.files import write_file_atomically
 from venire.protocol.policy import Policy
@@ -24,7 +24,7 @@ def command() -> None:
 @click.option(
     "--model-directory",
     required=True,
-    type=_options.DIRECTORY,
+    type=DIRECTORY,
     help="The gateway's model_directory.",
 )
 def install_model(model_path: Path | None, model_directory: Path) -> None:

@@ -5,7 +5,8 @@ from typing import TextIO
 
 import click
 
-from venire.cli._client_options import EXISTING_FILE
+from venire.cli._options import add_genesis_option
+from venire.cli._types import DIRECTORY, EXISTING_FILE
 from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.operator import OperatorDirectory, build_policy
@@ -63,7 +64,7 @@ def create_genesis(
 
 
 @click.command("client-config")
-@_options.add_genesis_option
+@add_genesis_option
 @click.option("--url", "gateway_urls", required=True, multiple=True, help="Repeatable.")
 @click.option(
     "--api-key-file",
@@ -74,7 +75,7 @@ def create_genesis(
 @click.option(
     "--ca", "ca_path", type=EXISTING_FILE, help="The HTTPS authority, unless systems trust it."
 )
-@click.option("--output", "output_directory", required=True, type=_options.DIRECTORY)
+@click.option("--output", "output_directory", required=True, type=DIRECTORY)
 def write_client_config(
     genesis_path: Path,
     gateway_urls: tuple[str, ...],

@@ -1,0 +1,24 @@
+"""Parameter types that several commands share."""
+
+import math
+from pathlib import Path
+from typing import Any, Final
+
+import click
+
+FILE: Final = click.Path(dir_okay=False, path_type=Path)
+DIRECTORY: Final = click.Path(file_okay=False, path_type=Path)
+EXISTING_FILE: Final = click.Path(exists=True, dir_okay=False, path_type=Path)
+EXISTING_DIRECTORY: Final = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+class FiniteFloatRange(click.FloatRange):
+    """`click.FloatRange` accepts NaN, which is neither below nor above a bound."""
+
+    def convert(
+        self, value: Any, param: click.Parameter | None, ctx: click.Context | None
+    ) -> float:
+        number: float = super().convert(value, param, ctx)
+        if not math.isfinite(number):
+            self.fail(f"{number} is not a finite number", param, ctx)
+        return number
