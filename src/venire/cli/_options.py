@@ -12,13 +12,6 @@ CallbackT = TypeVar("CallbackT", bound=Callable[..., object])
 add_genesis_option = click.option(
     "--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file."
 )
-add_gateway_overrides_option = click.option(
-    "--set",
-    "gateway_overrides",
-    multiple=True,
-    metavar="KEY=VALUE",
-    help="Override a field of every gateway's configuration. Repeatable.",
-)
 
 
 def add_config_options(callback: CallbackT) -> CallbackT:

@@ -12,12 +12,17 @@ import click
 import msgspec
 from click.core import ParameterSource
 
-from venire.cli._options import add_gateway_overrides_option
+from venire.cli._cluster_options import (
+    add_gateway_count_option,
+    add_gateway_overrides_option,
+    add_signer_count_option,
+    add_strategy_option,
+)
 from venire.cli._signals import interrupt_on_termination
 from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.cluster.bench.scenarios import SCENARIO_DEFAULTS, Workload
 from venire.cluster.bench.schedule import Schedule
-from venire.cluster.dishonest import STRATEGY_NAMES
+from venire.cluster.settings import MAX_LOCAL_NODE_COUNT
 
 if TYPE_CHECKING:
     from venire.cluster.bench.faults import FaultConfig
@@ -128,9 +133,9 @@ _add_client_config = click.option(
     type=EXISTING_DIRECTORY,
     help="Use this running cluster instead of starting one.",
 )
-@click.option("--nodes", "node_count", type=click.IntRange(2, 100_000), default=200)
-@click.option("--gateways", "gateway_count", type=click.IntRange(1, 25), default=3)
-@click.option("--signers", "signer_count", type=click.IntRange(1, 15), default=5)
+@click.option("--nodes", "node_count", type=click.IntRange(2, MAX_LOCAL_NODE_COUNT), default=200)
+@add_gateway_count_option
+@add_signer_count_option
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="etcd")
 @click.option(
     "--dishonest",
@@ -139,7 +144,7 @@ _add_client_config = click.option(
     show_default="0.2",
     help="The share of nodes that is dishonest.",
 )
-@click.option("--strategy", type=click.Choice(STRATEGY_NAMES), default="mixed")
+@add_strategy_option
 @add_gateway_overrides_option
 @click.option(
     "--set-signer",

@@ -10,10 +10,13 @@ from typing import TYPE_CHECKING, Any
 import click
 import msgspec
 
-from venire.cli._options import add_gateway_overrides_option
+from venire.cli._cluster_options import (
+    add_gateway_overrides_option,
+)
 from venire.cli._signals import interrupt_on_termination
 from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.cluster.chaos.scenarios import SCENARIOS
+from venire.cluster.settings import MAX_LOCAL_NODE_COUNT
 
 if TYPE_CHECKING:
     from venire.cluster.chaos.report import Report
@@ -57,7 +60,7 @@ def command() -> None:
 
 @command.command("run")
 @click.argument("scenario_names", metavar="[SCENARIO]...", nargs=-1, type=click.Choice(SCENARIOS))
-@click.option("--nodes", "node_count", type=click.IntRange(10, 100_000), default=150)
+@click.option("--nodes", "node_count", type=click.IntRange(10, MAX_LOCAL_NODE_COUNT), default=150)
 @_add_rate_option
 @click.option(
     "--duration",

@@ -7,12 +7,17 @@ from typing import Any, TextIO
 import click
 import msgspec
 
-from venire.cli._options import add_gateway_overrides_option
+from venire.cli._cluster_options import (
+    add_gateway_count_option,
+    add_gateway_overrides_option,
+    add_signer_count_option,
+    add_strategy_option,
+)
 from venire.cli._signals import interrupt_on_termination
 from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.client.config import load_client_config
-from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
+from venire.cluster.settings import MAX_LOCAL_NODE_COUNT
 
 _add_directory = click.option(
     "--dir",
@@ -23,7 +28,11 @@ _add_directory = click.option(
     help="The cluster's directory.",
 )
 _add_node_count = click.option(
-    "--nodes", "node_count", required=True, type=click.IntRange(1, 100_000), help="Node processes."
+    "--nodes",
+    "node_count",
+    required=True,
+    type=click.IntRange(1, MAX_LOCAL_NODE_COUNT),
+    help="Node processes.",
 )
 _add_dishonest_share = click.option(
     "--dishonest",
@@ -31,12 +40,6 @@ _add_dishonest_share = click.option(
     type=FiniteFloatRange(0, 1),
     default=0.0,
     help="The share of these nodes that is dishonest.",
-)
-_add_strategy = click.option(
-    "--strategy",
-    type=click.Choice(STRATEGY_NAMES),
-    default="mixed",
-    help="What dishonest nodes do.",
 )
 _add_dormant = click.option(
     "--dormant",
@@ -55,14 +58,14 @@ def command() -> None:
 @command.command("up")
 @_add_directory
 @_add_node_count
-@click.option("--gateways", "gateway_count", type=click.IntRange(1, 25), default=3)
-@click.option("--signers", "signer_count", type=click.IntRange(1, 15), default=5)
+@add_gateway_count_option
+@add_signer_count_option
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option(
     "--log-members", "log_member_count", type=click.Choice([3, 5]), default=3, help="etcd members."
 )
 @_add_dishonest_share
-@_add_strategy
+@add_strategy_option
 @_add_dormant
 @add_gateway_overrides_option
 @click.option("--detach", is_flag=True, help="Return once all nodes serve, and keep them running.")
@@ -103,7 +106,7 @@ def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
     help="The operator's directory, to sign invites instead.",
 )
 @_add_dishonest_share
-@_add_strategy
+@add_strategy_option
 @_add_dormant
 def join_network(
     cluster: LocalCluster,
@@ -156,7 +159,7 @@ def start_processes(cluster: LocalCluster, names: tuple[str, ...]) -> None:
 @_add_directory
 @_add_node_count
 @_add_dishonest_share
-@_add_strategy
+@add_strategy_option
 def add_nodes(cluster: LocalCluster, **options: Any) -> None:
     """Spawn new nodes and print their names."""
     click.echo("\n".join(status.name for status in cluster.add_nodes(**options)))

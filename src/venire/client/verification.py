@@ -11,7 +11,7 @@ from typing import Final
 from venire.client.endpoint import Endpoint
 from venire.client.errors import UnavailableError
 from venire.protocol.certificate import Certificate, Reply
-from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord
+from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord, list_required_epochs
 from venire.protocol.errors import MissingEpochError, VerificationError
 from venire.protocol.policy import Genesis
 from venire.protocol.verifier import Verifier
@@ -64,7 +64,7 @@ class OnlineVerifier:
             if len(self._records) > _MAX_RECORD_COUNT:
                 self._discard_records()
             records, verifier = self._records, self._verifier
-            numbers = range(epoch - epoch % CHECKPOINT_INTERVAL, epoch + 1)
+            numbers = list_required_epochs(epoch)
             number = next((number for number in numbers if number not in records), None)
             if number is None:
                 return verifier

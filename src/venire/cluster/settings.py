@@ -1,15 +1,21 @@
 """What a cluster's directory runs: a whole network, or only nodes of a remote one."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct
+
+from venire.protocol.limits import MAX_SIGNER_COUNT
+
+# A cluster's block of ports has no room for more.
+MAX_LOCAL_GATEWAY_COUNT: Final = 25
+MAX_LOCAL_NODE_COUNT: Final = 100_000
 
 
 class NetworkSettings(Struct, frozen=True, kw_only=True):
     first_port: int
-    planned_size: Annotated[int, Meta(ge=2, le=100_000)]
-    gateway_count: Annotated[int, Meta(ge=1, le=25)]
-    signer_count: Annotated[int, Meta(ge=1, le=15)]
+    planned_size: Annotated[int, Meta(ge=2, le=MAX_LOCAL_NODE_COUNT)]
+    gateway_count: Annotated[int, Meta(ge=1, le=MAX_LOCAL_GATEWAY_COUNT)]
+    signer_count: Annotated[int, Meta(ge=1, le=MAX_SIGNER_COUNT)]
     log_backend: Literal["embedded", "etcd"]
     log_member_count: Literal[1, 3, 5]
     epoch_duration_ms: int

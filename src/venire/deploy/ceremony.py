@@ -9,6 +9,7 @@ from venire.deploy import dkg, sharing
 from venire.deploy.storage import DeploymentError, read_json, write_json
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Record
+from venire.protocol.limits import MAX_SIGNER_COUNT
 from venire.protocol.policy import SignerSpec
 from venire.signer.config import SignerKeys, load_signer_keys
 
@@ -55,9 +56,10 @@ class Ceremony:
 
     def read_announcements(self) -> tuple[dkg.Announcement, ...]:
         paths = sorted(self._directory.glob("announcement-*.json"))
-        if not 1 <= len(paths) <= 15:
+        if not 1 <= len(paths) <= MAX_SIGNER_COUNT:
             raise DeploymentError(
-                f"{self._directory} holds {len(paths)} announcements, expected 1 to 15"
+                f"{self._directory} holds {len(paths)} announcements, "
+                f"expected 1 to {MAX_SIGNER_COUNT}"
             )
         return tuple(read_json(path, dkg.Announcement) for path in paths)
 

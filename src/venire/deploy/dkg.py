@@ -15,6 +15,7 @@ from venire.deploy.sharing import Sharing
 from venire.deploy.storage import DeploymentError
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Name, Record, hash_fields
+from venire.protocol.limits import MAX_SIGNER_COUNT
 from venire.protocol.policy import SignerSpec
 from venire.protocol.threshold import compute_lagrange_coefficient, compute_threshold
 
@@ -44,13 +45,15 @@ class Announcement(Record, frozen=True, kw_only=True):
 
 class Resharing(Record, frozen=True, kw_only=True):
     beacon_key: bls.PublicKey
-    signers: Annotated[tuple[SignerSpec, ...], Meta(min_length=1, max_length=15)]
+    signers: Annotated[tuple[SignerSpec, ...], Meta(min_length=1, max_length=MAX_SIGNER_COUNT)]
     dealer_names: tuple[Name, ...]
 
 
 class Plan(Record, frozen=True, kw_only=True):
     version: Literal[1]
-    announcements: Annotated[tuple[Announcement, ...], Meta(min_length=1, max_length=15)]
+    announcements: Annotated[
+        tuple[Announcement, ...], Meta(min_length=1, max_length=MAX_SIGNER_COUNT)
+    ]
     resharing: Resharing | None
 
     def compute_hash(self) -> bytes:

@@ -15,9 +15,12 @@ import msgspec
 
 from venire.gateway.config import GatewayConfig
 from venire.gateway.follower import read_clock_ms
-from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES
+from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES, get_model_path
 from venire.protocol import bls, messages
 from venire.protocol.encoding import HASH_SIZE_BYTES
+from venire.protocol.limits import (
+    MAX_MODEL_COUNT,
+)
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BYTES, NodeMessage
 from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES
 from venire.service import run_service
@@ -36,8 +39,10 @@ _MAX_HELLO_SIZE_BYTES: Final = 1024
 _MAX_NODE_BUFFER_SIZE_BYTES: Final = 2 * MAX_MESSAGE_SIZE_BYTES
 # While the gateway is this far behind, replies are dropped and their senders count as late.
 _MAX_BACKLOG_SIZE_BYTES: Final = 32 * 1024 * 1024
-# Per connection: a download of each of a policy's 8 models.
-_MAX_MODEL_CHUNK_COUNT: Final = 8 * (MAX_MODEL_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1)
+# Per connection: a download of each model of a policy.
+_MAX_MODEL_CHUNK_COUNT: Final = MAX_MODEL_COUNT * (
+    MAX_MODEL_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1
+)
 
 
 class Deliver(messages.Message, frozen=True):
@@ -168,7 +173,7 @@ class Relay(MessageConnection[RelayCommand]):
         if query.model_id != self._shipped_model_id:
             if self.config.model_directory is None:
                 return b""
-            path = self.config.model_directory / f"{query.model_id.hex()}.model"
+            path = get_model_path(self.config.model_directory, query.model_id)
         try:
             with path.open("rb") as file:
                 file.seek(query.offset)

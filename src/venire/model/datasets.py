@@ -9,8 +9,8 @@ from typing import Final, TypeVar
 import msgspec
 
 from venire.errors import VenireError
+from venire.protocol.limits import MAX_LABEL_COUNT
 
-MAX_LABEL_COUNT: Final = 256
 CSV_DELIMITERS: Final = ",;\t"
 
 

@@ -126,6 +126,10 @@ def decode_model(data: bytes) -> Model:
     return Model(manifest, manifest.compute_model_id(), weights)
 
 
+def get_model_path(model_directory: Path, model_id: bytes) -> Path:
+    return model_directory / f"{model_id.hex()}.model"
+
+
 def load_model(path: Path = DEFAULT_MODEL_PATH) -> Model:
     with path.open("rb") as file:
         data = file.read(MAX_MODEL_SIZE_BYTES + 1)

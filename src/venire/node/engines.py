@@ -7,7 +7,13 @@ from pathlib import Path
 from venire.files import write_file_atomically
 from venire.model.engine import Engine
 from venire.model.known_answers import check_known_answers
-from venire.model.weights import DEFAULT_MODEL_PATH, InvalidModelError, Model, decode_model
+from venire.model.weights import (
+    DEFAULT_MODEL_PATH,
+    InvalidModelError,
+    Model,
+    decode_model,
+    get_model_path,
+)
 
 
 def _create_engine(model: Model) -> Engine:
@@ -52,7 +58,7 @@ class EngineSet:
             path.unlink(missing_ok=True)
 
     def _get_path(self, model_id: bytes) -> Path:
-        return self._cache_directory / f"{model_id.hex()}.model"
+        return get_model_path(self._cache_directory, model_id)
 
     def _add_engine(self, model_id: bytes, data: bytes) -> None:
         model = decode_model(data)

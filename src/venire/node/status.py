@@ -7,7 +7,7 @@ import msgspec
 
 from venire.protocol.messages import NodeStatus
 
-_FILE_NAME: Final = "status.json"
+STATUS_FILE_NAME: Final = "status.json"
 
 
 class StatusReport(msgspec.Struct, kw_only=True):
@@ -30,7 +30,9 @@ class StatusReport(msgspec.Struct, kw_only=True):
 
 def read_status(data_directory: Path) -> StatusReport | None:
     try:
-        return msgspec.json.decode((data_directory / _FILE_NAME).read_bytes(), type=StatusReport)
+        return msgspec.json.decode(
+            (data_directory / STATUS_FILE_NAME).read_bytes(), type=StatusReport
+        )
     except (FileNotFoundError, msgspec.DecodeError):
         return None
 
@@ -38,6 +40,6 @@ def read_status(data_directory: Path) -> StatusReport | None:
 def write_status(data_directory: Path, report: StatusReport) -> None:
     """Replace the file without fsync: the counts are informational."""
     data_directory.mkdir(parents=True, exist_ok=True)
-    temporary_path = data_directory / f".{_FILE_NAME}"
+    temporary_path = data_directory / f".{STATUS_FILE_NAME}"
     temporary_path.write_bytes(msgspec.json.encode(report))
-    temporary_path.replace(data_directory / _FILE_NAME)
+    temporary_path.replace(data_directory / STATUS_FILE_NAME)

@@ -16,6 +16,11 @@ CHECKPOINT_INTERVAL: Final = 256
 _CACHED_EPOCH_COUNT: Final = 512
 
 
+def list_required_epochs(epoch: int) -> range:
+    """Return the numbers of the records from which `epoch` is rebuilt."""
+    return range(epoch - epoch % CHECKPOINT_INTERVAL, epoch + 1)
+
+
 class EpochRecord(Record, frozen=True):
     epoch: Uint
     added_keys: tuple[bls.PublicKey, ...]
@@ -81,7 +86,7 @@ class EpochHistory:
         return epoch
 
     def _build_epoch(self, number: int) -> Epoch:
-        numbers = range(number - number % CHECKPOINT_INTERVAL, number + 1)
+        numbers = list_required_epochs(number)
         base = next(filter(None, map(self._epochs.get, reversed(numbers))), None)
         # A dict keeps the keys almost sorted, so that sorting them again takes linear time.
         keys = dict.fromkeys(base.roster if base else ())

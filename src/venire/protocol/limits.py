@@ -26,3 +26,9 @@ MAX_DEADLINE_MS: Final = 3_600_000
 MAX_BATCH_SIZE: Final = 256
 # Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
+
+# A policy that exceeds one of these does not decode.
+MAX_SIGNER_COUNT: Final = 15
+MAX_GATEWAY_COUNT: Final = 64
+MAX_MODEL_COUNT: Final = 8
+MAX_LABEL_COUNT: Final = 256

@@ -7,13 +7,14 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from venire.protocol.encoding import Hash, Uint, hash_fields
+from venire.protocol.limits import MAX_LABEL_COUNT
 
 
 class ModelManifest(Struct, frozen=True, forbid_unknown_fields=True):
     arithmetic_version: Uint
     architecture: str
     weights_hash: Hash
-    labels: Annotated[tuple[str, ...], Meta(min_length=2, max_length=256)]
+    labels: Annotated[tuple[str, ...], Meta(min_length=2, max_length=MAX_LABEL_COUNT)]
 
     def compute_model_id(self) -> bytes:
         return hash_fields(

@@ -16,7 +16,12 @@ from venire.protocol import bls
 from venire.protocol.encoding import Hash, Name, Uint, hash_fields
 from venire.protocol.entries import Join, Leave
 from venire.protocol.evidence import Draw, SegmentIndex
-from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
+from venire.protocol.limits import (
+    MAX_BATCH_SIZE,
+    MAX_BATCH_TEXT_SIZE_BYTES,
+    MAX_GATEWAY_COUNT,
+    MAX_MODEL_COUNT,
+)
 
 # The inputs of a full batch, 128 bytes per request for keys and salts, and the other fields.
 MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + 128 * MAX_BATCH_SIZE + 1024
@@ -46,8 +51,8 @@ class Hello(Message, frozen=True):
 
 
 class Directory(Message, frozen=True):
-    model_ids: Annotated[tuple[Hash, ...], Meta(max_length=8)]
-    gateways: Annotated[dict[Name, str], Meta(max_length=64)]
+    model_ids: Annotated[tuple[Hash, ...], Meta(max_length=MAX_MODEL_COUNT)]
+    gateways: Annotated[dict[Name, str], Meta(max_length=MAX_GATEWAY_COUNT)]
 
 
 class FetchModel(Message, frozen=True):
@@ -64,7 +69,7 @@ class ModelChunk(Message, frozen=True):
 class Ready(Message, frozen=True):
     """Lists the models that passed the node's known-answer check."""
 
-    model_ids: Annotated[tuple[Hash, ...], Meta(max_length=8)]
+    model_ids: Annotated[tuple[Hash, ...], Meta(max_length=MAX_MODEL_COUNT)]
 
 
 class Standing(Message, frozen=True):

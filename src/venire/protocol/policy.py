@@ -8,7 +8,12 @@ from msgspec import Meta
 from venire.protocol import bls
 from venire.protocol.encoding import Hash, Name, Record, Uint, hash_fields
 from venire.protocol.errors import VerificationError
-from venire.protocol.limits import MAX_COMMITS_PER_SECOND
+from venire.protocol.limits import (
+    MAX_COMMITS_PER_SECOND,
+    MAX_GATEWAY_COUNT,
+    MAX_MODEL_COUNT,
+    MAX_SIGNER_COUNT,
+)
 from venire.protocol.manifest import ModelManifest
 
 
@@ -29,7 +34,7 @@ class Policy(Record, frozen=True, kw_only=True):
     # 0 at genesis. A change must carry the next number, so it cannot be replayed.
     sequence: Uint
     # New requests are bound to the first model.
-    models: Annotated[tuple[ModelManifest, ...], Meta(min_length=1, max_length=8)]
+    models: Annotated[tuple[ModelManifest, ...], Meta(min_length=1, max_length=MAX_MODEL_COUNT)]
     planned_size: Annotated[int, Meta(ge=2, le=2**24)]
     max_commits_per_second: Annotated[int, Meta(ge=1, le=MAX_COMMITS_PER_SECOND)] = (
         MAX_COMMITS_PER_SECOND
@@ -37,8 +42,8 @@ class Policy(Record, frozen=True, kw_only=True):
     epoch_duration_ms: Annotated[int, Meta(ge=200, le=60_000)] = 2_000
     # Replicas delete the texts and outputs of rounds up to and including this one.
     pruned_round: Uint = 0
-    signers: Annotated[tuple[SignerSpec, ...], Meta(min_length=1, max_length=15)]
-    gateways: Annotated[tuple[GatewaySpec, ...], Meta(min_length=1, max_length=64)]
+    signers: Annotated[tuple[SignerSpec, ...], Meta(min_length=1, max_length=MAX_SIGNER_COUNT)]
+    gateways: Annotated[tuple[GatewaySpec, ...], Meta(min_length=1, max_length=MAX_GATEWAY_COUNT)]
 
     def __post_init__(self) -> None:
         names = [spec.name for spec in self.signers] + [spec.name for spec in self.gateways]

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from venire.protocol.certificate import Certificate, Reply
 from venire.protocol.encoding import Hash, Record, hash_fields
-from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord
+from venire.protocol.epochs import EpochRecord, list_required_epochs
 from venire.protocol.errors import MissingEpochError, VerificationError
 from venire.protocol.policy import Genesis
 from venire.protocol.verifier import Verifier
@@ -68,7 +68,7 @@ def build_bundle(
     )
     epoch_numbers: set[int] = set()
     for epoch in {certificate.draw.header.epoch for certificate in bundle.list_certificates()}:
-        epoch_numbers.update(range(epoch - epoch % CHECKPOINT_INTERVAL, epoch + 1))
+        epoch_numbers.update(list_required_epochs(epoch))
     records = filter(None, map(get_epoch_record, sorted(epoch_numbers)))
     return msgspec.structs.replace(bundle, epochs=tuple(records))
 

@@ -26,7 +26,7 @@ AUTHORITY_VALIDITY_DAYS: Final = 3650
 CERTIFICATE_VALIDITY_DAYS: Final = 825
 # Certificates are backdated so that a machine with a slow clock accepts a new one.
 _MAX_CLOCK_SKEW: Final = timedelta(days=2)
-_DNS_LABEL_PATTERN: Final = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
+DNS_LABEL_PATTERN: Final = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 
 
 class Authority(msgspec.Struct, frozen=True):
@@ -67,7 +67,7 @@ def issue_certificate(
     """Certify the public key of `request_pem`. Its subject and extensions are ignored."""
     if role not in OPERATOR_ROLES:
         raise TlsError(f"{role=} must be one of {', '.join(OPERATOR_ROLES)}")
-    if not re.fullmatch(_DNS_LABEL_PATTERN, name):
+    if not re.fullmatch(DNS_LABEL_PATTERN, name):
         raise TlsError(f"{name=} must be 1 to 63 lowercase letters, digits or inner hyphens")
     try:
         request = x509.load_pem_x509_csr(request_pem.encode())
@@ -129,7 +129,7 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         labels = host.lower().split(".")
-    if not all(re.fullmatch(_DNS_LABEL_PATTERN, label) for label in labels):
+    if not all(re.fullmatch(DNS_LABEL_PATTERN, label) for label in labels):
         raise TlsError(f"{host=} is neither an IP address nor a DNS name")
     if labels[-1] == IDENTITY_DOMAIN:
         raise TlsError(f"{host=} is in .{IDENTITY_DOMAIN}, which is reserved for identities")

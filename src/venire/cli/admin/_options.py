@@ -13,6 +13,7 @@ from venire.cli._types import DIRECTORY
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol.policy import Policy
+from venire.transport.authority import DNS_LABEL_PATTERN
 from venire.transport.dialing import parse_address
 
 _SECONDS_BY_UNIT: Final = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
@@ -65,7 +66,7 @@ def parse_duration_s(text: str) -> int:
 
 
 def _check_name(text: str) -> str:
-    if not re.fullmatch(r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", text):
+    if not re.fullmatch(DNS_LABEL_PATTERN, text):
         raise ValueError(f"{text!r} must be 1 to 63 lowercase letters, digits or inner hyphens")
     return text
 

@@ -29,10 +29,10 @@ def command() -> None:
 )
 def install_model(model_path: Path | None, model_directory: Path) -> None:
     """Store a model, by default the shipped one, on a gateway's machine, and print its ID."""
-    from venire.model.weights import DEFAULT_MODEL_PATH, encode_model, load_model
+    from venire.model.weights import DEFAULT_MODEL_PATH, encode_model, get_model_path, load_model
 
     model = load_model(model_path or DEFAULT_MODEL_PATH)
-    path = model_directory / f"{model.model_id.hex()}.model"
+    path = get_model_path(model_directory, model.model_id)
     write_file_atomically(path, encode_model(model), mode=0o644)
     click.echo(model.model_id.hex())
 

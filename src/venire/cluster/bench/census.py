@@ -11,7 +11,7 @@ from venire.cluster.dishonest.forgeries import read_forgeries
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.processes import ProcessStatus
 from venire.node.signals import STATUS_SIGNAL
-from venire.node.status import read_status
+from venire.node.status import STATUS_FILE_NAME, read_status
 from venire.runtime import split_chunks
 
 _SIGNAL_CHUNK_SIZE: Final = 256
@@ -80,5 +80,5 @@ class CensusTaker:
 
 
 def _read_modification_time_ns(node: ProcessStatus) -> int | None:
-    path = node.data_directory / "status.json"
+    path = node.data_directory / STATUS_FILE_NAME
     return path.stat().st_mtime_ns if path.exists() else None

@@ -1,0 +1,35 @@
+"""Options of the commands that create a local cluster."""
+
+import click
+
+from venire.cluster.dishonest import STRATEGY_NAMES
+from venire.cluster.settings import MAX_LOCAL_GATEWAY_COUNT
+from venire.protocol.limits import MAX_SIGNER_COUNT
+
+add_gateway_count_option = click.option(
+    "--gateways",
+    "gateway_count",
+    type=click.IntRange(1, MAX_LOCAL_GATEWAY_COUNT),
+    default=3,
+    help="Gateway processes.",
+)
+add_signer_count_option = click.option(
+    "--signers",
+    "signer_count",
+    type=click.IntRange(1, MAX_SIGNER_COUNT),
+    default=5,
+    help="Signer processes.",
+)
+add_strategy_option = click.option(
+    "--strategy",
+    type=click.Choice(STRATEGY_NAMES),
+    default="mixed",
+    help="What dishonest nodes do.",
+)
+add_gateway_overrides_option = click.option(
+    "--set",
+    "gateway_overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    help="Override a field of every gateway's configuration. Repeatable.",
+)
