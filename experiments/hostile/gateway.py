@@ -13,10 +13,11 @@ from itertools import count, islice
 
 import msgspec
 
+from venire.clock import read_clock_ms
 from venire.config import load_config
 from venire.gateway.answers import AnswerReader
 from venire.gateway.config import GatewayConfig
-from venire.gateway.follower import Follower, read_clock_ms
+from venire.gateway.follower import Follower
 from venire.gateway.links import RelayConnection, deliver_message
 from venire.gateway.registrar import Registrar
 from venire.gateway.relay import run_relay
@@ -291,7 +292,7 @@ def run_hostile_gateway(cluster, script):
         loops = (
             gateway.tasks.run,
             follower.append_barriers,
-            follower.track_currency,
+            follower.monitor_catch_up,
             gateway.registrar.run,
         )
         async with asyncio.TaskGroup() as group:

@@ -6,7 +6,8 @@ from contextlib import suppress
 from random import Random
 from typing import Final
 
-from venire.gateway.follower import Follower, read_clock_ms
+from venire.clock import read_clock_ms
+from venire.gateway.follower import Follower
 from venire.gateway.links import Link, deliver_message
 from venire.gateway.registrar import Registrar
 from venire.gateway.scheduling import effects

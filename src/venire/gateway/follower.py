@@ -3,12 +3,12 @@
 import asyncio
 import logging
 import secrets
-import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
+from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
 from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, MAX_ROUND_ENTRY_COUNT, CompletedRound
 from venire.log.interface import LogRecord
@@ -25,12 +25,6 @@ _BARRIER_TIMEOUT_S: Final = 3.0
 # Each barrier costs the network a round, so concurrent readers share one. The gap after a
 # barrier equals its duration, up to this limit, so barriers become rarer under load.
 _MAX_BARRIER_GAP_S: Final = 0.1
-# The estimate of log time may fall at this rate, which exceeds the drift of any real clock.
-_MAX_CLOCK_DRIFT: Final = 1e-3
-
-
-def read_clock_ms() -> float:
-    return time.monotonic() * 1000
 
 
 class Follower(Replica):
@@ -44,8 +38,7 @@ class Follower(Replica):
         self._barrier_waiters: list[asyncio.Future[None]] = []
         self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
         self._has_caught_up = False
-        self._clock_offset_ms = float("-inf")
-        self._clock_sample_time_ms = 0.0
+        self._log_clock = RemoteClock()
 
     def is_current(self) -> bool:
         return self._has_caught_up and self.is_beacon_advancing()
@@ -60,7 +53,7 @@ class Follower(Replica):
 
     def estimate_log_time_ms(self) -> int:
         """Extrapolate from the freshest header seen. Meaningful only if `is_current`."""
-        return int(read_clock_ms() + self._clock_offset_ms)
+        return int(self._log_clock.estimate_time_ms())
 
     async def wait_for_barrier(self) -> None:
         """Return once the ledger holds every entry that was durable when this call began."""
@@ -96,7 +89,7 @@ class Follower(Replica):
             await asyncio.wait(waiters[-1:], timeout=_MAX_BARRIER_GAP_S)
             await asyncio.sleep(min(self._loop.time() - start_s, _MAX_BARRIER_GAP_S))
 
-    async def track_currency(self) -> None:
+    async def monitor_catch_up(self) -> None:
         while True:
             with suppress(UnavailableError):
                 # The signers of the first barrier are live, so their clock readings precede the
@@ -134,10 +127,7 @@ class Follower(Replica):
     def _handle_new_round(self, completed: CompletedRound) -> None:
         while self._records and self._records[0].position <= self.ledger.position:
             self._records.popleft()
-        now_ms = read_clock_ms()
-        drift_ms = (now_ms - self._clock_sample_time_ms) * _MAX_CLOCK_DRIFT
-        self._clock_offset_ms = max(self._clock_offset_ms - drift_ms, self.ledger.time_ms - now_ms)
-        self._clock_sample_time_ms = now_ms
+        self._log_clock.add_reading(self.ledger.time_ms)
         for listener in self.round_listeners:
             listener(completed)
         for logged in completed.entries:

@@ -40,7 +40,7 @@ class Gateway:
         await self.follower.run(
             self._tasks.run(),
             self.follower.append_barriers(),
-            self.follower.track_currency(),
+            self.follower.monitor_catch_up(),
             self.dispatcher.run(),
             self.dispatcher.registrar.run(),
             self.requests.run(),

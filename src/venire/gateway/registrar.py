@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Callable
 from typing import Final
 
-from venire.gateway.follower import Follower, read_clock_ms
+from venire.clock import read_clock_ms
+from venire.gateway.follower import Follower
 from venire.gateway.links import Link, deliver_message
 from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
@@ -38,7 +39,7 @@ class Registrar:
         # By public key: the admitted links, and the subset that is not simply active.
         self.links: dict[bytes, Link] = {}
         self._unsettled: dict[bytes, Link] = {}
-        # By invite key: links admitted before their join. Their holder can mint any number of
+        # By invite key: links admitted before their join. Their holder can create any number of
         # keys, so each invite keeps only its latest.
         self._applicants: dict[bytes, Link] = {}
         self._epoch = self._ledger.membership.epoch

@@ -13,8 +13,8 @@ from typing import Final, TypeAlias
 
 import msgspec
 
+from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
-from venire.gateway.follower import read_clock_ms
 from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES, get_model_path
 from venire.protocol import bls, messages
 from venire.protocol.encoding import HASH_SIZE_BYTES

@@ -6,11 +6,12 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from venire.clock import read_clock_ms
 from venire.gateway import errors
 from venire.gateway.acceptor import Acceptor
 from venire.gateway.answers import AnswerReader, Input
 from venire.gateway.dispatcher import Dispatcher
-from venire.gateway.follower import Follower, read_clock_ms
+from venire.gateway.follower import Follower
 from venire.gateway.links import RelayConnection
 from venire.gateway.takeover import BULK_DEADLINE_MS, Takeover, build_request
 from venire.gateway.vault import Vault

@@ -61,7 +61,7 @@ class Node:
         self._sessions: dict[Session, messages.Directory] = {}
         self._download: _Download | None = None
         self._is_leaving = False
-        self._cpu_debt_until_s = 0.0
+        self._cpu_reserved_until_s = 0.0
 
     async def run(self) -> None:
         """Serve until cancelled, or until this node has left the network."""
@@ -121,15 +121,15 @@ class Node:
         if session.measure_age_ms(task.sent_ms) > task.ttl_ms or task.model_id not in self.engines:
             self.report.expired_task_count += 1
             session.send_message(messages.Decline(task.task_id))
-        elif self._cpu_debt_until_s > now_s + _CPU_WINDOW_S:
+        elif self._cpu_reserved_until_s > now_s + _CPU_WINDOW_S:
             self.report.capped_task_count += 1
             session.send_message(messages.Decline(task.task_id))
         else:
             start_cpu_s = time.thread_time()
             self.answer_task(session, task)
             cpu_time_s = time.thread_time() - start_cpu_s
-            self._cpu_debt_until_s = (
-                max(self._cpu_debt_until_s, now_s) + cpu_time_s / self._config.cpu_limit
+            self._cpu_reserved_until_s = (
+                max(self._cpu_reserved_until_s, now_s) + cpu_time_s / self._config.cpu_limit
             )
             self.report.cpu_time_s += cpu_time_s
             self.report.execution_count += len(task.keyed_salts)

@@ -1,16 +1,13 @@
 """A node's connection to one gateway."""
 
-import time
-from typing import Final, Protocol
+from typing import Protocol
 
 import msgspec
 
+from venire.clock import RemoteClock
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, CompressedTask, GatewayMessage
 from venire.transport.compression import decompress_task
 from venire.transport.messaging import MessageConnection
-
-# The estimated clock offset may rise at this rate, which exceeds the drift of any real clock.
-_MAX_CLOCK_DRIFT: Final = 1e-3
 
 
 class SessionHandler(Protocol):
@@ -31,8 +28,7 @@ class Session(MessageConnection[GatewayMessage]):
         # Models that this gateway failed to deliver. Its next Directory clears them.
         self.unavailable_model_ids: set[bytes] = set()
         self._handler = handler
-        self._clock_offset_ms = float("inf")
-        self._sample_time_ms = 0.0
+        self._gateway_clock = RemoteClock()
 
     def handle_message(self, message: GatewayMessage) -> None:
         if isinstance(message, CompressedTask):
@@ -47,8 +43,4 @@ class Session(MessageConnection[GatewayMessage]):
 
         This needs no synchronised clocks, and includes time spent in a paused node's socket.
         """
-        now_ms = time.monotonic() * 1000
-        drift_ms = (now_ms - self._sample_time_ms) * _MAX_CLOCK_DRIFT
-        self._clock_offset_ms = min(self._clock_offset_ms + drift_ms, now_ms - sent_ms)
-        self._sample_time_ms = now_ms
-        return now_ms - sent_ms - self._clock_offset_ms
+        return self._gateway_clock.add_reading(sent_ms)

@@ -1,4 +1,4 @@
-"""Checks exported logs: the gateways agree, and sanctions hit exactly the guilty nodes."""
+"""Checks exported logs: the gateways agree, and only dishonest nodes are evicted or banned."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field

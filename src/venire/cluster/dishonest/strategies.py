@@ -5,7 +5,6 @@ task, which all members of a committee receive.
 """
 
 import asyncio
-import time
 from abc import ABC, abstractmethod
 from collections import Counter
 from pathlib import Path
@@ -13,6 +12,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from venire.clock import read_clock_ms
 from venire.cluster.dishonest.forgeries import record_forgery
 from venire.gateway.scheduling.nodes import FAILURE_PENALTY, MAX_RELIABLE_PENALTY
 from venire.node.config import NodeConfig
@@ -90,10 +90,10 @@ class DelayingNode(DishonestNode):
         self._penalties: Counter[str] = Counter()
 
     def answer_dishonestly(self, session: Session, task: Task) -> None:
-        sent_time_ms = time.monotonic() * 1000 - session.measure_age_ms(task.sent_ms)
+        sent_time_ms = read_clock_ms() - session.measure_age_ms(task.sent_ms)
         reply = self._sign_outputs(task, *self._run_task(task))
         # This node's own reply time is its estimate of the other nodes'.
-        elapsed_ms = time.monotonic() * 1000 - sent_time_ms
+        elapsed_ms = read_clock_ms() - sent_time_ms
         is_target = (
             task.draw is None or task.draw.commitment[0] % SEGMENT_COUNT == task.segment_index
         )

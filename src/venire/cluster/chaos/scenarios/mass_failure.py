@@ -8,7 +8,7 @@ from venire.cluster.chaos.trial import Trial
 DESCRIPTION: Final = "49% of nodes, 1 gateway, 2 signers and the log leader killed"
 
 
-def select_victims(trial: Trial) -> list[str]:
+def select_targets(trial: Trial) -> list[str]:
     return [
         trial.order_log_members()[0],
         trial.random.choice(trial.gateways),
@@ -18,7 +18,7 @@ def select_victims(trial: Trial) -> list[str]:
 
 
 def run_scenario(trial: Trial) -> None:
-    names, start_s = select_victims(trial), trial.clock.measure_offset()
+    names, start_s = select_targets(trial), trial.clock.measure_offset()
     with trial.injector.kill_processes(*names):
         time.sleep(15)
         trial.add_expectation("resumption", DESCRIPTION, start_s)

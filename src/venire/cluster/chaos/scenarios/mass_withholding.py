@@ -2,12 +2,12 @@
 
 import time
 
-from venire.cluster.chaos.scenarios.mass_failure import DESCRIPTION, select_victims
+from venire.cluster.chaos.scenarios.mass_failure import DESCRIPTION, select_targets
 from venire.cluster.chaos.trial import Trial
 
 
 def run_scenario(trial: Trial) -> None:
-    names = select_victims(trial)
+    names = select_targets(trial)
     trial.cluster.switch_path.touch()
     with trial.injector.kill_processes(*names):
         time.sleep(20)
