@@ -1,14 +1,13 @@
 """Installing programs from conda-forge into the user's cache directory."""
 
-import asyncio
 import fcntl
 import logging
 import os
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from venire.errors import VenireError
+from venire.runtime import run_in_new_loop
 
 logger = logging.getLogger(__name__)
 
@@ -29,10 +28,9 @@ def install_executable(name: str, requirement: str) -> Path:
         if not completion_path.exists():
             logger.info("installing %s from conda-forge", name, extra={"prefix": prefix})
             shutil.rmtree(prefix, ignore_errors=True)
-            # The calling thread may already run an event loop.
-            with ThreadPoolExecutor(1) as executor:
-                future = executor.submit(asyncio.run, _install_package(requirement, prefix))
-            if (error := future.exception()) is not None:
+            try:
+                run_in_new_loop(_install_package(requirement, prefix))
+            except Exception as error:  # The errors of rattler have no common base class.
                 raise InstallError(
                     f"PATH has no usable {name}, and installing it from conda-forge failed: {error}"
                 ) from error

@@ -1,8 +1,9 @@
-"""Small helpers for long-running processes."""
+"""Helpers for asyncio tasks, chunking and the garbage collector."""
 
 import asyncio
 import gc
 from collections.abc import Coroutine, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 Item = TypeVar("Item")
@@ -16,6 +17,19 @@ async def run_together(*coroutines: Coroutine[Any, Any, None]) -> None:
                 group.create_task(coroutine)
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from None
+
+
+async def cancel_tasks(*tasks: asyncio.Task[Any]) -> None:
+    """Cancel `tasks`, wait until they have ended, and discard their exceptions."""
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def run_in_new_loop(coroutine: Coroutine[Any, Any, Item]) -> Item:
+    """Like `asyncio.run`, but the calling thread may already be running an event loop."""
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, coroutine).result()
 
 
 def tune_garbage_collector() -> None:

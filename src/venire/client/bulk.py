@@ -11,13 +11,14 @@ import msgspec
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import OverloadedError, UnavailableError, build_status_error
-from venire.client.failover import GatewayPool, cancel_tasks, compute_backoff_s
+from venire.client.failover import GatewayPool, compute_backoff_s
 from venire.errors import VenireError
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.encoding import hash_fields
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import MAX_REQUEST_ID_SIZE_BYTES
+from venire.runtime import cancel_tasks
 
 # Chunks far below the route's limits spread a job evenly over the gateways.
 _CHUNK_SIZE: Final = 256

@@ -11,11 +11,11 @@ import msgspec
 from venire.client import public_log
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import GatewayError, UnavailableError
-from venire.client.failover import cancel_tasks, compute_backoff_s
+from venire.client.failover import compute_backoff_s
 from venire.client.public_log import EPOCHS, ROUNDS, LogManifest, PublicLogError, Series
 from venire.files import write_file_atomically
 from venire.protocol.api import LogHead
-from venire.runtime import run_together
+from venire.runtime import cancel_tasks, run_together
 
 # Longer than the barrier timeout, after which a gateway reports a possibly stale head.
 _READ_TIMEOUT_S: Final = 8.0

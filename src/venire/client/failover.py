@@ -3,11 +3,12 @@
 import asyncio
 import random
 from collections.abc import Sequence
-from typing import Any, Final
+from typing import Final
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import GatewayError
 from venire.errors import VenireError
+from venire.runtime import cancel_tasks
 
 _PROBE_INTERVAL_S: Final = 0.5
 # The timeout doubles after each failed probe, so a distant gateway eventually passes one.
@@ -26,12 +27,6 @@ def compute_backoff_s(error: VenireError, failure_count: int) -> float:
     backoff_s = min(_MIN_BACKOFF_S * 2.0 ** min(failure_count, 16), _MAX_BACKOFF_S)
     retry_after_s = error.retry_after_s if isinstance(error, GatewayError) else 0.0
     return max(backoff_s, retry_after_s) * random.uniform(1.0, 1.5)
-
-
-async def cancel_tasks(*tasks: asyncio.Task[Any]) -> None:
-    for task in tasks:
-        task.cancel()
-    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 class HedgeBudget:

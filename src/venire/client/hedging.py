@@ -6,9 +6,10 @@ from typing import Any, Final, Generic, TypeVar
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import OverloadedError, UnavailableError
-from venire.client.failover import GatewayPool, cancel_tasks, compute_backoff_s
+from venire.client.failover import GatewayPool, compute_backoff_s
 from venire.errors import VenireError
 from venire.protocol.errors import VerificationError
+from venire.runtime import cancel_tasks
 
 Result = TypeVar("Result")
 

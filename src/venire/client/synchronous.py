@@ -9,7 +9,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from venire.client.asynchronous import DEFAULT_RETRY_TIMEOUT_S, AsyncClient
 from venire.client.config import load_client_config
-from venire.client.failover import cancel_tasks
+from venire.runtime import cancel_tasks
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")

@@ -1,20 +1,17 @@
 """Waits until a cluster serves, and explains why it does not."""
 
-import json
-import ssl
 import time
-import urllib.request
 from collections.abc import Sequence
-from http.client import HTTPException
 from typing import Final
 
-from venire.client.config import load_client_config
+from venire.client.config import ClientConfig, load_client_config
 from venire.cluster.layout import ClusterError, Layout
 from venire.cluster.processes import ProcessTable
 from venire.node.status import read_status
+from venire.protocol.api import GatewayStatus
+from venire.runtime import run_in_new_loop
 
 _POLL_INTERVAL_S: Final = 0.1
-_STATUS_TIMEOUT_S: Final = 5.0
 
 
 def wait_until_serving(
@@ -26,11 +23,6 @@ def wait_until_serving(
     deadline_s = time.monotonic() + timeout_s
     expected_nodes = {name for name in names if processes.get_spec(name).role == "node"}
     config = load_client_config(layout.client_config_path)
-    # Blocking HTTP, because a caller may already be running an event loop.
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}),
-        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=config.ca_path)),
-    )
 
     def is_joined_node(name: str) -> bool:
         pid = processes.get_pid(name)
@@ -44,22 +36,10 @@ def wait_until_serving(
             expected_nodes.discard(name)
         return report.status in ("active", "suspended")
 
-    def find_gateway_error(url: str) -> str | None:
-        try:
-            with opener.open(f"{url}/v1/status", timeout=_STATUS_TIMEOUT_S) as response:
-                status = json.load(response)
-        except (OSError, HTTPException) as error:
-            return f"{url} does not respond: {error}"
-        if not status["is_ready"]:
-            return f"{url} is not ready: {status['readiness_error']}"
-        if status["serving_node_count"] < (node_count := len(expected_nodes)):
-            return f"{url} has {status['serving_node_count']} serving nodes, expected {node_count}"
-        return None
-
     while True:
         names = [name for name in names if not is_joined_node(name)]
         waiting_nodes = expected_nodes.intersection(names)
-        cause = next(filter(None, map(find_gateway_error, config.gateway_urls)), None)
+        cause = _find_gateway_error(config, len(expected_nodes))
         if cause is None and not waiting_nodes:
             return
         if time.monotonic() > deadline_s:
@@ -68,3 +48,18 @@ def wait_until_serving(
             tails = "\n".join(map(layout.format_log_tail, first_by_role.values()))
             raise ClusterError(f"not serving after {timeout_s:.0f} s: {cause}\n{tails}")
         time.sleep(_POLL_INTERVAL_S)
+
+
+def _find_gateway_error(config: ClientConfig, node_count: int) -> str | None:
+    # Importing aiohttp is slow, and most cluster commands do not need it.
+    from venire.client.status import fetch_statuses
+
+    statuses = run_in_new_loop(fetch_statuses(config.gateway_urls, ca_path=config.ca_path))
+    for url, status in statuses.items():
+        if not isinstance(status, GatewayStatus):
+            return str(status)
+        if not status.is_ready:
+            return f"{url} is not ready: {status.readiness_error}"
+        if status.serving_node_count < node_count:
+            return f"{url} has {status.serving_node_count} serving nodes, expected {node_count}"
+    return None

@@ -16,6 +16,7 @@ from venire.log.interface import (
     OrderedLog,
     RecordTooLargeError,
 )
+from venire.runtime import cancel_tasks
 from venire.transport.tls import TlsFiles, format_identity, reload_certificates
 
 LOG_IDENTITY: Final = format_identity("log")
@@ -78,9 +79,7 @@ class LogClient(OrderedLog):
             await self._run_operation("trim", self._trim_records(through_position))
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await cancel_tasks(*self._tasks)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)

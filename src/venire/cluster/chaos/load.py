@@ -15,12 +15,11 @@ from typing import Final
 import uvloop
 
 from venire.client.config import ClientConfig
-from venire.client.failover import cancel_tasks
 from venire.cluster.bench.concurrency import PROCESS_CONTEXT, run_process, run_threads
 from venire.cluster.chaos.history import GENESIS_NAME, Clock
 from venire.cluster.chaos.recorder import Recorder
 from venire.cluster.chaos.traffic import Traffic
-from venire.runtime import tune_garbage_collector
+from venire.runtime import cancel_tasks, tune_garbage_collector
 from venire.service import raise_open_file_limit
 
 # For the load processes to start before their first arrival.

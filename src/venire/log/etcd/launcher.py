@@ -13,6 +13,7 @@ from venire.log.etcd.monitor import monitor_member
 from venire.log.etcd.rejoin import connect_to_quorum, rejoin_cluster
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
+from venire.runtime import cancel_tasks
 from venire.service import run_service
 
 logger = logging.getLogger(__name__)
@@ -72,6 +73,4 @@ async def _is_new_cluster(config: LogMemberConfig) -> bool:
             task.result()
         return bootstrap_task in completed
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(*tasks)
