@@ -12,12 +12,12 @@ from venire.log.buffer import RecordBuffer
 from venire.log.client import LOG_IDENTITY, WRITER_ID_SIZE_BYTES, LogClient
 from venire.log.config import LogClientConfig
 from venire.log.embedded.messages import (
-    MAX_FRAME_SIZE_BYTES,
-    MAX_WRITE_BUFFER_SIZE_BYTES,
     Append,
     GetEndPosition,
+    LogConnection,
     Records,
     Reply,
+    Request,
     Subscribe,
     Trim,
     Trimmed,
@@ -30,23 +30,20 @@ from venire.transport.tls import TlsFiles, create_client_context
 # The delay before a call is repeated after the server reported a storage error.
 _RETRY_DELAY_S: Final = 0.25
 _CALL_IDS: Final = itertools.count()
-_REPLY_DECODER: Final = msgspec.msgpack.Decoder(Reply)
-_EVENT_DECODER: Final = msgspec.msgpack.Decoder(Records | Trimmed)
 
 
-class _CallConnection(FrameConnection):
+class _CallConnection(LogConnection[Reply]):
+    decoder = msgspec.msgpack.Decoder(Reply)
+
     def __init__(self, opened_event: asyncio.Event) -> None:
-        super().__init__(
-            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
-            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
-        )
+        super().__init__()
         self._opened_event = opened_event
         self._replies: dict[int, asyncio.Future[Reply | None]] = {}
 
-    async def send_request(self, request: Append | GetEndPosition | Trim) -> Reply | None:
+    async def send_request(self, request: Request) -> Reply | None:
         """Return the reply, or None if the connection ends first."""
         await self.drain()
-        if not self.send_frame(request.encode_frame()):
+        if not self.send_message(request):
             await self.wait_closed()
             return None
         self._replies[request.call_id] = asyncio.get_running_loop().create_future()
@@ -58,10 +55,9 @@ class _CallConnection(FrameConnection):
     def handle_open(self) -> None:
         self._opened_event.set()
 
-    def handle_frame(self, payload: bytes | memoryview) -> None:
-        reply = _REPLY_DECODER.decode(payload)
-        if (future := self._replies.get(reply.call_id)) and not future.done():
-            future.set_result(reply)
+    def handle_message(self, message: Reply) -> None:
+        if (future := self._replies.get(message.call_id)) and not future.done():
+            future.set_result(message)
 
     def handle_close(self) -> None:
         for future in self._replies.values():
@@ -69,21 +65,20 @@ class _CallConnection(FrameConnection):
                 future.set_result(None)
 
 
-class _SubscriptionConnection(FrameConnection):
+class _SubscriptionConnection(LogConnection[Records | Trimmed]):
+    decoder = msgspec.msgpack.Decoder(Records | Trimmed)
+
     def __init__(self, buffer: RecordBuffer) -> None:
-        super().__init__(
-            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
-            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
-        )
+        super().__init__()
         self._buffer = buffer
         self._resume_task: asyncio.Task[None] | None = None
 
     def handle_open(self) -> None:
-        self.send_frame(Subscribe(self._buffer.end_position).encode_frame())
+        self.send_message(Subscribe(self._buffer.end_position))
         self._pause_if_full()
 
-    def handle_frame(self, payload: bytes | memoryview) -> None:
-        match _EVENT_DECODER.decode(payload):
+    def handle_message(self, message: Records | Trimmed) -> None:
+        match message:
             case Records(records):
                 for record in records:
                     self._buffer.add_record(record, previous_position=record.position - 1)
@@ -168,7 +163,7 @@ class EmbeddedLog(LogClient):
             max_backoff_s=0.25,
         )
 
-    async def _call_server(self, request: Append | GetEndPosition | Trim) -> Reply:
+    async def _call_server(self, request: Request) -> Reply:
         while True:
             if not self._connection.is_open:
                 self._opened_event.clear()

@@ -1,12 +1,12 @@
 """The wire format of the embedded log: one MessagePack message per frame."""
 
-from typing import Annotated, Final
+from typing import Annotated, Final, TypeAlias
 
 import msgspec
 
 from venire.log.client import WRITER_ID_SIZE_BYTES
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogRecord
-from venire.transport.framing import encode_frame
+from venire.transport.messaging import Incoming, MessageConnection
 
 # A batch ends with the record that takes it to this size.
 BATCH_SIZE_BYTES: Final = 1 << 20
@@ -18,8 +18,7 @@ _Counter = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    def encode_frame(self) -> bytes:
-        return encode_frame(msgspec.msgpack.encode(self))
+    pass
 
 
 class Append(Message, frozen=True):
@@ -54,3 +53,14 @@ class Records(Message, frozen=True):
 
 class Trimmed(Message, frozen=True):
     trimmed_position: int
+
+
+Request: TypeAlias = Append | GetEndPosition | Trim
+
+
+class LogConnection(MessageConnection[Incoming]):
+    def __init__(self) -> None:
+        super().__init__(
+            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
+            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
+        )

@@ -13,12 +13,12 @@ import msgspec
 
 from venire.log.config import LogMemberConfig
 from venire.log.embedded.messages import (
-    MAX_FRAME_SIZE_BYTES,
-    MAX_WRITE_BUFFER_SIZE_BYTES,
     Append,
     GetEndPosition,
+    LogConnection,
     Records,
     Reply,
+    Request,
     Subscribe,
     Trim,
     Trimmed,
@@ -26,14 +26,13 @@ from venire.log.embedded.messages import (
 from venire.log.embedded.store import LogStore, LogStoreError
 from venire.log.rollback import RollbackDetector
 from venire.transport.dialing import enable_keepalive, parse_address
-from venire.transport.framing import FrameConnection
+from venire.transport.messaging import encode_message
 from venire.transport.tls import create_server_context, reload_certificates
 
 logger = logging.getLogger(__name__)
 
 # A larger trim is split into transactions of this size, so that appends run between them.
 _TRIM_RECORD_COUNT: Final = 256
-_REQUEST_DECODER: Final = msgspec.msgpack.Decoder(Append | GetEndPosition | Trim | Subscribe)
 
 
 class _LogServer:
@@ -53,7 +52,7 @@ class _LogServer:
         """Return the frame that follows `after_position` and the last position in it."""
         if after_position not in self._cached_batches:
             records = self.store.read_batch(after_position)
-            frame = Records(records).encode_frame()
+            frame = encode_message(Records(records))
             self._cached_batches = {after_position: (frame, records[-1].position)}
         return self._cached_batches[after_position]
 
@@ -70,12 +69,11 @@ class _LogServer:
             connection.send_reply(append.call_id, failure)
 
 
-class _ClientConnection(FrameConnection):
+class _ClientConnection(LogConnection[Request | Subscribe]):
+    decoder = msgspec.msgpack.Decoder(Request | Subscribe)
+
     def __init__(self, server: _LogServer) -> None:
-        super().__init__(
-            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
-            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
-        )
+        super().__init__()
         self._server = server
         self._store = server.store
         self._sent_position: int | None = None
@@ -87,16 +85,16 @@ class _ClientConnection(FrameConnection):
     def handle_close(self) -> None:
         self._server.connections.discard(self)
 
-    def handle_frame(self, payload: bytes | memoryview) -> None:
-        match request := _REQUEST_DECODER.decode(payload):
+    def handle_message(self, message: Request | Subscribe) -> None:
+        match message:
             case Append():
-                self._server.queue_append(self, request)
+                self._server.queue_append(self, message)
             case GetEndPosition():
-                self.send_reply(request.call_id)
+                self.send_reply(message.call_id)
             case Trim():
-                self._trim_records(request)
+                self._trim_records(message)
             case Subscribe():
-                self._sent_position = request.after_position
+                self._sent_position = message.after_position
                 self.send_records()
 
     def resume_writing(self) -> None:
@@ -104,13 +102,13 @@ class _ClientConnection(FrameConnection):
         asyncio.get_running_loop().call_soon(self.send_records)
 
     def send_reply(self, call_id: int, failure: str | None = None) -> None:
-        if not self.send_frame(Reply(call_id, self._store.end_position, failure).encode_frame()):
+        if not self.send_message(Reply(call_id, self._store.end_position, failure)):
             self.abort()
 
     def send_records(self) -> None:
         while self.is_open and self._sent_position is not None:
             if self._sent_position < self._store.trimmed_position:
-                if self.send_frame(Trimmed(self._store.trimmed_position).encode_frame()):
+                if self.send_message(Trimmed(self._store.trimmed_position)):
                     self._sent_position = None
                 return
             if self._sent_position >= self._store.end_position or not self.is_writable:
