@@ -10,7 +10,7 @@ from venire.cluster.layout import Layout, ProcessSpec
 from venire.cluster.provisioning import Provisioner
 from venire.cluster.settings import NetworkSettings
 from venire.config import load_config, write_config
-from venire.deploy.storage import write_json
+from venire.files import write_json
 from venire.gateway.api.tenants import create_api_key
 from venire.gateway.config import GatewayConfig
 from venire.log.config import LogMemberConfig

@@ -1,8 +1,19 @@
-"""Crash-safe file replacement."""
+"""Crash-safe file replacement, and typed JSON files."""
 
 import os
 import tempfile
 from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from venire.errors import VenireError
+
+Value = TypeVar("Value")
+
+
+class InvalidFileError(VenireError):
+    """A file is unreadable or does not match its schema."""
 
 
 def sync_directory(directory: Path) -> None:
@@ -28,3 +39,17 @@ def write_file_atomically(path: Path, content: bytes, *, mode: int = 0o600) -> N
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def read_json(path: Path, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=value_type)
+    except OSError as error:
+        raise InvalidFileError(f"cannot read {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InvalidFileError(f"{path} is invalid: {error}") from error
+
+
+def write_json(path: Path, value: object, *, is_public: bool = False) -> None:
+    content = msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+    write_file_atomically(path, content, mode=0o644 if is_public else 0o600)

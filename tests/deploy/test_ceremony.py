@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from venire.deploy import dkg, sharing
 from venire.deploy.ceremony import Ceremony
-from venire.deploy.storage import DeploymentError, read_json, write_json
+from venire.deploy.errors import DeploymentError
+from venire.files import read_json, write_json
 from venire.protocol import bls
 from venire.protocol.threshold import combine_shares
 from venire.signer.config import load_signer_keys

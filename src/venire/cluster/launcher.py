@@ -25,7 +25,7 @@ from venire.cluster.readiness import wait_until_serving
 from venire.cluster.settings import ClusterSettings, NetworkSettings
 from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
-from venire.deploy.storage import read_json, write_json
+from venire.files import read_json, write_json
 from venire.node.signals import LEAVE_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.messages import FINAL_STATUSES

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from venire.cluster.fork_client import SERVER_NAME, Spawn, send_request
 from venire.cluster.layout import ClusterError, Layout, ProcessSpec, Role
-from venire.deploy.storage import read_json, write_json
+from venire.files import read_json, write_json
 from venire.pidfile import read_live_pid
 
 _STOP_TIMEOUT_S: Final = 10.0

@@ -6,7 +6,8 @@ from typing import Literal
 from msgspec.structs import replace
 
 from venire.deploy import dkg, sharing
-from venire.deploy.storage import DeploymentError, read_json, write_json
+from venire.deploy.errors import DeploymentError
+from venire.files import read_json, write_json
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Record
 from venire.protocol.limits import MAX_SIGNER_COUNT

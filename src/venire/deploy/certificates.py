@@ -6,7 +6,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 
-from venire.deploy.storage import DeploymentError
+from venire.deploy.errors import DeploymentError
 from venire.files import write_file_atomically
 from venire.transport.authority import generate_key_and_request
 

@@ -8,9 +8,9 @@ from typing import Any, Final
 from msgspec.structs import asdict
 
 from venire.deploy.ceremony import Ceremony
+from venire.deploy.errors import DeploymentError
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
-from venire.deploy.storage import DeploymentError
 from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_policy, sign_revocation
 from venire.protocol.invitation import decode_invitation

@@ -3,8 +3,7 @@
 from pathlib import Path
 
 from venire.client.config import ClientConfig
-from venire.deploy.storage import read_json, write_json
-from venire.files import write_file_atomically
+from venire.files import read_json, write_file_atomically, write_json
 from venire.protocol.policy import Genesis
 
 

@@ -11,8 +11,8 @@ from typing import Annotated, Literal, NamedTuple
 from msgspec import Meta
 
 from venire.deploy import sharing
+from venire.deploy.errors import DeploymentError
 from venire.deploy.sharing import Sharing
-from venire.deploy.storage import DeploymentError
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Name, Record, hash_fields
 from venire.protocol.limits import MAX_SIGNER_COUNT

@@ -18,7 +18,7 @@ from venire.client.errors import UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
-from venire.deploy.storage import DeploymentError
+from venire.deploy.errors import DeploymentError
 from venire.protocol import bls
 from venire.protocol.api import GatewayStatus, LogHead, Policies
 from venire.protocol.entries import ChangePolicy, PublicRound, Revoke

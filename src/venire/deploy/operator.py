@@ -6,8 +6,8 @@ from typing import Literal
 
 import msgspec
 
-from venire.deploy.storage import DeploymentError, read_json, write_json
-from venire.files import write_file_atomically
+from venire.deploy.errors import DeploymentError
+from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.vault import SECRET_SIZE_BYTES
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record

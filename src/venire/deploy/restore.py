@@ -6,7 +6,7 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
-from venire.deploy.storage import DeploymentError
+from venire.deploy.errors import DeploymentError
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.protocol.policy import decode_genesis

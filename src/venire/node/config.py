@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from venire.config import ConfigError
-from venire.files import write_file_atomically
+from venire.files import read_json, write_file_atomically
 from venire.protocol import bls
 from venire.protocol.authorization import sign_join
 from venire.protocol.encoding import Hash, Name, Record
@@ -45,12 +45,8 @@ def load_identity(config: NodeConfig) -> Identity:
 
     The key is durable before any gateway sees it, so a join can be repeated after any crash.
     """
-    path, stored = config.identity_path, None
-    if path.exists():
-        try:
-            stored = msgspec.json.decode(path.read_bytes(), type=Identity)
-        except msgspec.DecodeError as error:
-            raise ConfigError(f"cannot read node identity {path}: {error}") from error
+    path = config.identity_path
+    stored = read_json(path, Identity) if path.exists() else None
     if config.invite is None:
         if stored is None:
             raise ConfigError(f"{path} does not exist, so an invite is required")

@@ -6,8 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from venire.errors import VenireError
-from venire.files import write_file_atomically
+from venire.files import InvalidFileError, read_json, write_file_atomically
 from venire.protocol.encoding import HASH_SIZE_BYTES, Hash, Uint
 
 
@@ -22,11 +21,11 @@ class Checkpoint(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def load_or_create_checkpoint(path: Path) -> Checkpoint:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Checkpoint)
-    except FileNotFoundError:
+    if not path.exists():
         checkpoint = Checkpoint(1, secrets.token_bytes(HASH_SIZE_BYTES), {})
         checkpoint.save(path)
         return checkpoint
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise VenireError(f"{path} is malformed ({error}): delete it to start again") from error
+    try:
+        return read_json(path, Checkpoint)
+    except InvalidFileError as error:
+        raise InvalidFileError(f"{error}; delete it to start again") from error

@@ -3,9 +3,7 @@
 from pathlib import Path
 from typing import Literal
 
-import msgspec
-
-from venire.config import ConfigError
+from venire.files import read_json
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Record
 from venire.replica.config import ReplicaConfig
@@ -31,7 +29,4 @@ class SignerKeys(Record, frozen=True, kw_only=True):
 
 
 def load_signer_keys(path: Path) -> SignerKeys:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=SignerKeys)
-    except (OSError, msgspec.DecodeError) as error:
-        raise ConfigError(f"cannot read signer keys {path}: {error}") from error
+    return read_json(path, SignerKeys)

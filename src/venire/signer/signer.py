@@ -10,6 +10,7 @@ from functools import lru_cache
 from typing import Any, Final, NamedTuple
 
 from venire.config import ConfigError
+from venire.files import InvalidFileError
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord, LogUnavailableError
@@ -152,7 +153,7 @@ class Signer(Replica):
         for round_number in range(start + 1, stop + 1):
             try:
                 frame = self._get_share_frame(round_number)
-            except ConfigError as error:
+            except (ConfigError, InvalidFileError) as error:
                 logger.error("cannot sign", extra={"error": error})
                 return
             if frame is not None and not peer.send_frame(frame):

@@ -10,7 +10,7 @@ from venire.cli._types import FILE
 from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.dkg import Participant, Plan, Resharing
-from venire.deploy.storage import read_json
+from venire.files import read_json
 from venire.protocol.policy import Genesis
 
 _add_keys = click.option(
