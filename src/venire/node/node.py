@@ -6,14 +6,14 @@ import os
 import random
 import sys
 import time
-from dataclasses import dataclass, field
 from typing import Final
 
 from msgspec.structs import replace
 
 from venire.errors import VenireError
-from venire.model.weights import MAX_MODEL_SIZE_BYTES, InvalidModelError
+from venire.model.known_answers import KnownAnswerError
 from venire.node.config import NodeConfig, load_identity, save_identity
+from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
 from venire.node.execution import run_task, sign_result
 from venire.node.session import Session
@@ -22,7 +22,6 @@ from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave
 from venire.transport.dialing import maintain_connection
-from venire.transport.messaging import PeerError
 from venire.transport.tls import create_anonymous_client_context, format_identity
 
 logger = logging.getLogger(__name__)
@@ -34,13 +33,6 @@ _CPU_WINDOW_S: Final = 2.0
 
 class MembershipEndedError(VenireError):
     """The network rejected, evicted or removed this node."""
-
-
-@dataclass
-class _Download:
-    session: Session
-    model_id: bytes
-    data: bytearray = field(default_factory=bytearray)
 
 
 class Node:
@@ -59,7 +51,7 @@ class Node:
         self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._sessions: dict[Session, messages.Directory] = {}
-        self._download: _Download | None = None
+        self._downloader = ModelDownloader(self._engine_set, self._sessions)
         self._is_leaving = False
         self._cpu_reserved_until_s = 0.0
 
@@ -112,9 +104,7 @@ class Node:
     def handle_close(self, session: Session) -> None:
         self._sessions.pop(session, None)
         self._remove_unlisted_models()
-        if self._download and self._download.session is session:
-            self._download = None
-            self._start_download()
+        self._downloader.handle_close(session)
 
     def handle_task(self, session: Session, task: messages.Task) -> None:
         now_s = time.monotonic()
@@ -185,7 +175,7 @@ class Node:
             save_identity(self._config.identity_path, self.identity)
         self._update_dialers()
         self._remove_unlisted_models()
-        self._start_download()
+        self._downloader.start_download()
         self._announce_models(session)
         if self._is_leaving:
             self.leave_network()
@@ -210,38 +200,15 @@ class Node:
         model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
         session.send_message(messages.Ready(tuple(model_ids)))
 
-    def _start_download(self) -> None:
-        for session, directory in self._sessions.items():
-            for model_id in directory.model_ids:
-                if self._download or model_id in session.unavailable_model_ids:
-                    continue
-                if not self._engine_set.load_cached_model(model_id):
-                    self._download = _Download(session, model_id)
-                    session.send_message(messages.FetchModel(model_id, 0))
-
     def _handle_model_chunk(self, session: Session, data: bytes) -> None:
-        download = self._download
-        if download is None or download.session is not session:
-            raise PeerError("the gateway sent a model chunk that was not requested")
-        download.data += data
-        if len(download.data) > MAX_MODEL_SIZE_BYTES:
-            raise PeerError(f"the model exceeds {MAX_MODEL_SIZE_BYTES} bytes")
-        if len(data) == messages.MODEL_CHUNK_SIZE_BYTES:
-            session.send_message(messages.FetchModel(download.model_id, len(download.data)))
-            return
         try:
-            self._engine_set.add_downloaded_model(download.model_id, bytes(download.data))
-        except InvalidModelError as error:
-            logger.warning(
-                "no valid model", extra={"gateway": session.gateway_name, "error": error}
-            )
-            session.unavailable_model_ids.add(download.model_id)
-        except VenireError as error:
+            if not self._downloader.handle_chunk(session, data):
+                return
+        except KnownAnswerError as error:
             self._finish(error)
             return
-        self._download = None
         self._remove_unlisted_models()
-        self._start_download()
+        self._downloader.start_download()
         for other_session in self._sessions:
             self._announce_models(other_session)
 
