@@ -4,15 +4,14 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import patch
 
 import pytest
-from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tests.analysis.export import write_export
 from tests.support import signed_log
+from tests.support.commands import invoke_command
 from tests.support.network import InMemoryNetwork
 from venire.analysis.audit import replay
 from venire.analysis.audit.errors import AuditError
-from venire.cli.main import main
 from venire.ledger import ledger as ledger_module
 from venire.ledger import validation
 from venire.ledger.membership import Membership
@@ -249,11 +248,11 @@ def test_ledger_defect_is_caught_although_the_replay_shares_it(monkeypatch, caus
 def test_command_passes_an_export_and_rejects_an_altered_one(network, tmp_path):
     write_export(network.ledger, tmp_path)
     arguments = ["audit", str(tmp_path), "--genesis", str(tmp_path / "genesis.json")]
-    result = CliRunner().invoke(main, arguments)
+    result = invoke_command(*arguments)
     assert result.exit_code == 0
     assert "1 certified, 0 refused, 0 pending" in result.output
     (page_path,) = (tmp_path / "rounds").iterdir()
     page_path.write_text(page_path.read_text().replace('"is_valid":true', '"is_valid":false', 1))
-    result = CliRunner().invoke(main, arguments)
+    result = invoke_command(*arguments)
     assert result.exit_code == 1
     assert "the audit failed at round 1: the entries do not match" in result.output

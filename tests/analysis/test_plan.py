@@ -2,10 +2,9 @@ from itertools import combinations
 from math import comb
 
 import pytest
-from click.testing import CliRunner
 
+from tests.support.commands import invoke_command
 from venire.analysis import plan
-from venire.cli.main import main
 
 
 def test_statistics_equal_an_enumeration_of_all_rankings():
@@ -62,6 +61,6 @@ def test_equally_safe_fixed_committee_equals_the_reference(present_count, name):
     ],
 )
 def test_command_prints_a_plan_or_the_cause(arguments, exit_code, expected):
-    result = CliRunner().invoke(main, ["plan", *arguments.split()])
+    result = invoke_command("plan", *arguments.split())
     assert result.exit_code == exit_code
     assert expected in result.output

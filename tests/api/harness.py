@@ -3,7 +3,6 @@
 import http.client
 import json
 import socket
-import time
 from contextlib import closing
 from typing import NamedTuple
 from urllib.parse import quote, urlsplit
@@ -14,13 +13,6 @@ CLAUSE = "This Agreement is governed by the laws of Delaware."
 
 def generate_id():
     return uuid4().hex
-
-
-def wait_until(is_satisfied, timeout_s=60):
-    end_time_s = time.monotonic() + timeout_s
-    while not is_satisfied():
-        assert time.monotonic() < end_time_s, f"the condition is still false after {timeout_s=}"
-        time.sleep(0.05)
 
 
 class Response(NamedTuple):

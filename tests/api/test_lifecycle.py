@@ -8,12 +8,12 @@ from contextlib import contextmanager
 
 import msgspec
 import pytest
-from click.testing import CliRunner
 from msgspec.structs import replace
 
-from tests.api.harness import CLAUSE, assert_problem, create_callers, generate_id, wait_until
+from tests.api.harness import CLAUSE, assert_problem, create_callers, generate_id
 from tests.conftest import create_running_cluster
-from venire.cli.main import main
+from tests.support.commands import invoke_command
+from tests.support.waiting import wait_until
 from venire.client import Client
 from venire.client.errors import PrunedError
 from venire.client.export import export_public_log
@@ -78,7 +78,10 @@ def test_operator_entries_apply_once_and_prune_answers(cluster):
         assert submit_entry(entry).status == 200
     rounds = caller.send_request("GET", f"/v1/log/rounds?first={pruned_round}").body
     assert (rounds.count(b'"change_policy"'), rounds.count(b'"revoke"')) == (1, 1)
-    wait_until(lambda: all(c.read_reply("pruned").status == 410 for c in (caller, other_caller)))
+    wait_until(
+        lambda: all(c.read_reply("pruned").status == 410 for c in (caller, other_caller)),
+        timeout_s=60,
+    )
     assert_problem(caller.submit_text("pruned"), 410)
     assert_problem(caller.submit_text("pruned", "Another text."), 409)
     with Client.from_config(cluster.config_path) as client, pytest.raises(PrunedError):
@@ -94,7 +97,7 @@ def test_client_and_export_fail_over_from_a_killed_gateway(cluster, tmp_path):
     cluster.stop("gateway-0", signal_number=signal.SIGKILL)
     assert_client_completes_requests(cluster)
     assert asyncio.run(export_public_log(cluster.gateway_urls, tmp_path)).is_current
-    result = CliRunner().invoke(main, ["status", "--config", str(cluster.config_path)])
+    result = invoke_command("status", "--config", str(cluster.config_path))
     assert result.exit_code == 1
     assert f"unreachable  {cluster.gateway_urls[0]}" in result.stdout
 
@@ -105,7 +108,7 @@ def test_stalled_beacon_is_reported_as_unknown_and_stale(cluster, tmp_path):
     with pause_processes(cluster.list_processes("signer")[:2]), ThreadPoolExecutor() as executor:
         unknown_read = executor.submit(caller.read_reply, generate_id())
         arguments = ["export", "--url", cluster.gateway_urls[0], "--output", str(tmp_path)]
-        assert "may be stale" in CliRunner().invoke(main, arguments).stderr
+        assert "may be stale" in invoke_command(*arguments).stderr
         assert_problem(unknown_read.result(), 503)
         assert_problem(caller.send_request("GET", "/readyz"), 503, "signers")
         assert_problem(caller.submit_text(generate_id()), 503)
@@ -118,17 +121,17 @@ def test_terminated_gateway_finishes_admitted_requests(cluster):
     with ThreadPoolExecutor() as executor:
         with pause_processes(cluster.list_processes("node")):
             admitted = executor.submit(caller.submit_text, "admitted")
-            wait_until(lambda: other_caller.read_reply("admitted").status == 202)
+            wait_until(lambda: other_caller.read_reply("admitted").status == 202, timeout_s=60)
             os.kill(cluster.list_processes("gateway")[0].pid, signal.SIGTERM)
-            wait_until(lambda: caller.send_request("GET", "/readyz").status == 503)
+            wait_until(lambda: caller.send_request("GET", "/readyz").status == 503, timeout_s=60)
             assert_problem(caller.submit_text(generate_id()), 503, "shutting down")
         assert admitted.result().decode_json()["status"] == "certified"
-    wait_until(lambda: cluster.list_processes("gateway")[0].pid is None)
+    wait_until(lambda: cluster.list_processes("gateway")[0].pid is None, timeout_s=60)
 
 
 def test_request_without_nodes_ends_in_a_verified_refusal(cluster):
     with pause_processes(cluster.list_processes("node")):
         arguments = ["infer", CLAUSE, "--config", str(cluster.config_path), "--deadline-ms", "200"]
-        result = CliRunner().invoke(main, arguments)
+        result = invoke_command(*arguments)
     assert result.exit_code == 1
     assert msgspec.json.decode(result.stdout)["certificate"]["type"] == "refusal"

@@ -2,7 +2,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.api.harness import Caller, assert_problem, generate_id, wait_until
+from tests.api.harness import Caller, assert_problem, generate_id
+from tests.support.waiting import wait_until
 from venire.gateway.api import tenants
 from venire.gateway.api.authentication import Authenticator
 from venire.protocol.api import parse_tenant_id
@@ -15,7 +16,7 @@ def is_authenticated(caller):
 def create_caller(cluster, tenant_name, **options):
     api_key = tenants.create_api_key(cluster.layout.tenants_path, tenant_name, **options)
     caller = Caller(cluster.gateway_urls[0], api_key)
-    wait_until(lambda: is_authenticated(caller))
+    wait_until(lambda: is_authenticated(caller), timeout_s=60)
     return caller, api_key
 
 
@@ -51,7 +52,7 @@ def test_rotated_key_keeps_the_tenants_requests(shared_cluster):
     body = old_caller.submit_text("kept").body
     new_caller, _ = create_caller(shared_cluster, "rotating")
     tenants.revoke_api_key(shared_cluster.layout.tenants_path, old_key)
-    wait_until(lambda: not is_authenticated(old_caller))
+    wait_until(lambda: not is_authenticated(old_caller), timeout_s=60)
     assert new_caller.read_reply("kept").body == body
 
 

@@ -9,9 +9,8 @@ from contextlib import suppress
 
 import psutil
 import pytest
-from click.testing import CliRunner
 
-from venire.cli.main import main
+from tests.support.commands import invoke_command
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
 from venire.node.status import read_status
@@ -92,7 +91,7 @@ def test_separate_parts_inject_real_faults_and_merge(start_cluster, tmp_path):
     assert count_stopped_processes(pids) == 0
     assert cluster.switch_path.exists()
 
-    unchecked = CliRunner().invoke(main, ["bench", "report", str(load_directory)])
+    unchecked = invoke_command("bench", "report", str(load_directory))
     assert unchecked.exit_code == 1
     assert "replies have been checked" in unchecked.output
     for directory in (load_directory, faults_directory):
@@ -131,6 +130,6 @@ def test_failover_scenario_starts_and_stops_its_own_cluster(tmp_path):
 def test_invalid_options_name_the_cause(tmp_path, monkeypatch, options, expected_message):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "empty.jsonl").touch()
-    result = CliRunner().invoke(main, ["bench", *options.split()])
+    result = invoke_command("bench", *options.split())
     assert result.exit_code != 0
     assert expected_message in result.output

@@ -3,32 +3,27 @@
 import json
 
 import pytest
-from click.testing import CliRunner
 
-from venire.cli.main import main
-
-
-def run_command(*arguments, **options):
-    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False, **options)
+from tests.support.commands import invoke_command
 
 
 def test_inferred_answer_verifies_against_another_gateways_export(shared_cluster, tmp_path):
     urls, genesis_options = shared_cluster.gateway_urls, ["--genesis", shared_cluster.genesis_path]
     environment = {"VENIRE_API_KEY": shared_cluster.api_key}
-    answer = run_command(
+    answer = invoke_command(
         "infer", "-", "--url", urls[0], *genesis_options, input="Clause é.", env=environment
     ).stdout
     assert json.loads(answer)["text"] == "Clause é."
-    result = run_command("export", "--url", urls[1], "--output", tmp_path)
+    result = invoke_command("export", "--url", urls[1], "--output", tmp_path)
     assert (result.exit_code, result.stderr) == (0, "")
-    result = run_command("verify", "-", "--log", tmp_path, *genesis_options, input=answer)
+    result = invoke_command("verify", "-", "--log", tmp_path, *genesis_options, input=answer)
     assert (result.exit_code, result.stdout.splitlines()[-1]) == (0, "Verified 1 of 1 replies.")
 
 
 def test_status_lists_every_gateway(shared_cluster):
-    result = run_command("status", "--config", shared_cluster.config_path)
+    result = invoke_command("status", "--config", shared_cluster.config_path)
     assert (result.exit_code, result.stdout.count("  ready, ")) == (0, 3)
-    result = run_command("status", "--config", shared_cluster.config_path, "--json")
+    result = invoke_command("status", "--config", shared_cluster.config_path, "--json")
     assert list(json.loads(result.stdout)) == shared_cluster.gateway_urls
 
 
@@ -42,6 +37,6 @@ def test_status_lists_every_gateway(shared_cluster):
     ],
 )
 def test_invalid_option_is_reported_with_its_cause(shared_cluster, options, cause):
-    result = run_command("infer", "Clause.", "--config", shared_cluster.config_path, *options)
+    result = invoke_command("infer", "Clause.", "--config", shared_cluster.config_path, *options)
     assert result.exit_code == 1
     assert cause in result.stderr

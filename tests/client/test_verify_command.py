@@ -5,14 +5,13 @@ from contextlib import suppress
 
 import msgspec
 import pytest
-from click.testing import CliRunner
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.client.fake_gateway import serve_gateways
 from tests.client.mutations import mutate_bytes
+from tests.support.commands import invoke_command
 from tests.support.network import TENANT_ID
-from venire.cli.main import main
 from venire.client.export import export_public_log
 from venire.client.public_log import PublicLogError, iterate_rounds
 from venire.protocol.certificate import decode_reply
@@ -42,7 +41,7 @@ def run_verify(log_directory, genesis_path, tmp_path_factory):
     def run(content, *options, directory=log_directory):
         path.write_bytes(content if isinstance(content, bytes) else content.encode())
         arguments = ["verify", path, "--log", directory, "--genesis", genesis_path, *options]
-        return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+        return invoke_command(*arguments)
 
     return run
 

@@ -7,7 +7,8 @@ import sys
 import psutil
 import pytest
 
-from tests.system.helpers import finish_command, run_command, start_command, wait_until
+from tests.support.waiting import wait_until
+from tests.system.helpers import finish_command, run_command, start_command
 from venire.cluster import ports
 from venire.cluster.fork_client import SERVER_NAME
 from venire.cluster.launcher import LocalCluster

@@ -15,6 +15,7 @@ import pytest
 from tests.conftest import create_running_cluster
 from tests.fuzz.mutation import SEEDS, mutate_message
 from tests.support.connections import ScriptedConnection
+from tests.support.waiting import wait_until_async
 from venire.client import Client
 from venire.config import load_config
 from venire.deploy.invites import issue_invites
@@ -70,12 +71,6 @@ def list_operator_addresses(cluster):
     }
 
 
-async def wait_until(is_satisfied):
-    async with asyncio.timeout(30):
-        while not is_satisfied():
-            await asyncio.sleep(0.002)
-
-
 async def connect(address, role, context, message_type=Any):
     _, connection = await asyncio.get_running_loop().create_connection(
         partial(ScriptedConnection, message_type),
@@ -103,14 +98,14 @@ class InvitedNode:
         context = tls.create_anonymous_client_context(self.invitation.ca_pem)
         address = self.invitation.gateways["gateway-0"]
         connection = await connect(address, "gateway", context, messages.GatewayMessage)
-        await wait_until(lambda: connection.messages)
+        await wait_until_async(lambda: connection.messages)
         if is_admitted:
             message = connection.messages[0].compute_message(
                 self.invitation.network_id, "gateway-0"
             )
             signature = bls.sign_message(self.secret_key, message)
             connection.send_message(messages.Hello(self.join, signature))
-            await wait_until(lambda: connection.list_messages(messages.Directory))
+            await wait_until_async(lambda: connection.list_messages(messages.Directory))
         return connection
 
 
@@ -156,7 +151,7 @@ async def test_peer_port_survives_mutated_queries(cluster, tmp_path, role, seed)
     await send_mutants(open_connection, [Poll(1), FetchRounds(1), TakeSnapshot()], Random(seed))
     connection = await open_connection()
     connection.send_message(Poll(0))
-    await wait_until(lambda: connection.messages)
+    await wait_until_async(lambda: connection.messages)
     connection.abort()
     assert connection.messages[0][0] == Status.__name__
 
@@ -169,7 +164,7 @@ async def test_peer_port_survives_mutated_queries(cluster, tmp_path, role, seed)
 async def test_admitted_node_that_exceeds_a_limit_is_disconnected(cluster, frame):
     connection = await InvitedNode(cluster).connect(is_admitted=True)
     connection.send_frame(frame)
-    await wait_until(lambda: not connection.is_open)
+    await wait_until_async(lambda: not connection.is_open)
 
 
 async def test_large_claims_to_a_paused_gateway_use_bounded_memory(cluster):
@@ -209,7 +204,7 @@ async def test_operator_ports_answer_no_unauthenticated_peer(cluster, tmp_path, 
             connection = await connect(address, role, context)
             # An incomplete frame: a server that accepted this peer would wait for the rest.
             connection.send_frame(encode_frame(bytes(8))[:-1])
-            await wait_until(lambda connection=connection: not connection.is_open)
+            await wait_until_async(lambda connection=connection: not connection.is_open)
             assert connection.messages == []
 
 

@@ -10,6 +10,7 @@ import sys
 
 import psutil
 
+from tests.support.waiting import wait_until_async
 from venire.config import write_config
 from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
 from venire.log.connect import open_log
@@ -28,12 +29,6 @@ def allocate_address():
         with socket.socket() as listener, contextlib.suppress(OSError):
             listener.bind(("127.0.0.1", next(_PORTS)))
             return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 async def retry_until_available(operation, *arguments):
@@ -159,7 +154,7 @@ class LogCluster:
                 await asyncio.sleep(0.05)
 
     async def wait_for_voters(self, *indices):
-        await wait_until(lambda: all(map(self.is_etcd_running, indices)))
+        await wait_until_async(lambda: all(map(self.is_etcd_running, indices)))
         for index in indices:
             # A learner rejects linearizable reads.
             await self.call_member(index, messages.RangeRequest(key=b"absent"))
@@ -202,13 +197,13 @@ class WriteLoad:
 
     async def wait_for_progress(self, record_count=20):
         acknowledged_count = len(self.acknowledged) + record_count
-        await wait_until(
+        await wait_until_async(
             lambda: min(len(self.acknowledged), len(self.received)) >= acknowledged_count
         )
 
     async def _check_history(self):
         stored = await read_records(self._cluster.open_client())
-        await wait_until(lambda: len(self.received) >= len(stored))
+        await wait_until_async(lambda: len(self.received) >= len(stored))
         assert self.received[: len(stored)] == stored
         stored_data = {record.data for record in stored}
         assert len(stored_data) == len(stored)

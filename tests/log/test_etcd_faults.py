@@ -7,7 +7,8 @@ import signal
 
 import pytest
 
-from tests.log.harness import LogCluster, WriteLoad, read_records, wait_until
+from tests.log.harness import LogCluster, WriteLoad, read_records
+from tests.support.waiting import wait_until_async
 from venire.log.client import LOG_IDENTITY
 from venire.log.etcd.channel import MemberChannel, create_channel_context, messages
 from venire.log.etcd.command import build_command, build_environment
@@ -83,7 +84,7 @@ async def test_unfenced_member_with_an_empty_disk_loses_acknowledged_records(clu
     shutil.rmtree(cluster.configs[1].data_directory)
     command = build_command(find_or_install_etcd(), cluster.configs[1])
     cluster.start_process(1, command, build_environment())
-    await wait_until((cluster.configs[1].data_directory / "member/wal").exists)
+    await wait_until_async((cluster.configs[1].data_directory / "member/wal").exists)
     cluster.start_members(2)
     assert await read_records(cluster.log) == []
 
@@ -102,7 +103,9 @@ async def test_fenced_member_does_not_vote_until_it_has_caught_up(cluster, tmp_p
         shutil.rmtree(config.state_directory)
 
     cluster.start_members(1, 2)
-    await wait_until(lambda: cluster.is_etcd_running(2) and "waiting" in cluster.read_output(1))
+    await wait_until_async(
+        lambda: cluster.is_etcd_running(2) and "waiting" in cluster.read_output(1)
+    )
     with pytest.raises(LogUnavailableError):
         await cluster.open_client(operation_timeout_s=1.5).get_end_position()
     assert not cluster.is_etcd_running(1)

@@ -3,11 +3,10 @@ import shutil
 
 import docx
 import pytest
-from click.testing import CliRunner
 
 from tests.review.bundles import VECTOR_DIRECTORY
 from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT
-from venire.cli.main import main
+from tests.support.commands import invoke_command
 from venire.client import AsyncClient
 from venire.review.bundle import read_bundle
 from venire.review.certification import certify_document
@@ -29,10 +28,6 @@ def contract_path(tmp_path, monkeypatch):
     return path
 
 
-def run_command(*arguments):
-    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
-
-
 def test_directory_review_verifies_and_survives_bad_file(
     shared_cluster, config_path, contract_path, tmp_path
 ):
@@ -45,7 +40,7 @@ def test_directory_review_verifies_and_survives_bad_file(
     for name in ("damaged.pdf", "legacy.doc", "~$rvices.docx"):
         contract_path.with_name(name).write_text("x")
 
-    result = run_command("review", "contracts", "--config", config_path)
+    result = invoke_command("review", "contracts", "--config", config_path)
 
     assert result.exit_code == 1
     assert [line.partition(":")[0] for line in result.stderr.splitlines()] == [
@@ -57,7 +52,7 @@ def test_directory_review_verifies_and_survives_bad_file(
         paths = get_output_paths(tmp_path / "review" / name)
         assert read_bundle(paths.bundle).list_clauses() == CLAUSES
         options = ("--document", f"contracts/{name}", "--write-report", "verified")
-        result = run_command(
+        result = invoke_command(
             "verify", paths.bundle, "--genesis", shared_cluster.genesis_path, *options
         )
         assert result.exit_code == 0
@@ -69,7 +64,7 @@ def test_finished_review_is_reused_and_kept_after_edit(config_path, contract_pat
     bundle_path = tmp_path / "review" / "services.txt.bundle.json"
 
     def review_contract():
-        assert run_command("review", contract_path, "--config", config_path).exit_code == 0
+        assert invoke_command("review", contract_path, "--config", config_path).exit_code == 0
         return read_bundle(bundle_path)
 
     first_bundle = review_contract()
@@ -105,9 +100,9 @@ async def test_interrupted_review_resumes_with_same_certificates(config_path, co
 def test_verify_rejects_other_document(tmp_path):
     shutil.copytree(VECTOR_DIRECTORY, tmp_path, dirs_exist_ok=True)
     arguments = ("verify", tmp_path / "bundle.json", "--genesis", tmp_path / "genesis.json")
-    result = run_command(*arguments)
+    result = invoke_command(*arguments)
     assert (result.exit_code, "not compared" in result.stdout) == (0, True)
     (tmp_path / "contract.txt").write_text("Fees are waived.")
-    result = run_command(*arguments, "--document", tmp_path / "contract.txt")
+    result = invoke_command(*arguments, "--document", tmp_path / "contract.txt")
     assert (result.exit_code, result.stdout) == (1, "")
     assert "is not the reviewed file" in result.stderr

@@ -2,12 +2,12 @@
 
 import contextlib
 
+from tests.support.waiting import wait_until
 from tests.system.helpers import (
     fetch_status,
     finish_command,
     run_command,
     start_command,
-    wait_until,
 )
 from venire.cluster import ports
 from venire.cluster.launcher import LocalCluster

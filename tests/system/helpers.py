@@ -4,10 +4,10 @@ import asyncio
 import shlex
 import subprocess
 import sys
-import time
 
 from click.testing import CliRunner
 
+from tests.support.waiting import wait_until
 from venire.cli.main import main
 from venire.client import Client
 from venire.client.config import load_client_config
@@ -20,15 +20,6 @@ from venire.protocol.api import GatewayStatus
 TIMEOUT_S = 90
 DEADLINE_MS = 60_000
 CLAUSE = "This Agreement is governed by the laws of the State of Maine."
-
-
-def wait_until(get_value):
-    """Return the first true result of `get_value`."""
-    deadline_s = time.monotonic() + TIMEOUT_S
-    while not (value := get_value()):
-        assert time.monotonic() < deadline_s, f"still false after {TIMEOUT_S} s"
-        time.sleep(0.1)
-    return value
 
 
 def run_command(arguments, *, expected_error=None, **options):

@@ -3,13 +3,13 @@ import os
 import msgspec
 import pytest
 
+from tests.support.waiting import wait_until
 from tests.system.helpers import (
     fetch_status,
     finish_command,
     open_client,
     run_command,
     start_command,
-    wait_until,
 )
 from venire.cluster.demo import SAMPLE_CLAUSES
 from venire.model.reference import ReferenceEngine

@@ -4,6 +4,7 @@ import time
 import pytest
 
 from tests.conftest import create_running_cluster
+from tests.support.waiting import wait_until
 from tests.system.helpers import (
     certify_clause,
     export_verifier,
@@ -12,7 +13,6 @@ from tests.system.helpers import (
     run_command,
     start_command,
     wait_for_standing,
-    wait_until,
 )
 from venire.client.public_log import create_epoch_loader
 from venire.node.status import read_status

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.support.waiting import wait_until
 from tests.system.deployment import NODE_COUNT, Deployment
 from tests.system.helpers import (
     certify_clause,
@@ -13,7 +14,6 @@ from tests.system.helpers import (
     fetch_reply,
     fetch_status,
     open_client,
-    wait_until,
 )
 from venire.client.errors import AuthenticationError, ConflictError, GatewayError, PrunedError
 from venire.cluster.layout import ClusterError

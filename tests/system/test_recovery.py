@@ -6,12 +6,12 @@ import signal
 import pytest
 
 from tests.conftest import create_running_cluster
+from tests.support.waiting import wait_until
 from tests.system.helpers import (
     certify_clause,
     fetch_reply,
     fetch_status,
     wait_for_standing,
-    wait_until,
 )
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
