@@ -40,7 +40,8 @@ def show_policy(administrator: "Administrator") -> None:
 def set_planned_size(administrator: "Administrator", planned_size: int) -> Policy:
     """Set the expected number of nodes.
 
-    Quorums then tolerate a fifth of this number or of the present members, whichever is larger.
+    Quorums tolerate a fifth of this number or of the peak member count, whichever is larger.
+    Lowering the number resets that peak to the present members.
     """
     return administrator.set_planned_size(planned_size)
 
