@@ -103,7 +103,7 @@ _add_part_options = _combine_options(
         "--start-at",
         "start_time_s",
         required=True,
-        type=float,
+        type=FiniteFloatRange(min=0),
         help="The Unix time at which all machines start the warm-up.",
     ),
     click.option(

@@ -136,7 +136,6 @@ def record_history(
     Afterwards it reads every request ID from every live gateway and exports their public logs.
     """
     from venire.client.config import load_client_config
-    from venire.client.endpoint import parse_gateway_url
     from venire.cluster.chaos.history import Clock
     from venire.cluster.chaos.load import START_DELAY_S, LoadConfig, record_load
     from venire.cluster.chaos.public_log import export_logs
@@ -144,7 +143,6 @@ def record_history(
 
     interrupt_on_termination()
     client = load_client_config(config_path)
-    client.gateway_urls[:] = map(parse_gateway_url, client.gateway_urls)
     other_keys = tuple(path.read_text(encoding="utf-8-sig").strip() for path in other_key_paths)
     if len(set(map(parse_tenant_id, (client.api_key, *other_keys)))) <= len(other_keys):
         raise click.UsageError("each --other-tenant key must belong to a different tenant")

@@ -12,8 +12,8 @@ import msgspec
 from yarl import URL
 
 from venire.client.bulk import ChunkSubmitter, split_submissions
-from venire.client.config import ClientConfigError, load_client_config
-from venire.client.endpoint import Endpoint, create_session, parse_gateway_url
+from venire.client.config import ClientConfigError, load_client_config, parse_gateway_url
+from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall

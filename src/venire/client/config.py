@@ -1,10 +1,13 @@
-"""The client's configuration file, such as a local cluster's cluster.json."""
+"""The client's settings, and their file, such as a local cluster's cluster.json."""
 
+import ssl
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from yarl import URL
 
+from venire.client.errors import GatewayError
 from venire.errors import VenireError
 
 
@@ -23,10 +26,29 @@ class ClientConfig(msgspec.Struct, frozen=True):
 def load_client_config(config_path: Path) -> ClientConfig:
     """Relative paths are resolved against the directory of `config_path`."""
     try:
-        return msgspec.json.decode(
+        config = msgspec.json.decode(
             config_path.read_text(encoding="utf-8-sig"),
             type=ClientConfig,
             dec_hook=lambda _, value: config_path.parent / value,
         )
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise ClientConfigError(f"cannot read configuration {config_path}: {error}") from error
+    config.gateway_urls[:] = map(parse_gateway_url, config.gateway_urls)
+    return config
+
+
+def parse_gateway_url(url: str) -> str:
+    try:
+        parsed = URL(url)
+    except ValueError:
+        parsed = URL()
+    if parsed.scheme not in ("http", "https") or not parsed.host or parsed.user:
+        raise GatewayError(f"gateway URL {url!r} must have the form https://host:port")
+    return str(parsed).rstrip("/")
+
+
+def create_https_context(ca_path: Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_path)
+    except OSError as error:
+        raise ClientConfigError(f"cannot load CA certificate {ca_path}: {error}") from error

@@ -1,6 +1,5 @@
 """HTTP calls to one gateway, with bounded responses and typed errors."""
 
-import ssl
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -10,6 +9,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from venire.client.config import create_https_context, parse_gateway_url
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
 from venire.protocol.api import Problem
 
@@ -23,7 +23,7 @@ def create_session(
     *, api_key: str | None = None, ca_path: Path | None = None, read_timeout_s: float | None = None
 ) -> aiohttp.ClientSession:
     """`ca_path` replaces the system's trusted certificate authorities."""
-    context = ssl.create_default_context(cafile=ca_path) if ca_path else True
+    context = create_https_context(ca_path) if ca_path else True
     headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0, ssl=context),
@@ -32,16 +32,6 @@ def create_session(
         cookie_jar=aiohttp.DummyCookieJar(),
         auto_decompress=False,
     )
-
-
-def parse_gateway_url(url: str) -> str:
-    try:
-        parsed = URL(url)
-    except ValueError:
-        parsed = URL()
-    if parsed.scheme not in ("http", "https") or not parsed.host or parsed.user:
-        raise GatewayError(f"gateway URL {url!r} must have the form https://host:port")
-    return str(parsed).rstrip("/")
 
 
 class Endpoint:

@@ -28,6 +28,7 @@ from venire.deploy.operator import OperatorDirectory
 from venire.files import read_json, write_json
 from venire.node.signals import LEAVE_SIGNAL
 from venire.node.status import read_status
+from venire.protocol.invitation import decode_invitation
 from venire.protocol.messages import FINAL_STATUSES
 from venire.runtime import Item, split_chunks
 
@@ -134,6 +135,8 @@ class LocalCluster:
         """Prepare the directory so that `add_nodes` joins a network that runs elsewhere."""
         if bool(invites) == bool(operator_directory):
             raise ClusterError("a fleet needs either invites or the operator's directory")
+        for invite in invites:
+            decode_invitation(invite)
         settings = ClusterSettings(
             operator_directory=str(operator_directory.resolve()) if operator_directory else None,
             invites=tuple(invites),

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.replica.config import ReplicaConfig
+from venire.transport.dialing import parse_address
 
 
 class HttpsFiles(Struct, frozen=True):
@@ -29,3 +30,8 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     # Child processes that share the node connections and their TLS work.
     relay_count: Annotated[int, Meta(ge=1, le=64)] = 3
     scheduling: SchedulingConfig = SchedulingConfig()
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        parse_address(self.api_listen_address)
+        parse_address(self.node_listen_address)

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from venire.log.config import LogClientConfig
 from venire.protocol.encoding import Name
+from venire.transport.dialing import parse_address
 from venire.transport.tls import TlsFiles
 
 # Below `data_directory`.
@@ -33,3 +34,7 @@ class ReplicaConfig(Struct, frozen=True, kw_only=True):
     peers: tuple[PeerOverride, ...] = ()
     # Child processes that verify signatures.
     verifier_count: Annotated[int, Meta(ge=1, le=64)] = 3
+
+    def __post_init__(self) -> None:
+        for address in (self.peer_listen_address, *(peer.address for peer in self.peers)):
+            parse_address(address)

@@ -5,6 +5,7 @@ import os
 import pickle
 import signal
 import socket
+import sys
 import traceback
 from collections import deque
 from collections.abc import Callable
@@ -47,6 +48,8 @@ def fork_child(serve: Callable[[socket.socket], None], *, name: str) -> socket.s
         with suppress(OSError):  # Only Linux has this file.
             Path("/proc/self/comm").write_text(name)
         serve(child_socket)
+    except (VenireError, OSError) as error:
+        print(f"Error in the {name} process: {error}", file=sys.stderr)
     except Exception:
         traceback.print_exc()
     finally:

@@ -84,8 +84,7 @@ def write_client_config(
     output_directory: Path,
 ) -> None:
     """Write a directory that holds everything a client needs."""
-    from venire.client.config import ClientConfig
-    from venire.client.endpoint import parse_gateway_url
+    from venire.client.config import ClientConfig, parse_gateway_url
     from venire.deploy.client_files import write_client_files
     from venire.protocol.api import parse_tenant_id
 

@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import secrets
-import ssl
 import time
 from collections import deque
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from typing import Final
 import msgspec
 import uvloop
 
-from venire.client.config import ClientConfig
+from venire.client.config import ClientConfig, create_https_context
 from venire.client.failover import HedgeBudget
 from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
@@ -65,7 +64,7 @@ class LoadGenerator:
         self._id_prefix = secrets.token_hex(4)
         self._texts = load_texts(config.texts_path)
         client = config.client
-        ssl_context = ssl.create_default_context(cafile=client.ca_path)
+        ssl_context = create_https_context(client.ca_path)
         pool_size = round(_MAX_CONNECTIONS_PER_GATEWAY * rate_share)
         self._pools = [
             ConnectionPool(url, client.api_key, ssl_context, max_size=pool_size)
