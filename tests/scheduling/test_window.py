@@ -13,7 +13,7 @@ def test_batches_shrink_with_distance(round_trip_ms, expected_limit):
 def test_transfer_time_to_distant_nodes_is_not_congestion(round_trip_ms, expected_size):
     window = Window(normal_size=128, max_size=512, max_queueing_ms=40)
     window.record_batch(weight=1, duration_ms=700, vote_time_ms=85, round_trip_ms=round_trip_ms)
-    for _ in range(40):
+    for _ in range(80):
         window.record_batch(
             weight=24, duration_ms=2_600, vote_time_ms=260, round_trip_ms=round_trip_ms
         )
