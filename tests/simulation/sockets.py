@@ -48,7 +48,9 @@ class Endpoint(asyncio.Transport):
         return {
             "peercert": {"subjectAltName": [("DNS", identity)]},
             "peername": (self.peer.process.name, 0),
-            "socket": SimpleNamespace(setsockopt=lambda *arguments: None),
+            "socket": SimpleNamespace(
+                setsockopt=lambda *arguments: None, getsockopt=lambda level, name, size: bytes(size)
+            ),
         }.get(name, default)
 
     def set_write_buffer_limits(self, high=None, low=None):

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
+from statistics import median
 from typing import Final
 
 from venire.clock import read_clock_ms
@@ -22,6 +23,7 @@ from venire.transport.compression import compress_task
 
 _BUSY_TIMER_INTERVAL_S: Final = 0.003
 _IDLE_TIMER_INTERVAL_S: Final = 0.1
+_ROUND_TRIP_INTERVAL_S: Final = 2.0
 _TASK_REPLY_TYPES: Final = (messages.Vote, messages.Claim, messages.Decline)
 
 
@@ -70,6 +72,12 @@ class Dispatcher:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_IDLE_TIMER_INTERVAL_S):
                         await self._request_event.wait()
+
+    async def track_round_trip(self) -> None:
+        while True:
+            if links := self.registrar.links.values():
+                self.scheduler.set_round_trip(median(link.round_trip_ms for link in links))
+            await asyncio.sleep(_ROUND_TRIP_INTERVAL_S)
 
     def _set_node_models(self, public_key: bytes, model_ids: tuple[bytes, ...]) -> None:
         self.scheduler.set_node_models(public_key, model_ids, now_ms=read_clock_ms())

@@ -42,6 +42,7 @@ class Gateway:
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
             self.dispatcher.run(),
+            self.dispatcher.track_round_trip(),
             self.dispatcher.registrar.run(),
             self.requests.run(),
             *(relay.run(end) for relay, end in self._relay_sockets.items()),

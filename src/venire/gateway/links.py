@@ -8,7 +8,7 @@ from typing import Final, Protocol
 
 import msgspec
 
-from venire.gateway.relay import CloseLink, Deliver, Ping, RelayEvents
+from venire.gateway.relay import CloseLink, Deliver, LinkOpened, Ping, RelayEvents
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
 from venire.replica.processes import (
@@ -28,6 +28,7 @@ class Link:
     relay: "RelayConnection"
     link_id: int
     join: Join
+    round_trip_ms: float
     is_open: bool = True
     model_ids: tuple[bytes, ...] = ()
     standing: messages.Standing | None = None
@@ -86,8 +87,11 @@ class RelayConnection(MessageConnection[RelayEvents]):
         self._response_deadline_s = math.inf
         events = []
         for link_id, node_message in message:
-            if isinstance(node_message, messages.Hello):
-                self._links[link_id] = Link(self, link_id, node_message.join)
+            if isinstance(node_message, LinkOpened):
+                self._links[link_id] = Link(
+                    self, link_id, node_message.hello.join, node_message.round_trip_ms
+                )
+                node_message = node_message.hello
             link = self._links.pop(link_id) if node_message is None else self._links[link_id]
             events.append((link, node_message))
         self._listener.handle_events(events)

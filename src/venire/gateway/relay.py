@@ -26,7 +26,7 @@ from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES
 from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import AnonymousConnection, Listener
-from venire.transport.dialing import enable_keepalive
+from venire.transport.dialing import enable_keepalive, read_round_trip_ms
 from venire.transport.messaging import MessageConnection, PeerError
 
 logger = logging.getLogger(__name__)
@@ -60,9 +60,14 @@ class Ping(messages.Message, frozen=True):
     """The relay answers with its events, even if it has none."""
 
 
+class LinkOpened(messages.Message, frozen=True):
+    hello: messages.Hello
+    round_trip_ms: float
+
+
 RelayCommand: TypeAlias = Deliver | CloseLink | Ping
-# A link ID with the node's message, or with None when the link has closed.
-RelayEvents: TypeAlias = list[tuple[int, NodeMessage | None]]
+# A link ID with its event or its node's message. None means that the link has closed.
+RelayEvents: TypeAlias = list[tuple[int, LinkOpened | NodeMessage | None]]
 
 
 class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
@@ -120,7 +125,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self._is_authenticated = True
         self.handshake_end_event.set()
         relay.links[self._link_id] = self
-        relay.add_event(self._link_id, hello)
+        relay.add_event(self._link_id, LinkOpened(hello, read_round_trip_ms(self.transport)))
 
 
 class Relay(MessageConnection[RelayCommand]):
@@ -161,7 +166,7 @@ class Relay(MessageConnection[RelayCommand]):
         size_bytes = self._claim_size_bytes + self.transport.get_write_buffer_size()
         return size_bytes > _MAX_BACKLOG_SIZE_BYTES
 
-    def add_event(self, link_id: int, message: NodeMessage | None) -> None:
+    def add_event(self, link_id: int, message: LinkOpened | NodeMessage | None) -> None:
         if isinstance(message, messages.Claim):
             self._claim_size_bytes += len(message.outputs)
         if not self._events:

@@ -6,6 +6,8 @@ import random
 import re
 import socket
 import ssl
+import struct
+import sys
 from collections.abc import Callable
 from typing import Final
 
@@ -22,6 +24,8 @@ _TCP_TIMEOUT_OPTIONS: Final = {
     "TCP_KEEPCNT": 5,
     "TCP_USER_TIMEOUT": 10_000,
 }
+# Linux's `struct tcp_info` up to `tcpi_min_rtt`, in microseconds.
+_TCP_INFO: Final = struct.Struct("148xI")
 
 
 class AddressError(VenireError, ValueError):
@@ -43,6 +47,18 @@ def enable_keepalive(transport: asyncio.BaseTransport) -> None:
     for name, value in _TCP_TIMEOUT_OPTIONS.items():
         if hasattr(socket, name):
             connection_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def read_round_trip_ms(transport: asyncio.BaseTransport) -> float:
+    """Return the kernel's lowest round-trip time, which excludes the peer's processing.
+
+    It is 0 on platforms other than Linux.
+    """
+    if sys.platform != "linux":
+        return 0.0
+    connection_socket = transport.get_extra_info("socket")
+    info = connection_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return float(_TCP_INFO.unpack(info)[0] / 1000)
 
 
 async def maintain_connection(

@@ -10,8 +10,6 @@ from venire.gateway.vault import Vault
 from venire.protocol.epochs import Epoch
 from venire.protocol.messages import TaskReply
 
-# A committee that is never faster than this is taken to be distant, and not merely busy.
-_MIN_ROUND_TRIP_MS: Final = 35
 _SATURATION_MARGIN_MS: Final = 25
 
 
@@ -52,14 +50,11 @@ class Context:
     claim_time_ms: MovingAverage = field(default_factory=lambda: MovingAverage(20, weight=0.05))
     vote_time_ms: MovingAverage = field(default_factory=lambda: MovingAverage(50, weight=0.05))
     min_vote_time_ms: float = float("inf")
+    # The network round trip to the median node, or 0 if that node is near.
+    round_trip_ms: float = 0.0
     # The share of reliable checkers that never sent the winning vote.
     absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))
 
     def compute_saturation_ms(self, vote_time_ms: float) -> float:
         """Return the part of `vote_time_ms` that shows saturated nodes, where extra asks hurt."""
         return max(vote_time_ms - 2 * self.min_vote_time_ms - _SATURATION_MARGIN_MS, 0)
-
-    def estimate_round_trip_ms(self) -> float:
-        """Return the round trip to a typical node, or 0 if nodes are near or none has voted."""
-        is_distant = _MIN_ROUND_TRIP_MS <= self.min_vote_time_ms < float("inf")
-        return self.min_vote_time_ms if is_distant else 0.0

@@ -115,7 +115,7 @@ class Inquiry(ABC):
         return bool(self._awaited or self._late)
 
     def _estimate_loss_delay_ms(self) -> float:
-        return _LOSS_ROUND_TRIP_COUNT * self._context.estimate_round_trip_ms()
+        return _LOSS_ROUND_TRIP_COUNT * self._context.round_trip_ms
 
     def _ask_nodes(self, nodes: list[NodeRecord]) -> None:
         if not nodes:
@@ -129,7 +129,7 @@ class Inquiry(ABC):
         context.open_tasks[self.task.task_id] = context.timed_tasks[self.task.task_id] = self
         task = replace(self.task, sent_ms=context.now_ms)
         public_keys = [node.public_key for node in nodes]
-        context.effects.append(SendTask(task, public_keys, bool(context.estimate_round_trip_ms())))
+        context.effects.append(SendTask(task, public_keys, bool(context.round_trip_ms)))
 
 
 def _take_expired(

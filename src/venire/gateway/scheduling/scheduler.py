@@ -33,6 +33,8 @@ _EXHAUSTED_TIMEOUT_MS: Final = 2_000
 _TRANSIT_ROUND_TRIP_COUNT: Final = 20
 _PACING_ROUND_TRIP_COUNT: Final = 16
 _RETRY_INTERVAL_MS: Final = 100
+# From this round trip on, batches are kept small and tasks are compressed.
+_DISTANT_ROUND_TRIP_MS: Final = 15
 # Without a settlement for this long, other gateways take over the pending requests.
 _STALL_TIMEOUT_MS: Final = 3_000
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
@@ -103,7 +105,7 @@ class Scheduler:
         return bool(self.requests or self._context.timed_tasks) or self._sanctions.has_work()
 
     def is_stalled(self, *, now_ms: float) -> bool:
-        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.estimate_round_trip_ms()
+        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.round_trip_ms
         idle_ms = now_ms - self._progress_time_ms
         return bool(self.requests) and idle_ms > _STALL_TIMEOUT_MS + transit_ms
 
@@ -140,6 +142,12 @@ class Scheduler:
     ) -> None:
         """Record the models that a connected node can run, or none if it has disconnected."""
         self._context.nodes.set_models(public_key, model_ids, now_ms)
+
+    def set_round_trip(self, round_trip_ms: float) -> None:
+        """Record the network round trip to the median connected node."""
+        self._context.round_trip_ms = (
+            round_trip_ms if round_trip_ms >= _DISTANT_ROUND_TRIP_MS else 0.0
+        )
 
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> None:
         """`public_key` must be the authenticated sender of `reply`."""
@@ -223,7 +231,7 @@ class Scheduler:
             open_tasks.pop(task_id).handle_expiry()
 
     def _retry_batches(self) -> None:
-        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.estimate_round_trip_ms()
+        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.round_trip_ms
         for batch in [batch for lane in self._lanes for batch in lane.batches]:
             age_ms = self._context.now_ms - batch.start_time_ms
             if age_ms < _RETRY_INTERVAL_MS:
@@ -244,7 +252,7 @@ class Scheduler:
             weight=batch.weight,
             duration_ms=self._context.now_ms - batch.start_time_ms,
             vote_time_ms=batch.measure_vote_time_ms(),
-            round_trip_ms=self._context.estimate_round_trip_ms(),
+            round_trip_ms=self._context.round_trip_ms,
         )
         batch.abandon()
         lane.batches.remove(batch)
@@ -269,7 +277,7 @@ class Scheduler:
 
     def _choose_batch_size(self, lane: _Lane) -> int:
         """Return the size limit of a batch to start now, or 0 to keep waiting."""
-        config, round_trip_ms = self._context.config, self._context.estimate_round_trip_ms()
+        config, round_trip_ms = self._context.config, self._context.round_trip_ms
         max_size = min(config.max_batch_size, lane.window.compute_batch_limit(round_trip_ms))
         free_size = lane.window.size - sum(batch.weight for batch in lane.batches)
         if free_size < min(len(lane.queue), max_size):
