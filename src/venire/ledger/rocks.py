@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Final, cast
 
 from rocksdict import (
+    BlockBasedIndexType,
     BlockBasedOptions,
     Cache,
     Checkpoint,
@@ -30,8 +31,11 @@ def _build_options() -> Options:
     table_options = BlockBasedOptions()
     # Every new request looks up a key that is absent.
     table_options.set_bloom_filter(10, False)
-    # With indexes and filters inside the cache, memory does not grow with the store.
-    table_options.set_block_cache(Cache(128 * _MEBIBYTE))
+    # With indexes and filters inside the cache, memory does not grow with the store. They are
+    # partitioned so that a small cache suffices; the page cache holds the same uncompressed blocks.
+    table_options.set_block_cache(Cache(24 * _MEBIBYTE))
+    table_options.set_index_type(BlockBasedIndexType.two_level_index_search())
+    table_options.set_partition_filters(True)
     table_options.set_cache_index_and_filter_blocks(True)
     table_options.set_pin_l0_filter_and_index_blocks_in_cache(True)
     options = Options(raw_mode=True)
