@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 
 def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
-    """Replace this process with etcd. Returns if stopped earlier, and in the forked monitor."""
+    """Replace this process with etcd. Returns only if it is stopped earlier."""
     executable = find_or_install_etcd()
     detector = RollbackDetector(config, database_name="member/wal")
     config.data_directory.chmod(0o700)
@@ -43,7 +43,8 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
     if os.fork() == 0:
         os.close(write_descriptor)
         run_service(monitor_member(config, detector, read_descriptor), name=config.name)
-        return
+        # libuv's exit handler would join the parent's worker threads, and crash.
+        os._exit(0)
     os.set_inheritable(write_descriptor, True)
     os.execve(executable, build_command(executable, config), build_environment())
 
