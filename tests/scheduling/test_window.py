@@ -3,9 +3,9 @@ import pytest
 from venire.gateway.scheduling.window import Window
 
 
-@pytest.mark.parametrize(("round_trip_ms", "expected_limit"), [(0, 128), (80, 30), (400, 8)])
+@pytest.mark.parametrize(("round_trip_ms", "expected_limit"), [(0, 256), (80, 30), (400, 8)])
 def test_batches_shrink_with_distance(round_trip_ms, expected_limit):
-    window = Window(normal_size=128, max_size=512, max_queueing_ms=40)
+    window = Window(normal_size=256, max_size=512, max_queueing_ms=40)
     assert window.compute_batch_limit(round_trip_ms) == expected_limit
 
 

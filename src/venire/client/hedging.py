@@ -77,13 +77,14 @@ class HedgedCall(Generic[Result]):
         return now_s + _HEDGE_DELAY_S
 
     def _claim_hedge(self, now_s: float) -> bool:
-        """Leaving silent gateways while another one answers needs no budget."""
+        """The first hedge needs no budget if its gateway is silent while another one answers."""
         answering = {
             endpoint
             for endpoint, success_time_s in self._pool.success_times_s.items()
             if now_s - success_time_s < _HEDGE_DELAY_S
         }
-        if answering and answering.isdisjoint(endpoint for endpoint, _ in self._attempts.values()):
+        awaited = [endpoint for endpoint, _ in self._attempts.values()]
+        if len(awaited) == 1 and answering and answering.isdisjoint(awaited):
             return True
         return self._pool.hedge_budget.claim_hedge(now_s)
 
@@ -101,7 +102,10 @@ class HedgedCall(Generic[Result]):
         if isinstance(error, UnavailableError):
             backoff_s = compute_backoff_s(error, self._failure_count)
             self._retry_times_s[endpoint] = self._loop.time() + backoff_s
-        if not isinstance(error, OverloadedError):
+        if isinstance(error, OverloadedError):
+            # A gateway that sheds is not silent, so its other calls need no early hedge.
+            self._pool.success_times_s[endpoint] = self._loop.time()
+        else:
             self._pool.mark_unhealthy(endpoint)
         if not isinstance(self._error, VerificationError):
             self._error = error

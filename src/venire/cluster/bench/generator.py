@@ -4,7 +4,7 @@ import asyncio
 import gc
 import secrets
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from dataclasses import dataclass
 from functools import partial
 from heapq import heappop, heappush
@@ -29,6 +29,8 @@ _AVOIDANCE_S: Final = 1.0
 _HEALTHY: Final = float("-inf")
 # The wait before a retry, once every gateway has been tried.
 _BACKOFF_S: Final = 0.2
+# Bounds the CPU time of requests that wait for hedge budget, however many there are.
+_MAX_BUDGET_POLLS_PER_SECOND: Final = 10_000
 # uvloop's timer resolution, below which a sleep would spin, and the resolution of timeouts.
 _MIN_SLEEP_S: Final = 0.001
 _MAX_SLEEP_S: Final = 0.02
@@ -81,7 +83,8 @@ class LoadGenerator:
         self._bodies: dict[int, bytes] = {}
         self._retry_count = 0
         # The (gateway index, exchange) pairs of each unfinished request, in ascending order.
-        self._attempts: dict[int, list[tuple[int, Exchange]]] = {}
+        # A dict would scan its deleted entries to find the first one.
+        self._attempts: OrderedDict[int, list[tuple[int, Exchange]]] = OrderedDict()
         # A heap of (due offset, request index, attempt count).
         self._retry_timers: list[tuple[float, int, int]] = []
         self._origin_s = time.monotonic() - schedule.measure_offset()
@@ -157,8 +160,9 @@ class LoadGenerator:
     def _handle_response(self, index: int, gateway_index: int, status: int, body: bytes) -> None:
         now_s = self._measure_offset()
         self._avoided_until_s[gateway_index] = _HEALTHY
-        if status == 200:
+        if status in (200, 429):
             self._answer_offsets_s[gateway_index] = now_s
+        if status == 200:
             self._hedge_budget.record_latency(now_s - self._offsets_s[index])
             self._bodies[index] = body
             self._finish_request(index, Outcome.CERTIFIED)
@@ -194,7 +198,8 @@ class LoadGenerator:
             elif self._claim_attempt(index, now_s):
                 self._start_attempt(index)
             else:
-                heappush(self._retry_timers, (now_s + _BACKOFF_S, index, attempt_count))
+                delay_s = max(_BACKOFF_S, len(self._attempts) / _MAX_BUDGET_POLLS_PER_SECOND)
+                heappush(self._retry_timers, (now_s + delay_s, index, attempt_count))
 
     def _claim_attempt(self, index: int, now_s: float) -> bool:
         awaited = self._get_open_exchanges(index)
@@ -203,7 +208,7 @@ class LoadGenerator:
             for gateway_index, answer_offset_s in enumerate(self._answer_offsets_s)
             if now_s - answer_offset_s < self._config.silence_timeout_s
         }
-        if not awaited or (answering and answering.isdisjoint(awaited)):
+        if not awaited or (len(awaited) == 1 and answering and answering.isdisjoint(awaited)):
             return True
         return self._hedge_budget.claim_hedge(now_s)
 

@@ -57,4 +57,5 @@ class Context:
 
     def compute_saturation_ms(self, vote_time_ms: float) -> float:
         """Return the part of `vote_time_ms` that shows saturated nodes, where extra asks hurt."""
-        return max(vote_time_ms - 2 * self.min_vote_time_ms - _SATURATION_MARGIN_MS, 0)
+        unsaturated_ms = 2 * max(self.min_vote_time_ms, 2 * self.round_trip_ms)
+        return max(vote_time_ms - unsaturated_ms - _SATURATION_MARGIN_MS, 0)

@@ -18,6 +18,7 @@ ABSENCE_TIMEOUT_MS: Final = 12_000
 _REPORT_INTERVAL_MS: Final = 10_000
 # Covers the time until a ban or an eviction removes the node from the roster.
 _EXCLUSION_MS: Final = 60_000
+_MAX_UNRELIABLE_SHARE: Final = 0.22
 _WORKER_POOL_SIZE: Final = 256
 # Cumulative random draws before `choose_worker` relaxes its criteria, and before it gives up.
 _POOL_ATTEMPT_COUNT: Final = 8
@@ -136,6 +137,23 @@ class NodePool:
             if record.is_in_roster and is_suitable(model_id) and record not in unusable:
                 return record
         return None
+
+    def reset_common_penalties(self) -> None:
+        """If more responsive nodes are unreliable than can be dishonest, the cause is congestion.
+
+        Avoiding or suspending them would enlarge every quorum, and so prolong it.
+        """
+        records = [
+            record
+            for record in self._records.values()
+            if record.penalty > MAX_RELIABLE_PENALTY
+            and record.is_in_roster
+            and record.model_ids
+            and not record.is_overdue
+        ]
+        if len(records) > _MAX_UNRELIABLE_SHARE * len(self._roster):
+            for record in records:
+                record.penalty, record.failing_since_ms = 0, None
 
     def collect_absent_keys(self, now_ms: float) -> list[bytes]:
         """Return the nodes due an absence report, and forget expired exclusions and records."""

@@ -62,6 +62,8 @@ class Sanctions:
             self._banned_keys.clear()
         if now_ms >= self._absence_time_ms:
             self._absence_time_ms = now_ms + _ABSENCE_INTERVAL_MS
+            if context.round_trip_ms:
+                context.nodes.reset_common_penalties()
             self._report_keys(ReportAbsence, context.nodes.collect_absent_keys(now_ms))
 
     def _report_keys(self, entry_type: type[Ban | ReportAbsence], public_keys: list[bytes]) -> None:

@@ -25,6 +25,7 @@ from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.messages import TaskReply
+from venire.transport.rates import TokenBucket
 
 # A batch is given up after this time, or after the shorter one if a committee lacks members.
 BATCH_TIMEOUT_MS: Final = 5_000
@@ -40,6 +41,10 @@ _STALL_TIMEOUT_MS: Final = 3_000
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
 # A tenant with fewer requests at this gateway is admitted even while others are shed.
 _TENANT_RESERVE_SIZE: Final = 128
+# A long queue absorbs a burst or a failover, but under sustained overload it only adds latency
+# and delays recovery. Each rejection therefore lowers the interactive backlog limit by one
+# request, and the limit rises again at this rate.
+_BACKLOG_GROWTH_PER_SECOND: Final = 256
 
 
 @dataclass(slots=True, kw_only=True)
@@ -53,6 +58,9 @@ class _Lane:
     queue: RequestQueue = field(default_factory=RequestQueue)
     batches: list[Batch] = field(default_factory=list)
     last_start_ms: float = float("-inf")
+
+    def compute_free_size(self) -> int:
+        return self.window.size - sum([batch.weight for batch in self.batches])
 
 
 def _create_lanes(config: SchedulingConfig) -> tuple[_Lane, _Lane]:
@@ -92,8 +100,13 @@ class Scheduler:
         self._context.nodes.set_roster(epoch.roster, now_ms)
         self._sanctions = Sanctions(self._context)
         self._lanes = _create_lanes(config)
+        # The number of interactive requests that may wait beyond those that fit the window.
+        self._backlog_limit = TokenBucket(
+            tokens_per_second=_BACKLOG_GROWTH_PER_SECOND, capacity=self._lanes[0].max_queue_length
+        )
         self.requests: dict[bytes, Request] = {}
         self._tenant_request_counts: Counter[bytes] = Counter()
+        self._log_time_ms = 0
         self._progress_time_ms = self._retry_time_ms = self._resume_time_ms = now_ms
 
     def take_effects(self) -> list[Effect]:
@@ -111,15 +124,25 @@ class Scheduler:
 
     def has_capacity(self, tenant_id: bytes, *, is_bulk: bool, now_ms: float) -> bool:
         lane = self._lanes[is_bulk]
+        has_reserve = self._tenant_request_counts[tenant_id] < _TENANT_RESERVE_SIZE
+        if not is_bulk and not has_reserve:
+            backlog_size = len(lane.queue) - lane.compute_free_size()
+            if backlog_size >= self._backlog_limit.count_tokens(now_ms / 1000):
+                return False
         head = lane.queue.peek()
-        if head is None or len(lane.queue) < self._context.config.max_batch_size:
+        batch_limit = lane.window.compute_batch_limit(self._context.round_trip_ms)
+        if head is None or len(lane.queue) < min(self._context.config.max_batch_size, batch_limit):
             return True
         fill = max(
             len(lane.queue) / lane.max_queue_length, lane.queue.size_bytes / _MAX_QUEUE_SIZE_BYTES
         )
-        if self._tenant_request_counts[tenant_id] < _TENANT_RESERVE_SIZE:
+        if has_reserve:
             return fill < 2
         return fill < 1 and now_ms - head.arrival_time_ms < lane.max_queue_time_ms
+
+    def record_rejection(self, *, is_bulk: bool, now_ms: float) -> None:
+        if not is_bulk:
+            self._backlog_limit.take_token(now_ms / 1000)
 
     def add_request(self, request: Request, *, now_ms: float) -> None:
         """Queue `request` in place of any other with its key. `handle_timer` starts batches."""
@@ -176,6 +199,7 @@ class Scheduler:
         if epoch is not context.epoch:
             context.epoch = epoch
             context.nodes.set_roster(epoch.roster, now_ms)
+        self._log_time_ms = completed.header.time_ms
         self.remove_requests(completed.finished_keys)
         for logged in completed.entries:
             entry = logged.entry
@@ -265,6 +289,7 @@ class Scheduler:
         if context.now_ms < self._resume_time_ms:
             return
         for lane in self._lanes:
+            self._drop_expiring_requests(lane)
             while lane.queue.peek() and (batch_size := self._choose_batch_size(lane)):
                 requests = lane.queue.take_batch(batch_size)
                 if requests[0].model_id not in context.epoch.manifests:
@@ -275,12 +300,26 @@ class Scheduler:
                 lane.batches.append(Batch(context, self._sanctions, requests))
                 context.effects.append(FlushAccepts())
 
+    def _drop_expiring_requests(self, lane: _Lane) -> None:
+        """Leave to their refusal the requests that have waited too long to finish in time.
+
+        Otherwise a backlog spends every batch on the requests that are about to expire.
+        """
+        context = self._context
+        transit_ms = _TRANSIT_ROUND_TRIP_COUNT * context.round_trip_ms
+        while (
+            transit_ms
+            and (head := lane.queue.peek())
+            and len(lane.queue) > 2 * lane.window.compute_batch_limit(context.round_trip_ms)
+            and head.deadline_ms - self._log_time_ms < 3 * transit_ms
+        ):
+            lane.queue.take_batch(1)
+
     def _choose_batch_size(self, lane: _Lane) -> int:
         """Return the size limit of a batch to start now, or 0 to keep waiting."""
         config, round_trip_ms = self._context.config, self._context.round_trip_ms
         max_size = min(config.max_batch_size, lane.window.compute_batch_limit(round_trip_ms))
-        free_size = lane.window.size - sum(batch.weight for batch in lane.batches)
-        if free_size < min(len(lane.queue), max_size):
+        if lane.compute_free_size() < min(len(lane.queue), max_size):
             return 0
         if lane.batches:
             # Starting a whole window at once would overflow the uplink's buffers.

@@ -18,6 +18,8 @@ _MAX_TRANSFER_TIME_MS: Final = 2_000
 # A distant committee's median vote takes at most this many round trips, besides slow start.
 _VOTE_ROUND_TRIP_COUNT: Final = 3
 _MIN_DISTANT_SIZE: Final = 32
+# A batch goes to all of its checkers at once, so it is only a part of the window.
+_MIN_DISTANT_BATCH_COUNT: Final = 8
 
 
 class Window:
@@ -36,8 +38,11 @@ class Window:
 
     def compute_batch_limit(self, round_trip_ms: float) -> int:
         """Distant nodes get many small batches, because each transfer is in TCP's slow start."""
-        doubling_count = _MAX_TRANSFER_TIME_MS / _TRANSFER_COUNT / max(round_trip_ms, 1)
-        return min(self.size, int(_INITIAL_TCP_WEIGHT * max(2**doubling_count - 1, 1)))
+        if not round_trip_ms:
+            return self.size
+        doubling_count = _MAX_TRANSFER_TIME_MS / _TRANSFER_COUNT / round_trip_ms
+        limit = int(_INITIAL_TCP_WEIGHT * max(2**doubling_count - 1, 1))
+        return min(limit, math.ceil(self.size / _MIN_DISTANT_BATCH_COUNT))
 
     def record_batch(
         self, *, weight: int, duration_ms: float, vote_time_ms: float | None, round_trip_ms: float
@@ -48,7 +53,7 @@ class Window:
             limit_ms = round_trip_count * round_trip_ms + self._max_queueing_ms
             # Many small batches report one congestion, so each adjusts only its own share.
             is_congested = vote_time_ms is None or vote_time_ms > limit_ms
-            change = -math.ceil(weight / 2) if is_congested else math.ceil(weight / 4)
+            change = -math.ceil(weight / 2) if is_congested else math.ceil(weight / 3)
             self.size = min(max(self.size + change, _MIN_DISTANT_SIZE), self._max_size)
         elif duration_ms > _SLOW_BATCH_MS:
             self.size = max(self.size // 2, min(_MIN_SIZE, self._normal_size))

@@ -1,0 +1,37 @@
+from random import Random
+
+import pytest
+
+from venire.gateway.scheduling.effects import SendTask
+from venire.gateway.scheduling.nodes import NodePool
+
+
+@pytest.mark.parametrize(("late_count", "expected_count"), [(20, 80), (40, 100)])
+def test_lateness_of_more_nodes_than_can_be_dishonest_is_ignored(late_count, expected_count):
+    pool, keys = NodePool(Random(0)), tuple(bytes([index]) for index in range(100))
+    pool.set_roster(keys, 0)
+    for key in keys:
+        pool.set_models(key, [b"model"], 0)
+    for key in 2 * keys[:late_count]:
+        pool.get_record(key, 0).record_failure(0)
+    pool.reset_common_penalties()
+    assert sum(pool.get_record(key, 0).is_reliable(b"model") for key in keys) == expected_count
+
+
+def test_backlog_is_not_spent_on_requests_about_to_expire(create_network):
+    network = create_network()
+    network.scheduler.set_round_trip(80)
+    network.submit("expiring", deadline_ms=1_000)
+    for index in range(100):
+        network.submit(f"clause {index}", deadline_ms=10_000)
+    network.run_for(200)
+    texts = network.list_effects(SendTask)[0].task.inputs
+    assert texts[0] == b"clause 0"
+
+
+def test_request_about_to_expire_runs_without_a_backlog(create_network):
+    network = create_network()
+    network.scheduler.set_round_trip(80)
+    network.submit("expiring", deadline_ms=1_000)
+    network.run_for(200)
+    assert network.list_effects(SendTask)[0].task.inputs == (b"expiring",)
