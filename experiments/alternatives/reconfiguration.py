@@ -14,6 +14,7 @@ from experiments.alternatives.trials import SETTINGS_VARIABLE
 from venire.gateway.dispatcher import Dispatcher
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.pipeline import Stage
+from venire.gateway.scheduling.scheduler import _create_lanes
 
 POLL_INTERVAL_S = 0.1
 
@@ -53,9 +54,9 @@ class ReconfiguredDispatcher(Dispatcher):
             previous_text, update = text, json.loads(text)
             settings = self._base_settings | update["settings"]
             context.config = config = msgspec.convert(settings, TrialConfig, strict=False)
-            for lane in self.scheduler._lanes:
-                lane.window._max_size = config.max_window_size
-                lane.window._batch_size = min(config.max_batch_size, config.max_window_size)
+            for lane, new_lane in zip(self.scheduler._lanes, _create_lanes(config), strict=True):
+                new_lane.window._base_time_ms = lane.window._base_time_ms
+                lane.window = new_lane.window
             if update["is_reset"]:
                 context.absence_rate.value = initial_absence_rate
                 for node in context.nodes._records.values():
