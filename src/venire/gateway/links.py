@@ -1,10 +1,9 @@
 """The gateway's end of its relays: which node is on which link, and delivery to them."""
 
-import math
 import socket
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Final, Protocol
+from typing import Protocol
 
 import msgspec
 
@@ -12,13 +11,12 @@ from venire.gateway.relay import CloseLink, Deliver, LinkOpened, Ping, RelayEven
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
 from venire.replica.processes import (
-    CHILD_RESPONSE_TIMEOUT_S,
+    CHILD_TICK_INTERVAL_S,
+    CHILD_TIMEOUT_TICK_COUNT,
     MAX_CHILD_BUFFER_SIZE_BYTES,
     ChildExitedError,
 )
 from venire.transport.messaging import MessageConnection, encode_message
-
-_PING_INTERVAL_S: Final = 0.2
 
 
 @dataclass(slots=True, eq=False)
@@ -62,7 +60,7 @@ class RelayConnection(MessageConnection[RelayEvents]):
         )
         self._listener = listener
         self._links: dict[int, Link] = {}
-        self._response_deadline_s = math.inf
+        self._silent_tick_count = 0
 
     async def run(self, relay_socket: socket.socket) -> None:
         await self._loop.create_unix_connection(lambda: self, sock=relay_socket)
@@ -74,17 +72,17 @@ class RelayConnection(MessageConnection[RelayEvents]):
         raise ChildExitedError("a relay process exited")
 
     def is_responsive(self) -> bool:
-        return self._loop.time() < self._response_deadline_s
+        return self._silent_tick_count <= CHILD_TIMEOUT_TICK_COUNT
 
     def _send_pings(self) -> None:
         if self.is_open:
-            if self._response_deadline_s == math.inf:
-                self._response_deadline_s = self._loop.time() + CHILD_RESPONSE_TIMEOUT_S
+            if not self._silent_tick_count:
                 self.send_message(Ping())
-            self._loop.call_later(_PING_INTERVAL_S, self._send_pings)
+            self._silent_tick_count += 1
+            self._loop.call_later(CHILD_TICK_INTERVAL_S, self._send_pings)
 
     def handle_message(self, message: RelayEvents) -> None:
-        self._response_deadline_s = math.inf
+        self._silent_tick_count = 0
         events = []
         for link_id, node_message in message:
             if isinstance(node_message, LinkOpened):

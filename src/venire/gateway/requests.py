@@ -71,6 +71,18 @@ class RequestService:
         # If no gateway can do better, requests are still bound, and end in provable refusals.
         return error if self._serving_peers or not self._follower.is_current() else None
 
+    def is_known(self, key: bytes) -> bool:
+        return key in self._scheduler.requests or self._ledger.requests.get_state(key) is not None
+
+    def require_capacity(self, tenant_id: bytes, deadline_ms: int) -> None:
+        """Raise the error that rejects a request with a new ID, if there is one."""
+        if error := self.find_readiness_error():
+            raise errors.UnavailableError(error)
+        is_bulk, now_ms = deadline_ms > BULK_DEADLINE_MS, read_clock_ms()
+        if not self._scheduler.has_capacity(tenant_id, is_bulk=is_bulk, now_ms=now_ms):
+            self._scheduler.record_rejection(is_bulk=is_bulk, now_ms=now_ms)
+            raise errors.OverloadedError("the gateway's queue is full")
+
     def admit_request(
         self, tenant_id: bytes, request_id: str, text: bytes, deadline_ms: int
     ) -> Query:
@@ -79,13 +91,9 @@ class RequestService:
         Nothing is acknowledged until `wait_for_reply` returns.
         """
         key = compute_request_key(tenant_id, request_id)
-        if key in self._scheduler.requests or self._ledger.requests.get_state(key):
+        if self.is_known(key):
             return Query(tenant_id, request_id, key, self._reader.commit_input(key, text))
-        if error := self.find_readiness_error():
-            raise errors.UnavailableError(error)
-        is_bulk = deadline_ms > BULK_DEADLINE_MS
-        if not self._scheduler.has_capacity(tenant_id, is_bulk=is_bulk, now_ms=read_clock_ms()):
-            raise errors.OverloadedError("the gateway's queue is full")
+        self.require_capacity(tenant_id, deadline_ms)
         submitted = self._reader.commit_input(key, text)
         time_ms = self._follower.estimate_log_time_ms()
         model_id = next(iter(self._ledger.membership.epoch.manifests))

@@ -87,9 +87,19 @@ class OutboundPeer(MessageConnection[Response]):
         self._budget = budget
         self._response: asyncio.Future[Response | None] | None = None
         self.status: Status | None = None
+        self._unanswered_poll_count = 0
 
     def get_silence_s(self) -> float:
-        return self._loop.time() - self.last_received_s
+        """Exclude the time in which this replica's own loop was too slow to poll or to read."""
+        polled_s = (self._unanswered_poll_count + 1) * POLL_INTERVAL_S
+        return min(self._loop.time() - self.last_received_s, polled_s)
+
+    def send_poll(self, signed_round: int) -> None:
+        self._unanswered_poll_count += self.send_message(messages.Poll(signed_round))
+
+    def data_received(self, data: bytes) -> None:
+        self._unanswered_poll_count = 0
+        super().data_received(data)
 
     async def send_query(self, query: Query, *, timeout_s: float) -> Response | None:
         """Return the response, or None if the connection ends or `timeout_s` passes first."""
@@ -163,7 +173,7 @@ class PeerMesh:
         for peer in self._outbound.values():
             if peer.is_open and peer.get_silence_s() > RECONNECT_TIMEOUT_S:
                 peer.abort()
-            peer.send_message(messages.Poll(signed_round))
+            peer.send_poll(signed_round)
 
     def get_live_peers(self) -> dict[str, tuple[OutboundPeer, Status]]:
         return {

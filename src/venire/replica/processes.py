@@ -22,8 +22,10 @@ _Job: TypeAlias = tuple[bytes, asyncio.Future[Any]]
 
 # Both ends of a child's socket are trusted, so this only turns a defect into an error.
 MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
-# A child that has not answered for this long is paused or stuck. A job takes at most about 50 ms.
-CHILD_RESPONSE_TIMEOUT_S: Final = 0.6
+# A child that has not answered for this many ticks is paused or stuck. A job takes at most about
+# 50 ms. The parent reads its sockets between ticks, so its own stall counts as one tick at most.
+CHILD_TIMEOUT_TICK_COUNT: Final = 6
+CHILD_TICK_INTERVAL_S: Final = 0.1
 
 
 class ChildExitedError(VenireError):
@@ -73,16 +75,15 @@ class _Child(FrameConnection):
         self._handle_idle = handle_idle
         self.future: asyncio.Future[Any] | None = None
         self.own_jobs: deque[_Job] = deque()
-        self._job_start_s = 0.0
+        self.job_tick_count = 0
 
     def start_job(self, job: _Job) -> None:
         frame, self.future = job
-        self._job_start_s = self._loop.time()
+        self.job_tick_count = 0
         self.send_frame(frame)
 
     def is_responsive(self) -> bool:
-        elapsed_s = self._loop.time() - self._job_start_s
-        return self.future is None or elapsed_s < CHILD_RESPONSE_TIMEOUT_S
+        return self.future is None or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
         future, self.future = self.future, None
@@ -107,8 +108,10 @@ class ProcessPool:
             )
             self._children.append(child)
         self._dispatch_jobs()
-        closings = [asyncio.create_task(child.wait_closed()) for child in self._children]
-        await asyncio.wait(closings, return_when=asyncio.FIRST_COMPLETED)
+        while all(child.is_open for child in self._children):
+            await asyncio.sleep(CHILD_TICK_INTERVAL_S)
+            for child in self._children:
+                child.job_tick_count += 1
         raise ChildExitedError("a signature verification process exited")
 
     def is_responsive(self) -> bool:

@@ -17,6 +17,7 @@ from venire.gateway.scheduling.verification import aggregate_votes
 from venire.protocol.committee import rank_committee
 from venire.protocol.evidence import Draw
 from venire.protocol.header import Header
+from venire.protocol.limits import DISHONEST_DIVISOR
 from venire.protocol.messages import TaskReply, Vote
 
 # A checker is overdue at this multiple of its own committee's median reply time, plus a margin.
@@ -29,6 +30,10 @@ _FALLBACK_MARGIN_MS: Final = 150.0
 # A failed member needs a replacement, and its skip raises the quorum by one or two.
 _ASKS_PER_FAILURE: Final = 2.5
 _EXTENSION_PROBABILITY: Final = 0.05
+# More slow nodes than can be dishonest means a slow pool. Avoiding them all would enlarge the
+# quorums and slow it further.
+_MAX_AVOIDED_SHARE: Final = 1 / DISHONEST_DIVISOR
+_AVOIDED_MARGIN: Final = 3
 
 
 def _compute_poisson_tail(mean: float, count: int) -> float:
@@ -92,16 +97,21 @@ class SegmentCheck(Inquiry):
         votes = self._get_leading_votes()
         chosen: list[NodeRecord] = []
         passed_over: list[NodeRecord] = []
-        signer_count = 0
+        signer_count = avoided_count = 0
         for rank, node in enumerate(self._iterate_members()):
             if node in self.asked:
                 is_awaited = node in self._awaited and node in self._expected
                 signer_count += node.excluded_until_ms is None and (is_awaited or node in votes)
-            elif node.is_reliable(model_id):
+            elif node.is_reliable(model_id) or (
+                avoided_count > _MAX_AVOIDED_SHARE * rank + _AVOIDED_MARGIN
+                and not node.is_overdue
+                and node.is_reachable(model_id)
+            ):
                 chosen.append(node)
                 self._expected.add(node)
                 signer_count += 1
             elif node.is_reachable(model_id):
+                avoided_count += not node.is_overdue
                 (chosen if node.claim_probe(now_ms) else passed_over).append(node)
             certain_count = signer_count - spare_count
             if certain_count >= rule.compute_quorum_size(rank + 1 - certain_count):
@@ -123,7 +133,7 @@ class SegmentCheck(Inquiry):
         config, rate = self._context.config, self._context.absence_rate.value
         base_count = float(self._rule.compute_quorum_size(0))
         max_spare_count = self._failure_count // 2
-        if not self._context.compute_saturation_ms(self._context.vote_time_ms.value):
+        if not self._context.is_saturated():
             max_spare_count += config.max_spare_count
         if self._expected:
             base_count = _ASKS_PER_FAILURE * max(-self._spare_count, 0)

@@ -10,7 +10,7 @@ from venire.protocol.limits import MAX_BATCH_SIZE
 class SchedulingConfig(Struct, frozen=True, kw_only=True):
     # For all gateways together. A batch costs about 230 signatures and node wake-ups whatever
     # its size, so a higher rate trades CPU for a shorter wait in the queue.
-    batches_per_second: Annotated[float, Meta(gt=0)] = 36.0
+    batches_per_second: Annotated[float, Meta(gt=0)] = 27.0
     max_batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)] = 128
     # With this many batches in flight only full ones start, so batches grow when nodes slow down.
     max_partial_batch_count: Annotated[int, Meta(ge=1)] = 3

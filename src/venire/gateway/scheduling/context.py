@@ -55,6 +55,9 @@ class Context:
     # The share of reliable checkers that never sent the winning vote.
     absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))
 
+    def is_saturated(self) -> bool:
+        return self.compute_saturation_ms(self.vote_time_ms.value) > 0
+
     def compute_saturation_ms(self, vote_time_ms: float) -> float:
         """Return the part of `vote_time_ms` that shows saturated nodes, where extra asks hurt."""
         unsaturated_ms = 2 * max(self.min_vote_time_ms, 2 * self.round_trip_ms)

@@ -85,7 +85,7 @@ class Inquiry(ABC):
             return
         if is_timely:
             node.record_success()
-        elif is_late and self.task.draw is not None:
+        elif is_late and self.task.draw is not None and not self._context.is_saturated():
             # A worker's timeout comes from batches of other sizes, so its lateness means little.
             node.record_failure(self._context.now_ms, LATE_PENALTY)
         output_root, signature = result
