@@ -103,4 +103,4 @@ def test_reopened_store_keeps_its_cache_and_bloom_filter(tmp_path):
         capacities.append(store._database.property_int_value("rocksdb.block-cache-capacity"))
         store.close()
         assert b"bloomfilter" in max(tmp_path.glob("*.sst")).read_bytes()
-    assert capacities == [128 * 2**20] * 2
+    assert capacities == [24 * 2**20] * 2
