@@ -1,4 +1,5 @@
 PYTHON ?= python3
+TEST_WORKERS ?= 2
 BIN := .venv/bin
 UV_VERSION := 0.14.1
 
@@ -25,7 +26,7 @@ test: install verifier
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BIN)/pytest
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes --no-header \

@@ -5,6 +5,12 @@ import pytest
 from venire.cluster.launcher import LocalCluster
 
 
+def pytest_collection_modifyitems(items):
+    """Run the users of `shared_cluster` last, so that its processes do not slow the other tests."""
+    paths = {item.path for item in items if "shared_cluster" in item.fixturenames}
+    items.sort(key=lambda item: item.path in paths)
+
+
 def create_running_cluster(directory, node_count, **options):
     cluster = LocalCluster(directory)
     cluster.create(node_count, **{"epoch_duration_ms": 400, **options})
