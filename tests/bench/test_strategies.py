@@ -140,13 +140,13 @@ def test_bad_signatures_are_mostly_well_formed(create_node, task):
     assert malformed_count == 1
 
 
-async def test_delaying_node_is_late_only_without_strikes(create_node, task, monkeypatch):
+async def test_delaying_node_is_late_only_while_it_stays_reliable(create_node, task, monkeypatch):
     node, timers = create_node("delay"), []
     with monkeypatch.context() as patch:
         patch.setattr("time.monotonic", lambda: 0.0)
         patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
-        assert [collect_replies(node, task) for _ in range(4)] == [[]] * 4
-    assert [delay_s for delay_s, _, _ in timers] == [0.45, 0.008, 0.008, 0.45]
+        assert [collect_replies(node, task) for _ in range(5)] == [[]] * 5
+    assert [delay_s for delay_s, _, _ in timers] == [0.45, 0.008, 0.008, 0.008, 0.45]
     assert {reply for _, _, reply in timers} == {compute_honest_reply(node, task)}
 
 
