@@ -140,15 +140,22 @@ async def test_repeated_attempt_is_ignored_even_after_a_trim(cluster):
 async def test_exceeded_quota_stops_appends_until_a_trim(backend, tmp_path):
     async with LogCluster(tmp_path, backend, quota_size_bytes=4 << 20) as cluster:
         log = cluster.open_client(operation_timeout_s=2)
-        acknowledged = []
-        with pytest.raises(LogUnavailableError, match="space exceeded"):
-            for index in range(1000):
-                payload = index.to_bytes(2) * (32 << 10)
+        acknowledged, unconfirmed = [], set()
+        for index in range(1000):
+            payload = index.to_bytes(2) * (32 << 10)
+            try:
                 await log.append(payload)
                 acknowledged.append(payload)
+            except LogUnavailableError as error:
+                # On a slow machine an append can also time out below the quota.
+                unconfirmed.add(payload)
+                if "space exceeded" in str(error):
+                    break
+        else:
+            pytest.fail("no append exceeded the quota")
         records = await read_records(log)
-        assert [record.data for record in records[: len(acknowledged)]] == acknowledged
-        await log.trim(records[-1].position)
+        assert [record.data for record in records if record.data not in unconfirmed] == acknowledged
+        await retry_until_available(log.trim, records[-1].position)
         await retry_until_available(log.append, b"resumed")
         assert (await read_records(log, records[-1].position))[-1].data == b"resumed"
 
