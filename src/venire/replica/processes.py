@@ -50,9 +50,9 @@ def fork_child(serve: Callable[[socket.socket], None], *, name: str) -> socket.s
         with suppress(OSError):  # Only Linux has this file.
             Path("/proc/self/comm").write_text(name)
         serve(child_socket)
-    except (VenireError, OSError) as error:
-        print(f"Error in the {name} process: {error}", file=sys.stderr)
-    except Exception:
+    except* (VenireError, OSError) as errors:
+        print(f"Error in the {name} process: {errors.exceptions[0]}", file=sys.stderr)
+    except* Exception:
         traceback.print_exc()
     finally:
         os._exit(0)
