@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulator covers the protocol's logic, but not real signals, child processes, TCP, etcd or
+RocksDB. The promises needed a check that trusts nothing inside the network.
+
+## Decisions
+
+- **No general linearizability checker.** An ID moves only from unknown to pending to an outcome, so
+  comparing each call with the first acknowledgement and the first outcome is exact and linear. Each
+  ID belongs to one load process, so one monotonic clock orders its calls.
+- **Verify after the load.** The recorder stores each distinct body once, in 2-second chunks, so one
+  checker process sees a whole batch. At 4,000 nodes, 500,062 calls took 335 MB. The final reads took
+  39 s, and export, shutdown and checking 45 s.
+- **Partitions by group ID.** All processes share 127.0.0.1. A TCP proxy cannot drop packets in one
+  direction, and a namespace per process needs another address plan; neither was built. Each operator
+  process gets its own group ID, which nftables copies into the mark of the connections it opens.
+- **One launcher hook.** A file can replace the command that starts an operator process. It serves
+  group IDs, libfaketime and the gateway that kills itself, so no role has a test switch.
+
+## Defects found
+
+No history violated P1 to P5 or a promise of the API.
+
+| Symptom | Cause | Fix | After |
+| --- | --- | --- | --- |
+| A verifier or relay paused for 3 s delayed requests by 2.96 s and 2.48 s; the limit is 1.5 s. | The gateway still told its peers that it served, so they waited for its 3 s stall timeout. | A gateway stops serving while a child has been silent for 0.6 s. | 0.74 s and 0.81 s at worst in two runs |
+| In the soak, a signer's peak memory by thirds was 209, 241 and 322 MiB, and a gateway's 374, 467 and 553. | Reading old rounds, as a peer's catch-up does, fills the 128 MiB block cache: scanning the soak's store added 139 MiB. | A 24 MiB cache with partitioned indexes and filters | The scan adds 28 MiB. |
+| The kernel logged segmentation faults, often three at once. | The etcd monitor is forked after libuv has started threads, whose exit handler then joins them. A ten-line program reproduced the crash. | `os._exit` | That program exits with 0. |
+
+The smaller cache has a cost. With 2 million keys, in one run each, a missing key took 13 µs instead
+of 6.5, and a present one 13 instead of 20. About 90 MiB of the gateway's growth is not explained by
+the cache.
+
+## Errors of the tests
+
+- `no-quorum` first ran under the fault mix, and 4 of 44 requests were certified 13 s into the pause.
+  The mix resumes the nodes that it pauses, including those that the scenario had paused. The scenario
+  now runs without the mix; its expectation is unchanged.
+- The recorder stripped the newline of a bulk line, so P2 saw two bodies for one outcome.
+- `outages` failed twice at the same point, after two log members restarted, which looked like a
+  recovery defect. Both times an unrelated cluster on the machine slowed to 2 to 7 s within the same
+  seconds. On a quiet machine the slowest request in those windows took 0.12 s. Six delay windows of
+  the first `single-failure` run also failed, at a load average above 200. No limit was changed.
+- Three 4 s outages in the soak were 3.2 to 4.0 s `fdatasync` stalls of the one shared disk.
+
+## Measured and left
+
+- Catch-up from an old or empty disk is linear in the history. Late in the soak, with about 75,000
+  rounds and one verifier process, recovery took up to 87 s. A longer soak would pass the 90 s limit.
+- At peak, read barriers cut 50 to 80 rounds a second, against 15 to 30 for commits and settlements.
+  That run shared its machine and was over capacity: p50 was 3.4 s.
+- A gateway that receives nothing from its nodes delays requests by 3.2 s, its stall timeout.
