@@ -33,7 +33,7 @@ class LimitedServer:
             calls.Route("POST", "/stream", self._stream_forever, ""),
         ]
         handler = router.Router(routes, Authenticator(self._tenants_path), Counter(), bool)
-        self.http = connections.HttpServer(handler.handle_request)
+        self.http = connections.HttpServer(handler)
         listener = await start_listener(self.http, "127.0.0.1:0", https)
         self._cleanups.push_async_callback(self.http.shutdown, 0.01)
         self._cleanups.callback(listener.close)

@@ -24,6 +24,11 @@ def create_handler(behaviour, submissions):
             request.transport.abort()
         elif behaviour == "silent":
             await asyncio.Event().wait()
+        elif behaviour == "overloaded":
+            if len(submissions) > 1:
+                return web.Response(status=429)
+            await asyncio.sleep(1.3)
+            return web.json_response({"status": "certified"})
         elif isinstance(behaviour, int):
             return web.Response(status=behaviour)
         return web.json_response({"status": behaviour})
@@ -73,3 +78,13 @@ async def test_latency_includes_the_lag_of_the_generator(tmp_path):
     samples, _ = await run_generator(tmp_path, ["certified"], start_delay_s=-2.2)
     assert list(samples.outcomes) == [Outcome.CERTIFIED] * REQUEST_COUNT
     assert min(samples.latencies_s) > min(samples.lags_s) > 2
+
+
+async def test_gateway_that_sheds_is_not_considered_silent(tmp_path, monkeypatch):
+    phase = Phase(name="test", duration_s=1.5, rate_per_minute=6000, is_poisson=False)
+    monkeypatch.setattr(f"{__name__}.PHASE", phase)
+    samples, _ = await run_generator(
+        tmp_path, ["overloaded", "certified"], silence_timeout_s=1, hedge_delay_s=10
+    )
+    assert samples.outcomes[::2].count(Outcome.CERTIFIED) == 1
+    assert samples.retry_count == 0

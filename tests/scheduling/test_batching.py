@@ -71,6 +71,28 @@ def test_full_queue_sheds_the_busy_tenant_before_others(create_network):
     assert has_capacity(TENANT_ID)
 
 
+def test_only_sustained_rejections_shorten_the_interactive_queue(create_network):
+    network = create_network()
+    for index in range(500):
+        network.submit(str(index))
+
+    def has_capacity(tenant_id=TENANT_ID, *, is_bulk=False, delay_ms=0):
+        now_ms = network.now_ms + delay_ms
+        return network.scheduler.has_capacity(tenant_id, is_bulk=is_bulk, now_ms=now_ms)
+
+    def record_rejections(count, *, is_bulk=False):
+        for _ in range(count):
+            network.scheduler.record_rejection(is_bulk=is_bulk, now_ms=network.now_ms)
+
+    record_rejections(5_000, is_bulk=True)
+    record_rejections(100)
+    assert has_capacity()
+    record_rejections(5_000)
+    assert not has_capacity()
+    assert has_capacity(bytes(16)) and has_capacity(is_bulk=True)
+    assert has_capacity(delay_ms=1_200)
+
+
 @pytest.mark.parametrize(
     "is_lost",
     [

@@ -9,11 +9,14 @@ class TokenBucket:
         self._capacity = self.token_count = capacity
         self._refill_time_s = 0.0
 
-    def take_token(self, now_s: float) -> bool:
+    def count_tokens(self, now_s: float) -> float:
         new_token_count = (now_s - self._refill_time_s) * self._tokens_per_second
         self.token_count = min(self._capacity, self.token_count + new_token_count)
         self._refill_time_s = now_s
-        if self.token_count < 1:
+        return self.token_count
+
+    def take_token(self, now_s: float) -> bool:
+        if self.count_tokens(now_s) < 1:
             return False
         self.token_count -= 1
         return True

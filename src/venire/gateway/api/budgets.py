@@ -26,8 +26,13 @@ class RateLimit:
         self._bucket = TokenBucket(tokens_per_second=capacity / 60, capacity=capacity)
 
     def consume_token(self) -> None:
+        if self.requests_per_minute is not None:
+            self.require_token()
+            self._bucket.take_token(time.monotonic())
+
+    def require_token(self) -> None:
         limit = self.requests_per_minute
-        if limit is not None and not self._bucket.take_token(time.monotonic()):
+        if limit is not None and self._bucket.count_tokens(time.monotonic()) < 1:
             retry_after_s = math.ceil((1 - self._bucket.token_count) * 60 / limit)
             detail = f"the tenant exceeded its limit of {limit} requests per minute"
             raise HttpError(429, detail, {"Retry-After": str(retry_after_s)})

@@ -45,6 +45,9 @@ class Route(NamedTuple):
     is_public: bool = False
     body_type: object = None
     max_body_size_bytes: int = 0
+    # Takes the body, and raises the error with which `handle_call` would reject it without
+    # waiting. It has no effect if it returns.
+    check_admission: Callable[[Account, bytes], None] | None = None
     # Held while a call is in progress, apart from its body. The default covers a TLS connection.
     memory_bytes: int = 64 * 1024
     response_type: object = str

@@ -1,29 +1,33 @@
-"""Bounds the number and lifetime of connections on which the gateway waits for the client."""
+"""Bounds idle connections, and the requests that one iteration of the event loop starts."""
 
 import asyncio
 import logging
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable
 from typing import Final
 
 from aiohttp import web
+from aiohttp.http import HttpVersion11, RawRequestMessage
+from aiohttp.streams import EMPTY_PAYLOAD
 
 from venire.gateway.api.problems import HttpError, build_error_response
+from venire.gateway.api.router import Router
 
 logger = logging.getLogger(__name__)
 
 # A connection is idle outside a route handler: while the client sends headers, reads a response
 # or does nothing. The router's memory budgets bound the others.
 _IDLE_TIMEOUT_S: Final = 75.0
-_MAX_IDLE_CONNECTION_COUNT: Final = 8_192
+_MAX_IDLE_CONNECTION_COUNT: Final = 16_384
+# A batch needs dozens of consecutive iterations, so goodput falls as iterations get longer.
+_MAX_STARTS_PER_ITERATION: Final = 32
 
 
 class HttpServer(web.Server):
-    def __init__(
-        self, handle_request: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
-    ) -> None:
+    def __init__(self, router: Router) -> None:
         super().__init__(self._track_request, handler_cancellation=True)
-        self._handle_request = handle_request
+        self._router = router
+        # Connections with a parsed request that has not started, in order of arrival.
+        self._queued_connections: OrderedDict[_Connection, None] = OrderedDict()
         self._idle_times_s: OrderedDict[web.RequestHandler, float] = OrderedDict()
         # aiohttp forgets a transport when it starts to close, which a slow reader can prolong.
         self._transports: dict[web.RequestHandler, asyncio.Transport] = {}
@@ -62,17 +66,73 @@ class HttpServer(web.Server):
             handler, _ = self._idle_times_s.popitem(last=False)
             self._transports[handler].abort()
 
+    def queue_connection(self, connection: "_Connection") -> None:
+        if not self._queued_connections:
+            self._loop.call_soon(self._start_requests)
+        self._queued_connections[connection] = None
+
+    def _start_requests(self) -> None:
+        for _ in range(min(len(self._queued_connections), _MAX_STARTS_PER_ITERATION)):
+            connection, _ = self._queued_connections.popitem(last=False)
+            if connection in self._idle_times_s:
+                self._idle_times_s[connection] = self._loop.time()
+                self._idle_times_s.move_to_end(connection)
+            connection.start_request(self._router)
+        if self._queued_connections:
+            self._loop.call_soon(self._start_requests)
+
     async def _track_request(self, request: web.BaseRequest) -> web.StreamResponse:
         handler = request.protocol
         self._idle_times_s.pop(handler, None)
         try:
-            return await self._handle_request(request)
+            return await self._router.handle_request(request)
         finally:
             if handler in self._transports:
                 self._idle_times_s[handler] = self._loop.time()
 
 
 class _Connection(web.RequestHandler):
+    """Can reject a request before aiohttp creates its task, request, writer and response.
+
+    aiohttp's parser alone delimits requests. Its connection task awaits `_waiter` only once every
+    earlier response is written, so a rejection at that time is in order.
+    """
+
+    def data_received(self, data: bytes) -> None:
+        # Without `_waiter`, aiohttp appends to `_messages` and does not wake its connection task.
+        waiter, self._waiter = self._waiter, None
+        try:
+            super().data_received(data)
+        finally:
+            self._waiter = waiter
+        if waiter is not None and self._messages and isinstance(self._manager, HttpServer):
+            self._manager.queue_connection(self)
+
+    def start_request(self, router: Router) -> None:
+        waiter = self._waiter
+        if waiter is None or waiter.done() or self.transport is None or self._parser is None:
+            return
+        if rejection := self._find_rejection(router):
+            self._messages.clear()
+            self._parser.message_consumed()
+            self.transport.write(rejection)
+        else:
+            waiter.set_result(None)
+
+    def _find_rejection(self, router: Router) -> bytes | None:
+        """Leave pipelining, partial bodies, upgrades, closing and backpressure to aiohttp."""
+        message, payload = self._messages[0]
+        if (
+            len(self._messages) == 1
+            and isinstance(message, RawRequestMessage)
+            and message.version == HttpVersion11
+            and not (message.should_close or message.upgrade or self.writing_paused)
+            and payload is not EMPTY_PAYLOAD
+            and payload.is_eof()
+        ):
+            return router.find_rejection(message, b"".join(payload._buffer))
+        return None
+
     def handle_error(
         self,
         request: web.BaseRequest,

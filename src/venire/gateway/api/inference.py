@@ -19,6 +19,7 @@ from venire.protocol import api
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
+from venire.protocol.requests import compute_request_key
 
 # A JSON escape takes up to 6 bytes for each byte of text.
 MAX_SUBMISSION_SIZE_BYTES: Final = 6 * MAX_TEXT_SIZE_BYTES + 4096
@@ -36,13 +37,15 @@ def admit_submission(
     requests: RequestService, account: Account, submission: Submission, default_deadline_ms: int
 ) -> Query:
     submission.check_limits()
-    account.submission_limit.consume_token()
-    return requests.admit_request(
+    account.submission_limit.require_token()
+    query = requests.admit_request(
         account.tenant_id,
         submission.request_id,
         submission.text.encode(),
         submission.deadline_ms or default_deadline_ms,
     )
+    account.submission_limit.consume_token()
+    return query
 
 
 class InferenceRoutes:
@@ -60,6 +63,7 @@ class InferenceRoutes:
                 "for its acknowledgement",
                 body_type=Submission,
                 max_body_size_bytes=MAX_SUBMISSION_SIZE_BYTES,
+                check_admission=self._check_admission,
                 response_type=Reply,
                 statuses=(200, 202),
             ),
@@ -83,6 +87,15 @@ class InferenceRoutes:
                 content_type=calls.NDJSON_TYPE,
             ),
         ]
+
+    def _check_admission(self, account: Account, body: bytes) -> None:
+        submission = calls.decode_body(_SUBMISSION_DECODER, body)
+        submission.check_limits()
+        account.submission_limit.require_token()
+        key = compute_request_key(account.tenant_id, submission.request_id)
+        if not self._requests.is_known(key):
+            deadline_ms = submission.deadline_ms or DEFAULT_DEADLINE_MS
+            self._requests.require_capacity(account.tenant_id, deadline_ms)
 
     async def _submit_request(self, call: Call) -> web.Response:
         submission = calls.decode_body(_SUBMISSION_DECODER, call.body)

@@ -1,19 +1,28 @@
 """Matches a request to its route, authenticates it and reads its body within the limits."""
 
 import asyncio
+import logging
 import re
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Final
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from venire.errors import VenireError
 from venire.gateway.api.authentication import ANONYMOUS_ACCOUNT, Authenticator
 from venire.gateway.api.budgets import CpuBudget, MemoryBudget, Reservation
 from venire.gateway.api.calls import NDJSON_TYPE, Call, Route
-from venire.gateway.api.problems import HttpError, build_error_response
+from venire.gateway.api.problems import (
+    HttpError,
+    build_error_response,
+    encode_error_response,
+    get_error_status,
+)
+
+logger = logging.getLogger(__name__)
 
 # One tenant can reserve half: about 8,000 waiting requests or 100,000 bulk items.
 _TENANT_MEMORY_BYTES: Final = 1024 * 1024 * 1024
@@ -21,6 +30,10 @@ _ANONYMOUS_MEMORY_BYTES: Final = 64 * 1024 * 1024
 # A body is held as bytes, as decoded strings and as UTF-8 texts.
 _BODY_COPY_COUNT: Final = 3
 _BODY_TIMEOUT_S: Final = 30.0
+# `find_rejection` repeats work for an admitted request, so it runs only this long after a
+# response with one of these statuses.
+_SHEDDING_DURATION_S: Final = 1.0
+_SHEDDING_STATUSES: Final = (429, 503)
 
 
 class Router:
@@ -33,6 +46,7 @@ class Router:
     ) -> None:
         self._authenticator = authenticator
         self._response_counts = response_counts
+        self._shedding_end_s = 0.0
         # Separate, so that anonymous callers cannot delay the epoch records that clients need.
         self._tenant_budgets = MemoryBudget(_TENANT_MEMORY_BYTES), CpuBudget(is_busy)
         self._anonymous_budgets = MemoryBudget(_ANONYMOUS_MEMORY_BYTES), CpuBudget(is_busy)
@@ -56,8 +70,33 @@ class Router:
             if request.writer.output_size:
                 raise
             response = build_error_response(error, has_error_member=path.startswith("/v2"))
-        self._response_counts[response.status] += 1
+        self._record_response(response.status)
         return response
+
+    def find_rejection(self, message: RawRequestMessage, body: bytes) -> bytes | None:
+        """Return a complete error response, or None to leave the request to `handle_request`."""
+        if time.monotonic() >= self._shedding_end_s or "Content-Encoding" in message.headers:
+            return None
+        route = self._static_routes.get(message.path, {}).get(message.method)
+        if not route or not route.check_admission or len(body) > route.max_body_size_bytes:
+            return None
+        account = self._authenticator.find_account(message.headers.get("Authorization", ""))
+        if account is ANONYMOUS_ACCOUNT:
+            return None
+        try:
+            route.check_admission(account, body)
+        except VenireError as error:
+            self._record_response(get_error_status(error))
+            return encode_error_response(error)
+        except Exception:
+            # An exception in the caller would strand the requests of other connections.
+            logger.exception("admission check failed")
+        return None
+
+    def _record_response(self, status: int) -> None:
+        self._response_counts[status] += 1
+        if status in _SHEDDING_STATUSES:
+            self._shedding_end_s = time.monotonic() + _SHEDDING_DURATION_S
 
     def _match_route(self, method: str, path: str) -> tuple[Route, tuple[str, ...]]:
         routes, arguments = self._match_path(path)

@@ -46,7 +46,7 @@ async def serve_api(gateway: Gateway, shipped_model_id: bytes) -> None:
         statistics.response_counts,
         is_busy=lambda: bool(gateway.dispatcher.scheduler.requests),
     )
-    server = HttpServer(router.handle_request)
+    server = HttpServer(router)
 
     async def maintain_server() -> None:
         while True:

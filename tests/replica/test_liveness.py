@@ -1,0 +1,45 @@
+"""A process that stalls must not conclude that its peers or children did."""
+
+import subprocess
+import sys
+from unittest.mock import patch
+
+from venire.replica import peers
+
+# `ProcessPool` forks, which is unsafe among the threads of the test process.
+POOL_SCRIPT = """
+import asyncio, time
+from venire.replica.processes import ProcessPool
+
+async def check_pool():
+    task = asyncio.create_task(pool.run())
+    await pool.submit(abs, 1)
+    job = pool.submit(abs, 1)
+    time.sleep(1)
+    assert pool.is_responsive()
+    await job
+    job = pool.submit(time.sleep, 3)
+    while pool.is_responsive():
+        assert not job.done()
+        await asyncio.sleep(0.01)
+    await job
+    assert pool.is_responsive()
+
+pool = ProcessPool(1)
+asyncio.run(check_pool())
+"""
+
+
+def test_pool_is_unresponsive_only_if_the_child_stalls():
+    subprocess.run([sys.executable, "-c", POOL_SCRIPT], check=True, timeout=60)
+
+
+async def test_peer_is_silent_only_for_the_time_in_which_it_was_polled():
+    peer = peers.OutboundPeer(print, peers.PeerBudget())
+    peer.last_received_s -= 10
+    with patch.object(peer, "send_message", return_value=True):
+        peer.send_poll(0)
+        assert peer.get_silence_s() < peers.STATUS_TIMEOUT_S
+        for _ in range(4):
+            peer.send_poll(0)
+    assert peer.get_silence_s() > peers.STATUS_TIMEOUT_S
