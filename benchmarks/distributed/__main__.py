@@ -13,7 +13,7 @@ import click
 import msgspec
 
 from benchmarks.distributed.exchange import Exchange
-from benchmarks.distributed.monitor import format_mean_rates, monitor_machine
+from benchmarks.distributed.monitor import format_mean_rates, monitor_machine, wait_until_connected
 from benchmarks.distributed.network import DistributedProvisioner
 from benchmarks.distributed.topology import Machine, list_hosts, parse_machines
 from venire.client.config import load_client_config
@@ -25,12 +25,27 @@ from venire.cluster.bench.load import run_load
 from venire.cluster.bench.rendering import render_report
 from venire.cluster.bench.report import Report, build_report
 from venire.cluster.bench.scenarios import Workload
-from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.schedule import Phase, Schedule
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
 from venire.model.weights import DEFAULT_MODEL_PATH
 
 _START_DELAY_S = 4.0
+_RAMP_SHARES = (0.1, 0.3, 0.5, 0.75, 1.0)
+
+
+def build_ramped_phases(workload: Workload) -> tuple[Phase, ...]:
+    """Raise the first warm-up's rate in steps, so that the HTTPS connections open gradually."""
+    warm_up, *phases = workload.build_phases()
+    steps = [
+        msgspec.structs.replace(
+            warm_up,
+            duration_s=warm_up.duration_s / len(_RAMP_SHARES),
+            rate_per_minute=share * warm_up.rate_per_minute,
+        )
+        for share in _RAMP_SHARES
+    ]
+    return (*steps, *phases)
 
 
 class MachineRun:
@@ -50,14 +65,15 @@ class MachineRun:
         self.cluster.start(*(status.name for status in self.cluster.list_processes()))
         if self._machine.node_count:
             self.cluster.add_nodes(self._machine.node_count, **node_options)
-        self.cluster.wait_until_serving([status.name for status in self.cluster.list_processes()])
+        node_count = sum(machine.node_count for machine in self._machines)
+        wait_until_connected(self.cluster, self._machine, node_count)
         self.exchange.gather_payloads()
 
     def run_workload(self, workload: Workload, *, start_duration_s: float) -> Schedule:
         host_run = HostRun(self.cluster, FaultConfig(), scenario=workload.scenario)
         ready_times_s = map(float, self.exchange.gather_payloads(str(time.time()).encode()))
         schedule = Schedule(
-            start_time_s=max(ready_times_s) + _START_DELAY_S, phases=workload.build_phases()
+            start_time_s=max(ready_times_s) + _START_DELAY_S, phases=build_ramped_phases(workload)
         )
         click.echo(f"The warm-up starts at Unix time {schedule.start_time_s:.1f}.", err=True)
         client = load_client_config(self.cluster.config_path)

@@ -1,6 +1,7 @@
 """Samples one machine's traffic, CPU time and gateways once a second."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -16,14 +17,30 @@ from venire.cluster.launcher import LocalCluster
 from venire.protocol.api import GatewayStatus
 
 _STATUS_FIELDS = ("is_ready", "round", "roster_size", "serving_node_count")
+_STATUS_TIMEOUT_S = 0.8
+_START_TIMEOUT_S = 300
+
+
+def wait_until_connected(cluster: LocalCluster, machine: Machine, node_count: int) -> None:
+    """Wait for this machine's gateways only: polls from every machine would overload them."""
+    for _ in range(_START_TIMEOUT_S):
+        time.sleep(1)
+        for process in cluster.list_processes():
+            if process.pid is None:
+                raise RuntimeError(cluster.layout.format_log_tail(process.name))
+        ready_count = sum(
+            status.is_ready and status.serving_node_count == node_count
+            for status in _fetch_own_statuses(cluster, machine)
+        )
+        if ready_count == len(machine.list_indices("gateway")):
+            return
+    raise TimeoutError(f"the gateways of {machine.host} do not have {node_count=}")
 
 
 def monitor_machine(
     cluster: LocalCluster, machine: Machine, schedule: Schedule, stop: Event
 ) -> list[dict[str, float]]:
     """Return a row per second: rates over that second, and one gateway's status at its end."""
-    client = load_client_config(cluster.config_path)
-    urls = [client.gateway_urls[index] for index in machine.list_indices("gateway")[:1]]
     interface_name = next(
         name
         for name, addresses in psutil.net_if_addrs().items()
@@ -38,10 +55,8 @@ def monitor_machine(
         counters = _read_counters(processes, interface_name)
         row = {name: round(value - previous[name], 3) for name, value in counters.items()}
         previous = counters
-        statuses = asyncio.run(fetch_statuses(urls, ca_path=client.ca_path)) if urls else {}
-        for status in statuses.values():
-            if isinstance(status, GatewayStatus):
-                row |= {name: getattr(status, name) for name in _STATUS_FIELDS}
+        for status in _fetch_own_statuses(cluster, machine)[:1]:
+            row |= {name: getattr(status, name) for name in _STATUS_FIELDS}
         rows.append(row)
     return rows
 
@@ -52,6 +67,15 @@ def format_mean_rates(rows: Sequence[dict[str, float]]) -> str:
         for name in rows[0]
         if name not in _STATUS_FIELDS
     )
+
+
+def _fetch_own_statuses(cluster: LocalCluster, machine: Machine) -> list[GatewayStatus]:
+    client, statuses = load_client_config(cluster.config_path), {}
+    if urls := [client.gateway_urls[index] for index in machine.list_indices("gateway")]:
+        with suppress(TimeoutError):
+            call = fetch_statuses(urls, ca_path=client.ca_path)
+            statuses = asyncio.run(asyncio.wait_for(call, _STATUS_TIMEOUT_S))
+    return [status for status in statuses.values() if isinstance(status, GatewayStatus)]
 
 
 def _list_operator_processes(cluster: LocalCluster) -> list[tuple[str, psutil.Process]]:

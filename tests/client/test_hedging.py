@@ -105,3 +105,20 @@ def test_calls_that_take_the_usual_time_are_not_hedged():
         assert sum(endpoint.call_count for endpoint in endpoints) == first_count + 100
 
     run_in_virtual_time(run_calls())
+
+
+@pytest.mark.parametrize(("latency_s", "expected_count"), [(0.8, 2), (math.inf, 1)])
+def test_attempt_that_loses_to_its_hedge_finishes_or_times_out(latency_s, expected_count):
+    latencies_s, finished = [0.05, latency_s], []
+
+    async def call_gateway(endpoint):
+        await asyncio.sleep(latencies_s.pop())
+        finished.append(endpoint)
+
+    async def run_call():
+        await HedgedCall(GatewayPool([FakeEndpoint(0), FakeEndpoint(0)]), call_gateway).run(20)
+        await asyncio.sleep(5)
+        assert len(asyncio.all_tasks()) == 1
+
+    run_in_virtual_time(run_call())
+    assert len(finished) == expected_count

@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections.abc import Sequence
-from typing import Final
+from typing import Any, Final
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import GatewayError
@@ -16,6 +16,8 @@ _MIN_PROBE_TIMEOUT_S: Final = 0.4
 _MAX_PROBE_TIMEOUT_S: Final = 5.0
 _MIN_BACKOFF_S: Final = 0.05
 _MAX_BACKOFF_S: Final = 0.5
+# An attempt that lost to its hedge may still finish within this time, and keep its connection.
+DRAIN_TIMEOUT_S: Final = 3.0
 _HEDGES_PER_SECOND: Final = 10
 _HEDGE_BURST_SIZE: Final = 32
 # A call is not late until it has taken this multiple of the fastest call so far, or this long.
@@ -32,7 +34,7 @@ def compute_backoff_s(error: VenireError, failure_count: int) -> float:
 class HedgeBudget:
     """Limits the hedges for which nothing shows that another gateway would do better.
 
-    A hedge ends with a closed connection, and so with a TLS handshake that costs a gateway more
+    A hedge needs another connection, and so often a TLS handshake that costs a gateway more
     than a request. Without a limit, a network that is slow as a whole never recovers.
     """
 
@@ -59,11 +61,22 @@ class GatewayPool:
         self._rotation = random.randrange(len(endpoints))
         self.success_times_s = dict.fromkeys(endpoints, 0.0)
         self.hedge_budget = HedgeBudget()
+        self._draining_tasks: dict[asyncio.Task[Any], asyncio.TimerHandle] = {}
         # An unhealthy gateway is tried last, until its task sees it ready.
         self._recovery_tasks: dict[Endpoint, asyncio.Task[None]] = {}
 
     async def close(self) -> None:
-        await cancel_tasks(*self._recovery_tasks.values())
+        await cancel_tasks(*self._recovery_tasks.values(), *self._draining_tasks)
+
+    def drain_attempt(self, task: asyncio.Task[Any]) -> None:
+        """Discard the result of `task`. Cancelling it at once would close its connection."""
+        self._draining_tasks[task] = task.get_loop().call_later(DRAIN_TIMEOUT_S, task.cancel)
+        task.add_done_callback(self._discard_attempt)
+
+    def _discard_attempt(self, task: asyncio.Task[Any]) -> None:
+        self._draining_tasks.pop(task).cancel()
+        if not task.cancelled():
+            task.exception()
 
     def order_endpoints(self) -> list[Endpoint]:
         """Return the healthy gateways in round-robin order, followed by the others."""

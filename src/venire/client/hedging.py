@@ -48,6 +48,8 @@ class HedgedCall(Generic[Result]):
                     else:
                         self._pool.success_times_s[endpoint] = self._loop.time()
                         self._pool.hedge_budget.record_latency(self._loop.time() - start_time_s)
+                        while self._attempts:
+                            self._pool.drain_attempt(self._attempts.popitem()[0])
                         return task.result()
             raise self._error or UnavailableError(f"no gateway replied within {timeout_s:g} s")
         finally:

@@ -10,6 +10,8 @@ from urllib.parse import urlsplit
 
 from httptools import HttpParserError, HttpResponseParser
 
+from venire.client.failover import DRAIN_TIMEOUT_S
+
 # The status with which a connection error is reported.
 CONNECTION_ERROR: Final = 0
 # Connecting costs several requests' CPU time, so without a bound one stall causes a longer one.
@@ -37,6 +39,10 @@ class Exchange:
     def cancel(self) -> None:
         self.handle_response = None
         if self.transport is not None:
+            asyncio.get_running_loop().call_later(DRAIN_TIMEOUT_S, self._abort_connection)
+
+    def _abort_connection(self) -> None:
+        if self.transport is not None:
             self.transport.abort()
 
 
@@ -50,7 +56,7 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._pool.open_count += 1
+        self._pool.open_connections.add(self)
 
     def start_exchange(self, exchange: Exchange) -> None:
         self._exchange, exchange.transport = exchange, self.transport
@@ -96,7 +102,7 @@ class ConnectionPool:
         ).encode()
         self._idle_connections: dict[_Connection, None] = {}
         self._max_size = max_size
-        self.open_count = 0
+        self.open_connections: set[_Connection] = set()
         self._waiting: deque[Exchange] = deque()
         self._connect_tasks: set[asyncio.Task[None]] = set()
 
@@ -124,18 +130,19 @@ class ConnectionPool:
 
     def remove_connection(self, connection: _Connection) -> None:
         self._idle_connections.pop(connection, None)
-        self.open_count -= 1
+        self.open_connections.discard(connection)
         self._open_connections()
 
     def close(self) -> None:
         self._waiting.clear()
         for task in self._connect_tasks:
             task.cancel()
-        for connection in list(self._idle_connections):
+        for connection in list(self.open_connections):
             connection.transport.abort()
 
     def _open_connections(self) -> None:
-        limit = min(len(self._waiting), _MAX_CONNECTING_COUNT, self._max_size - self.open_count)
+        free_count = self._max_size - len(self.open_connections)
+        limit = min(len(self._waiting), _MAX_CONNECTING_COUNT, free_count)
         while len(self._connect_tasks) < limit:
             task = asyncio.create_task(self._connect())
             self._connect_tasks.add(task)
