@@ -40,7 +40,8 @@ def _prepare_node_runner(*, is_dishonest: bool) -> Callable[[Layout, ProcessSpec
 
 
 def _execute_role(layout: Layout, spec: ProcessSpec) -> NoReturn:
-    os.setsid()
+    # Not a new session: Linux would give each session as much CPU as all the nodes together.
+    os.setpgid(0, 0)
     command = [sys.executable, "-m", "venire"]
     if (command_path := layout.get_command_path(spec.name)).exists():
         command = msgspec.json.decode(command_path.read_bytes(), type=list[str])
