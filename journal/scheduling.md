@@ -1,0 +1,55 @@
+# Scheduling under load
+
+All runs are `venire bench` with etcd, 4,000 nodes and 5% paused unless stated. "Zen 5" is a 32-core
+virtual machine on which other work took 4 to 12 cores during most of these runs, and whose host
+slowed one BLS signature from 142 µs to about 220 µs at times. Those are single runs of 12 to 30 s, so
+only large differences mean anything. "Zen 3" is an otherwise idle 32-core machine without VNNI.
+[Hedging and batching](hedging-and-batching.md) has the repeated comparisons of the parameters.
+
+## The first scheduler collapsed
+
+It had one timeout, twice a committee's median reply time plus 10 ms, which both asked further members
+and counted against the late node. Its window allowed 768 requests per gateway and shrank only after a
+batch of 2 s.
+
+That is 20 CPU seconds of queued tasks. Reply times spread so widely that honest nodes were avoided,
+each skip raised the quorum, and the larger committees added load. On Zen 5 with 2,000 nodes at
+30,000 a minute it asked 284 members per segment and certified 45%.
+
+Wrong guess: that the engine had slowed down under contention. It took 16 µs alone and 17 to 23 µs in
+32 processes. The 127 µs or more seen on Zen 3 was its AVX2 back end.
+
+## Changes, in order
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Nodes under `SCHED_BATCH` (Zen 3, alternated; share of 30,000 certified) | 55, 60, 63% | 56, 71, 69% | Yes, though within noise |
+| A window driven by vote time, and a second, longer timeout for blame (not timed apart) | 33% certified, 145 asked | 100%, 72 asked, p99 621 ms | Yes |
+| Spares from the exact Poisson tail at 5%, not a normal approximation at 1% (`delay`; batch rates 24 and 27) | 45 asked | 40 asked | Yes |
+| Extensions sized for failures among their own spares | | Not timed alone | Yes |
+| A small penalty for every late vote, so that a node cannot always be late | | Zen 3 ran away again: 134 to 156 asked | With the next row |
+| No such penalty while saturated, and at most a fifth of ranks avoided for slowness | | 46 to 55 asked on a saturated Zen 5 | Yes |
+| No spares while saturated (Zen 3 goodput, in thousands a minute) | 31, 31, 32 | 42, 49, 33 | Yes |
+| 24 batches a second instead of 45 (Zen 3 at 12,000 a minute, p99) | 1020, 1065, 726 ms | 462, 453, 351 ms | 27 |
+| Distance from TCP's round trip, not from vote time (500 clauses on 3 cores; "after" is the misjudgement switched off) | 11.2, 15.8 s | 7.1, 4.7 s | Yes |
+| One scheduling group for a local cluster, nodes at niceness 3 (`delay`, p99 at 30,000) | 529 and 573 ms | 262 ms | Yes |
+| The same at 75,000 | 94 and 99% certified | 100%, p99 705 ms | |
+| A fast estimate of mass absence that widens first asks (`withhold` turning at 90,000) | 87% certified over 30 s | 80% over 20 s | No |
+| With that, a window of at least four batches instead of two | 80% | 77%, p50 1.8 times as long | No |
+
+The scheduling group mattered most for latency. The launcher had given each operator process its own
+session, and Linux gives each session an equal share. All 4,000 nodes together had the weight of one
+gateway, so a node that shared a core with an operator process starved while other cores were idle.
+An earlier trial on a faster host showed only 299 against 260 ms, and we dismissed it as noise.
+
+## Cost model
+
+Two loads of one run (batches of 16 and 61) give a node's cost as 0.65 ms per task plus 41 µs per
+request. At batches of 118, node CPU is 57% kernel, 13% OpenSSL (SHA-256 and TLS), 12% interpreter,
+6% operating system, 5% copying and allocation, and 6% BLS.
+
+## What is left
+
+The hardest moment is the 14 s between a fifth of the pool going silent and its suspension, when each
+segment needs 46 signers instead of 35. Suspending sooner would also suspend nodes that pause for 10 s.
+The next idea is to suspend at once when many nodes go silent together, since pauses are independent.
