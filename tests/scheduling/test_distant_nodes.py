@@ -2,8 +2,9 @@ from random import Random
 
 import pytest
 
-from venire.gateway.scheduling.effects import SendTask
+from venire.gateway.scheduling.effects import AppendEntry, SendTask
 from venire.gateway.scheduling.nodes import NodePool
+from venire.protocol.entries import ReportAbsence
 
 
 @pytest.mark.parametrize(("late_count", "expected_count"), [(20, 80), (40, 100)])
@@ -35,3 +36,20 @@ def test_request_about_to_expire_runs_without_a_backlog(create_network):
     network.submit("expiring", deadline_ms=1_000)
     network.run_for(200)
     assert network.list_effects(SendTask)[0].task.inputs == (b"expiring",)
+
+
+def test_gateway_that_was_cut_off_lets_nodes_reconnect_before_reporting_them(create_network):
+    def list_reported_keys():
+        entries = [effect.entry for effect in network.list_effects(AppendEntry)]
+        reports = [entry for entry in entries if isinstance(entry, ReportAbsence)]
+        return {key for report in reports for key in report.public_keys}
+
+    network = create_network()
+    keys = {node.join.public_key for node in network.nodes[:5]}
+    for key in keys:
+        network.scheduler.set_node_models(key, (), now_ms=network.now_ms)
+    network.now_ms += 40_000
+    network.run_for(20_000)
+    assert list_reported_keys() == set()
+    network.run_for(10_000)
+    assert list_reported_keys() == keys

@@ -18,6 +18,10 @@ from venire.runtime import split_chunks
 _PROOF_INTERVAL_MS: Final = 10
 _BAN_INTERVAL_MS: Final = 20
 _ABSENCE_INTERVAL_MS: Final = 1_000
+# A gateway that sees no round for this long may be the one that is cut off. It reports no absence
+# until the nodes have had time to reconnect: two such gateways would suspend the whole pool.
+_ISOLATION_TIMEOUT_MS: Final = 10_000
+_RECONNECTION_TIME_MS: Final = 25_000
 
 
 class Sanctions:
@@ -26,10 +30,17 @@ class Sanctions:
         self._proof_jobs: deque[RunJob] = deque()
         self._accused: set[NodeRecord] = set()
         self._banned_keys: dict[bytes, None] = {}
+        self._round_time_ms = context.now_ms
         self._proof_time_ms = self._ban_time_ms = self._absence_time_ms = context.now_ms
 
     def has_work(self) -> bool:
         return bool(self._proof_jobs or self._banned_keys)
+
+    def record_round(self) -> None:
+        now_ms = self._context.now_ms
+        if self._is_isolated():
+            self._absence_time_ms = now_ms + _RECONNECTION_TIME_MS
+        self._round_time_ms = now_ms
 
     def ban_node(self, node: NodeRecord) -> None:
         node.exclude(self._context.now_ms)
@@ -60,11 +71,14 @@ class Sanctions:
             self._ban_time_ms = now_ms + _BAN_INTERVAL_MS
             self._report_keys(Ban, list(self._banned_keys))
             self._banned_keys.clear()
-        if now_ms >= self._absence_time_ms:
+        if now_ms >= self._absence_time_ms and not self._is_isolated():
             self._absence_time_ms = now_ms + _ABSENCE_INTERVAL_MS
             if context.round_trip_ms:
                 context.nodes.reset_common_penalties()
             self._report_keys(ReportAbsence, context.nodes.collect_absent_keys(now_ms))
+
+    def _is_isolated(self) -> bool:
+        return self._context.now_ms - self._round_time_ms > _ISOLATION_TIMEOUT_MS
 
     def _report_keys(self, entry_type: type[Ban | ReportAbsence], public_keys: list[bytes]) -> None:
         for chunk in split_chunks(public_keys, MAX_REPORTED_KEY_COUNT):

@@ -200,6 +200,7 @@ class Scheduler:
             context.epoch = epoch
             context.nodes.set_roster(epoch.roster, now_ms)
         self._log_time_ms = completed.header.time_ms
+        self._sanctions.record_round()
         self.remove_requests(completed.finished_keys)
         for logged in completed.entries:
             entry = logged.entry
