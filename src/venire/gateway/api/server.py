@@ -1,6 +1,9 @@
 """Assembles the client API and serves it."""
 
 import asyncio
+import os
+import socket
+from functools import partial
 from typing import Final
 
 from venire.config import ConfigError
@@ -22,6 +25,9 @@ from venire.runtime import run_together
 from venire.transport.dialing import parse_address
 
 _MAINTENANCE_INTERVAL_S: Final = 0.5
+# libuv accepts one connection per listening descriptor and loop iteration. On a busy loop that
+# is fewer than clients open when latency rises, so the socket is watched through duplicates.
+_ACCEPTS_PER_ITERATION: Final = 32
 _HANDSHAKE_TIMEOUT_S: Final = 10.0
 # Lets responses that are being written finish. `run_with_drain` has waited for their outcomes.
 _SHUTDOWN_TIMEOUT_S: Final = 1.0
@@ -56,29 +62,36 @@ async def serve_api(gateway: Gateway, shipped_model_id: bytes) -> None:
             if https:
                 https.reload_certificate()
 
-    listener = await start_listener(server, config.api_listen_address, https)
+    listeners = await start_listeners(server, config.api_listen_address, https)
     try:
         await run_together(maintain_server(), public_log.run_barriers())
     finally:
-        listener.close()
+        for listener in listeners:
+            listener.close()
         server.pre_shutdown()
         await server.shutdown(_SHUTDOWN_TIMEOUT_S)
 
 
-async def start_listener(
+async def start_listeners(
     server: HttpServer, address: str, https: HttpsContext | None
-) -> asyncio.Server:
+) -> list[asyncio.Server]:
     host, port = parse_address(address)
     if https is None and not is_loopback_host(host):
         raise ConfigError(
             f"api_listen_address={address!r} is not a loopback address, so API keys and texts "
             "need TLS: set https.certificate_path and https.key_path"
         )
-    return await asyncio.get_running_loop().create_server(
+    create_server = partial(
+        asyncio.get_running_loop().create_server,
         server,
-        host,
-        port,
         backlog=4096,
         ssl=https.context if https else None,
         ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S if https else None,
     )
+    listener = await create_server(host, port)
+    copies = [
+        await create_server(sock=socket.socket(fileno=os.dup(bound.fileno())))
+        for bound in listener.sockets
+        for _ in range(_ACCEPTS_PER_ITERATION - 1)
+    ]
+    return [listener, *copies]
