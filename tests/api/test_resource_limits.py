@@ -13,7 +13,7 @@ from venire.gateway.api import calls, connections, router
 from venire.gateway.api.authentication import Authenticator
 from venire.gateway.api.budgets import CpuBudget
 from venire.gateway.api.https import HttpsContext
-from venire.gateway.api.server import start_listener
+from venire.gateway.api.server import start_listeners
 from venire.gateway.api.tenants import create_api_key
 from venire.gateway.config import HttpsFiles
 from venire.transport.authority import create_authority, issue_tls_files
@@ -34,10 +34,11 @@ class LimitedServer:
         ]
         handler = router.Router(routes, Authenticator(self._tenants_path), Counter(), bool)
         self.http = connections.HttpServer(handler)
-        listener = await start_listener(self.http, "127.0.0.1:0", https)
+        listeners = await start_listeners(self.http, "127.0.0.1:0", https)
         self._cleanups.push_async_callback(self.http.shutdown, 0.01)
-        self._cleanups.callback(listener.close)
-        self._address = listener.sockets[0].getsockname()
+        for listener in listeners:
+            self._cleanups.callback(listener.close)
+        self._address = listeners[0].sockets[0].getsockname()
 
     async def connect(self, data, context=None):
         reader, writer = await asyncio.open_connection(*self._address, ssl=context)
@@ -166,4 +167,4 @@ async def test_https_certificate_is_replaced_only_by_a_valid_pair(server, tmp_pa
 async def test_plain_http_is_refused_outside_loopback(monkeypatch):
     monkeypatch.setattr(asyncio.get_running_loop(), "create_server", None)
     with pytest.raises(ConfigError, match="not a loopback address"):
-        await start_listener(None, "0.0.0.0:0", None)
+        await start_listeners(None, "0.0.0.0:0", None)

@@ -13,7 +13,7 @@ from venire.gateway.api.authentication import Authenticator
 from venire.gateway.api.calls import Route
 from venire.gateway.api.connections import HttpServer
 from venire.gateway.api.router import Router
-from venire.gateway.api.server import start_listener
+from venire.gateway.api.server import start_listeners
 from venire.gateway.api.tenants import create_api_key
 from venire.gateway.errors import OverloadedError
 
@@ -57,7 +57,7 @@ async def server(tmp_path, monkeypatch):
         return web.Response(body=call.body)
 
     async def open_connection():
-        streams = await asyncio.open_connection(*listener.sockets[0].getsockname())
+        streams = await asyncio.open_connection(*listeners[0].sockets[0].getsockname())
         connections.append(Connection(*streams, api_key))
         return connections[-1]
 
@@ -70,14 +70,15 @@ async def server(tmp_path, monkeypatch):
     server.http = HttpServer(
         Router([route], Authenticator(tmp_path / "tenants.json"), server.counts, bool)
     )
-    listener = await start_listener(server.http, "127.0.0.1:0", None)
+    listeners = await start_listeners(server.http, "127.0.0.1:0", None)
     server.connection = await open_connection()
     server.first_rejection = await server.connection.send_request(b"shed")
     assert server.handled_bodies.pop() == b"shed"
     yield server
     for connection in connections:
         connection.writer.close()
-    listener.close()
+    for listener in listeners:
+        listener.close()
     await server.http.shutdown(0.01)
 
 

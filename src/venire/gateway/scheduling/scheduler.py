@@ -66,8 +66,8 @@ class _Lane:
 def _create_lanes(config: SchedulingConfig) -> tuple[_Lane, _Lane]:
     """Return the lanes, indexed by `Request.is_bulk`."""
     batch_size, max_size = config.max_batch_size, config.max_window_size
-    # With two batches, one keeps the nodes busy while the other waits for workers or the log.
-    interactive_window = Window(normal_size=2 * batch_size, max_size=max_size, max_queueing_ms=40)
+    # One batch keeps the nodes busy while the others wait for workers, a timeout or the log.
+    interactive_window = Window(normal_size=3 * batch_size, max_size=max_size, max_queueing_ms=40)
     bulk_window = Window(normal_size=batch_size, max_size=max_size, max_queueing_ms=5)
     return (
         _Lane(window=interactive_window, max_queue_length=1024, max_queue_time_ms=1_500),
