@@ -1,0 +1,70 @@
+# Scaling over machines
+
+## Problem
+
+The goal was 300,000 answers a minute on 32 machines with 10,000 nodes, at 80% of linear. Two limits
+were expected: every node connects to every gateway, and every replica replays every request. The
+goal is missed. The figures are in [the manual](../docs/performance-distributed.md).
+
+## Following the bottleneck
+
+**Closed connections.** At cd0bc70 a short stall, as when the dishonest nodes turn, made clients
+hedge. The losing attempt's connection was closed, and new TLS handshakes caused the next stall.
+Since 2c52a6b that attempt may finish and keep its connection.
+
+| Machines, rate | Before: certified, p50, p99 | After |
+| --- | --- | --- |
+| 16, 60,000/min | 100%, 533 ms, 2,075 ms | 100%, 272 ms, 641 ms |
+| 32, 100,000/min | 91%, 2,490 ms, ∞ | 100%, 353 ms, 1,233 ms |
+
+This overstates the change: the earlier runs timed 10 s around the turn, and the later ones 300 s.
+The later runs' worst seconds had a p99 of 1,388 and 2,743 ms.
+
+**The gateway's event loop.** At 32 machines and 100,000/min, each of 12 gateways serves only 139
+requests and 4 batches a second, yet its loop uses 0.65 to 0.90 cores. On 8 machines a gateway served
+333 requests a second with 0.68. In one profile, 25% of the samples were in following the beacon and
+applying rounds, 11% in RocksDB calls, and 25% in the event loop and system calls. No other function stood out.
+Offered 240,000/min for 10 s at cd0bc70, the network certified 180,000/min with a p50 of 8 s.
+
+Eight gateways with larger batches cut CPU per answer from 33 to 23 ms, but at 110,000/min the check
+stage doubled to 232 ms and p99 rose to 1.8 s. The four gateway machines dropped were among the slowest.
+
+Not built: moving the ledger and HTTPS out of the gateway's loop, and sharding request keys over
+several logs so that a gateway follows only a part.
+
+## Alternatives
+
+Each pair ran alternately on the same 8 machines at 2c52a6b, with 2,560 nodes at 40,000/min. Only
+15 s were timed, including the dishonest nodes' turn, so tails are worse than over 5 minutes.
+
+### Replay: signers' verdicts, or own verification
+
+`experiments/scale_out/verifying_gateway.py` checks every entry's signatures, as a signer does.
+Values are for three pairs, the last on other machines.
+
+| Gateway | p50 ms | p99 ms | Its verifiers' CPU ms per answer |
+| --- | --- | --- | --- |
+| Applies the signers' verdicts | 248, 227, 312 | 986, 1,052, 1,448 | 1.29, 1.35, 1.36 |
+| Verifies every entry | 257, 255, 356 | 1,440, 1,445, 1,832 | 2.49, 2.44, 2.46 |
+
+All were fully certified. Verification costs 0.4 ms per answer for *each* gateway, and proves
+nothing more, because one of three agreeing signers is honest. The product applies verdicts.
+
+### Connections: one relay process, or three
+
+Only two pairs ran, on different machines.
+
+| `relay_count` | Time until all nodes serve | Certified | p50 ms | Relays' CPU ms per answer |
+| --- | --- | --- | --- | --- |
+| 3 | 13.8 s, 18.1 s | 100%, 81% | 332, 1,413 | 1.80, 2.47 |
+| 1 | 23.9 s, 26.1 s | 97%, 87% | 506, 1,544 | 1.34, 1.55 |
+
+A further run with 3 relays certified 97%, so the certified shares show no difference. One relay
+uses less CPU, but three admit the pool 8 to 10 s sooner, which also matters after a gateway's
+restart. The default stays 3.
+
+## Deployment
+
+Following the operator's guide on separate machines found two faults, both fixed in the guide. A
+power cut two minutes after installation left `config.toml` and `gateway.secret` empty, because
+nothing had synced them. And a Python below root's home directory is unreadable for the service's user.
