@@ -1,8 +1,11 @@
+import gc
+
 import pytest
 
 from tests.support.network import TENANT_ID
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.effects import AppendEntry, BatchReport, RunJob, SendTask
+from venire.gateway.scheduling.inquiry import TASK_TTL_MS, Inquiry
 from venire.protocol.entries import Commit, Settle
 from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES
@@ -25,6 +28,23 @@ def test_burst_shares_batches_of_bounded_size(create_network):
     network.assert_certified(network.infer_many([str(index) for index in range(100)]))
     sizes = [report.request_count for report in network.list_effects(BatchReport)]
     assert (sum(sizes), max(sizes)) == (100, 16)
+
+
+def test_settled_batch_is_freed_without_the_garbage_collector(create_network):
+    def count_inquiries():
+        return sum(Inquiry in type(item).__mro__ for item in gc.get_objects())
+
+    network = create_network()
+    gc.disable()
+    try:
+        initial_count = count_inquiries()
+        network.assert_certified(network.infer_many(["text"]))
+        assert count_inquiries() > initial_count
+        network.run_for(2 * TASK_TTL_MS)
+        network.effects.clear()
+        assert count_inquiries() == initial_count
+    finally:
+        gc.enable()
 
 
 def test_longest_texts_fit_the_frame_limit_of_nodes(create_network):

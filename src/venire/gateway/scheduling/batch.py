@@ -103,7 +103,11 @@ class Batch:
             check.ask_checkers()
         return not any(check.is_exhausted and not check.aggregate for check in self._attempt.checks)
 
-    def abandon(self) -> None:
+    def close(self) -> None:
+        self._abandon_attempt()
+        self._pipeline.close()
+
+    def _abandon_attempt(self) -> None:
         self._pipeline.is_running = False
         if self._attempt is not None:
             for check in self._attempt.checks:
@@ -194,7 +198,7 @@ class Batch:
 
     def _execute_again(self) -> None:
         if self._attempt is None or self._attempt.settle_time_ms is None:
-            self.abandon()
+            self._abandon_attempt()
             self._pipeline.resume()
 
     def _commit(self) -> None:

@@ -118,6 +118,12 @@ class Pipeline:
         for stage in list(self.stages):
             self.advance_stage(stage)
 
+    def close(self) -> None:
+        """Stop permanently, and break the reference cycles that would retain the activations."""
+        self.is_running = False
+        self.stages.clear()
+        self._handle_completion = lambda: None
+
     def advance_stage(self, stage: Stage) -> None:
         if not self.is_running or stage not in self.stages:
             return

@@ -279,7 +279,7 @@ class Scheduler:
             vote_time_ms=batch.measure_vote_time_ms(),
             round_trip_ms=self._context.round_trip_ms,
         )
-        batch.abandon()
+        batch.close()
         lane.batches.remove(batch)
         for request in batch.requests:
             if request.is_active:
