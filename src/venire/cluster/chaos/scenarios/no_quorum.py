@@ -3,6 +3,7 @@
 import time
 from typing import Final
 
+from venire.cluster.bench.faults import FaultConfig
 from venire.cluster.chaos.trial import Trial
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
@@ -18,6 +19,10 @@ def run_scenario(trial: Trial) -> None:
         with inject_fault(*trial.sample_nodes(_ABSENT_SHARE)):
             trial.observe_window("refusal", f"{_ABSENT_SHARE:.0%} of nodes {label}", 6)
             time.sleep(DEFAULT_DEADLINE_MS / 1000 + 1)
-        time.sleep(_RETURN_TIMEOUT_S)
-        trial.observe_service(f"{_RETURN_TIMEOUT_S:.0f} s after their return", 4)
+        # The fault mix is off, so the recovery gets its share of churn and pauses here.
+        trial.cluster.remove(trial.sample_nodes(1)[0])
+        trial.cluster.add_nodes(1)
+        with trial.injector.pause_processes(*trial.sample_nodes(FaultConfig.paused_share)):
+            time.sleep(_RETURN_TIMEOUT_S)
+            trial.observe_service(f"{_RETURN_TIMEOUT_S:.0f} s after their return", 4)
     trial.wait_for_recovery()
