@@ -36,6 +36,13 @@ Wrong guess: that the engine had slowed down under contention. It took 16 µs al
 | The same at 75,000 | 94 and 99% certified | 100%, p99 705 ms | |
 | A fast estimate of mass absence that widens first asks (`withhold` turning at 90,000) | 87% certified over 30 s | 80% over 20 s | No |
 | With that, a window of at least four batches instead of two | 80% | 77%, p50 1.8 times as long | No |
+| 32 client connections accepted per loop iteration, not one (p99 of the first two seconds; rates 90,000 and 72,000) | 1.8 to 2.7 s | 251 to 264 ms | Yes |
+| A window of at least three batches (`withhold`; rates 72,000 and 66,000, so not a clean comparison) | 98.6% over 22 s | 100% over 5 minutes | Yes |
+
+libuv accepts one connection per loop iteration (5 of 100 after 5 iterations in a direct test). Any rise
+in latency makes clients open more connections, which then waited seconds in the listen backlog. A
+5-minute run at 60,000 collapsed for 15 s and certified 98.5%, most likely for this reason. Both
+rejected rows above were measured with this defect present, and deserve another trial.
 
 The scheduling group mattered most for latency. The launcher had given each operator process its own
 session, and Linux gives each session an equal share. All 4,000 nodes together had the weight of one
