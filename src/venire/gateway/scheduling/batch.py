@@ -175,7 +175,8 @@ class Batch:
     def handle_settlement(self, evidence: Evidence, position: int) -> None:
         attempt = self._attempt
         assert attempt is not None and attempt.settle_time_ms is not None
-        inquiries = [*self._pipeline.stages, *attempt.checks, *self._abandoned_checks]
+        stages = self._pipeline.stages + self._pipeline.discarded_stages
+        inquiries = [*stages, *attempt.checks, *self._abandoned_checks]
         self._sanctions.audit_inquiries(inquiries, evidence, position)
         times_ms = (
             sum(request.arrival_time_ms for request in self.requests) / len(self.requests),

@@ -105,6 +105,8 @@ class Pipeline:
         self._label_count = label_count
         self._handle_completion = handle_completion
         self.stages = [Stage(context, first_task, input_root, self)]
+        # Their claims can still prove a forgery, if the pipeline returns to the same input root.
+        self.discarded_stages: list[Stage] = []
         # While this is False the stages keep their roots, whatever arrives.
         self.is_running = False
 
@@ -122,6 +124,7 @@ class Pipeline:
         """Stop permanently, and break the reference cycles that would retain the activations."""
         self.is_running = False
         self.stages.clear()
+        self.discarded_stages.clear()
         self._handle_completion = lambda: None
 
     def advance_stage(self, stage: Stage) -> None:
@@ -131,6 +134,7 @@ class Pipeline:
         output_root = stage.choose_output_root()
         if output_root != stage.output_root:
             stage.output_root = output_root
+            self.discarded_stages += self.stages[next_index:]
             del self.stages[next_index:]
             if output_root is not None and next_index < SEGMENT_COUNT:
                 task = replace(
