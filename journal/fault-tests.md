@@ -45,6 +45,22 @@ the cache.
   the first `single-failure` run also failed, at a load average above 200. No limit was changed.
 - Three 4 s outages in the soak were 3.2 to 4.0 s `fdatasync` stalls of the one shared disk.
 
+## The repeated check
+
+All 11 scenarios ran twice more, on 8-core virtual machines: at c40ca47 and at 38aa0e1. None of the
+22 histories has a violation, and no run was discarded. `mass-failure` resumed after 0.77 s (150
+nodes) and 0.85 s (200), against 0.33 s on 32 cores. In `full-disks`, 3 of 507 timed requests were
+not certified, all outside the service windows.
+
+- **Review of the `no-quorum` change (d2f3ed9).** Its assertions and limits were unchanged, and the
+  dishonest nodes still turned. The old test was wrong, since a resumed node may certify. But the
+  service windows lost the mix's pauses and churn, so their workload was easier. Each recovery now
+  has 5% of the nodes paused, one leave and one join.
+- **A removed node.** Its test paused the node, so it showed only that the roster omits the key. In
+  the new one, two nodes certify an answer alone, are revoked, and keep reconnecting. The next
+  request is refused.
+- The list of promises omitted most of those that a history cannot show. It now names their tests.
+
 ## Measured and left
 
 - Catch-up from an old or empty disk is linear in the history. Late in the soak, with about 75,000
