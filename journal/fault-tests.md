@@ -47,15 +47,24 @@ the cache.
 
 ## The repeated check
 
-All 11 scenarios ran twice more, on 8-core virtual machines: at c40ca47 and at 38aa0e1. None of the
-22 histories has a violation, and no run was discarded. `mass-failure` resumed after 0.77 s (150
-nodes) and 0.85 s (200), against 0.33 s on 32 cores. In `full-disks`, 3 of 507 timed requests were
-not certified, all outside the service windows.
+All 11 scenarios ran on 8-core virtual machines at c40ca47, 38aa0e1 and 089529d. None of the
+33 histories has a violation, and no run was discarded. `mass-failure` resumed after 0.77 s (150
+nodes), 0.85 s and 0.67 s (200), against 0.33 s on 32 cores. The longest `single-failure` delays were
+0.75, 0.87 and 0.94 s. The manual has the second pass, in whose `full-disks` run 3 of 507 timed
+requests were not certified, all outside the service windows.
 
 - **Review of the `no-quorum` change (d2f3ed9).** Its assertions and limits were unchanged, and the
   dishonest nodes still turned. The old test was wrong, since a resumed node may certify. But the
   service windows lost the mix's pauses and churn, so their workload was easier. Each recovery now
   has 5% of the nodes paused, one leave and one join.
+- **The gateway's unexplained growth.** The first guess, closed TLS connections, was wrong: 300 of
+  them left no garbage. A batch, its pipeline and its stages formed reference cycles, which kept the
+  activations until a collection. In two simultaneous soaks, the gateway's main process peaked in
+  the first 23 minutes at 233 MiB with the cycles and at 182 MiB without. Without them it stays
+  about 30 MiB above a signer's, and its peaks before each memtable flush were 146, 158, 177 and 182.
+- **A 21-minute soak** had one violation: etcd's disk grew by 64,015,636 bytes in the last third.
+  The directory held two 64 MB WAL segments and a preallocated spare, the bound that `max-wals=2`
+  sets. The growth check cannot tell that step from a leak. It was not changed.
 - **A removed node.** Its test paused the node, so it showed only that the roster omits the key. In
   the new one, two nodes certify an answer alone, are revoked, and keep reconnecting. The next
   request is refused.
