@@ -65,6 +65,12 @@ requests were not certified, all outside the service windows.
 - **A 21-minute soak** had one violation: etcd's disk grew by 64,015,636 bytes in the last third.
   The directory held two 64 MB WAL segments and a preallocated spare, the bound that `max-wals=2`
   sets. The growth check cannot tell that step from a leak. It was not changed.
+- **Both 30-minute soaks failed `recovery`,** with and without the cycles, at the same fault of seed
+  0 (1,583 s and 1,675 s): signer-4 was not ready 90 s after a start from an empty disk. The previous
+  such fault and its recovery took about 80 s, so linear catch-up is the likely cause; the signer's
+  log was not read, and the histories were not checked. This is not fixed. Sampled every 20 s, the
+  gateway's peaks per 10 minutes were 352, 378 and 403 MiB with the cycles, and 299, 331 and 336
+  without.
 - **A removed node.** Its test paused the node, so it showed only that the roster omits the key. In
   the new one, two nodes certify an answer alone, are revoked, and keep reconnecting. The next
   request is refused.
@@ -73,7 +79,7 @@ requests were not certified, all outside the service windows.
 ## Measured and left
 
 - Catch-up from an old or empty disk is linear in the history. Late in the soak, with about 75,000
-  rounds and one verifier process, recovery took up to 87 s. A longer soak would pass the 90 s limit.
+  rounds and one verifier process, recovery took up to 87 s.
 - At peak, read barriers cut 50 to 80 rounds a second, against 15 to 30 for commits and settlements.
   That run shared its machine and was over capacity: p50 was 3.4 s.
 - A gateway that receives nothing from its nodes delays requests by 3.2 s, its stall timeout.
