@@ -88,8 +88,8 @@ class Experiment:
             self.samples["absence scan: scheduler, ms"].append(max(calls_ms["handle_timer"]))
             for batch_index in range(4):
                 reply = self._run_batch()
-                novelty = "batch" if batch_index else "epoch" if epoch_index else "verifier"
-                with self._measure_time(f"verify: new {novelty}, ms"):
+                cache_miss = "batch" if batch_index else "epoch" if epoch_index else "verifier"
+                with self._measure_time(f"verify: new {cache_miss}, ms"):
                     verifier.verify_reply(reply)
 
     def measure_sizes(self):

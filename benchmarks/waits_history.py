@@ -22,7 +22,7 @@ from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.answers import AnswerReader
-from venire.gateway.vault import Vault
+from venire.gateway.keyring import Keyring
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.config import LogMemberConfig
@@ -50,7 +50,7 @@ class ClusterKeys(NetworkKeys):
         self.network_id = self.genesis.compute_network_id()
         self.model_id = self.genesis.policy.models[0].compute_model_id()
         self.operator_secret = operator.read_keys().operator_secret
-        self.vault_secret = operator.gateway_secret_path.read_bytes()
+        self.gateway_secret = operator.gateway_secret_path.read_bytes()
         signers = [
             load_signer_keys(cluster.layout.get_signer_keys_path(spec.name))
             for spec in self.genesis.policy.signers
@@ -72,8 +72,8 @@ class History(SignedLog):
         self.ledger = Ledger(self.keys.genesis, store)
         self._tenant_id = parse_tenant_id(cluster.api_key)
         self._texts = generate_texts()
-        self._vault = Vault(self.keys.vault_secret)
-        self._reader = AnswerReader(self.ledger, self._vault)
+        self._keyring = Keyring(self.keys.gateway_secret)
+        self._reader = AnswerReader(self.ledger, self._keyring)
 
     def append_entry(self, entry, payload=b""):
         self.apply_entry(entry, payload)
@@ -100,7 +100,7 @@ class History(SignedLog):
             self,
             output_root=tree.root,
             live_ranks=[rank for rank in range(256) if random.random() > ABSENT_SHARE],
-            payloads=[self._vault.encrypt_items(items) for items in (texts, [outputs, *salts])],
+            payloads=[self._keyring.encrypt_items(items) for items in (texts, [outputs, *salts])],
             request_keys=keys,
             input_commitments=commitments,
         )

@@ -3,7 +3,7 @@
 python -m experiments.capture [--nodes 4000] [--commits 20000]
 
 A hostile gateway commits to a wrong last segment again and again, and settles whenever its
-accomplices hold 6 of the first 9 ranks or a production quorum. It runs against the shipped
+colluders hold 6 of the first 9 ranks or a production quorum. It runs against the shipped
 signers, and then against signers patched to accept 6 of 9.
 """
 

@@ -208,8 +208,8 @@ def main(node_count, draw_count, budget):
 
     with create_cluster(node_count, dishonest_share=0.2, strategy="forge") as cluster:
         cluster.start_all_except(HOSTILE_GATEWAY_NAME, *CORRUPT_SIGNERS)
-        for name, behaviour in CORRUPT_SIGNERS.items():
-            cluster.start_altered(name, "experiments.hostile.signer", behaviour)
+        for name, behavior in CORRUPT_SIGNERS.items():
+            cluster.start_altered(name, "experiments.hostile.signer", behavior)
         run_hostile_gateway(cluster, run_phases)
 
 

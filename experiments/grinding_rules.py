@@ -30,10 +30,10 @@ async def try_rebinding(gateway):
     ):
         other = await gateway.bind_request(gateway.create_request("victim", **fields))
         settle, payload = await gateway.build_settlement(*await draw_committees(gateway, other))
-        relabelled = replace(
+        relabeled = replace(
             settle, request_keys=(victim.key,), input_commitments=(victim.input_commitment,)
         )
-        await gateway.append_entry(relabelled, payload)
+        await gateway.append_entry(relabeled, payload)
         yield f"relabel the evidence of another {name}", is_certified(gateway, victim)
         assert (await gateway.append_entry(settle, payload)).is_valid
         yield f"settle another {name} under a bound ID", is_certified(gateway, victim)
@@ -117,10 +117,10 @@ async def try_evictions(gateway, unlisted_model_id):
             input_root=attempt.roots[attempt.values.index(fields["inputs"])],
             output_root=vote.output_root,
         )
-        relabelled = replace(
+        relabeled = replace(
             settled.entry.evidence.get_execution(FORGED_SEGMENT), output_root=vote.output_root
         )
-        for execution in (signed, relabelled, replace(relabelled, output_root=bytes(32))):
+        for execution in (signed, relabeled, replace(relabeled, output_root=bytes(32))):
             await gateway.append_entry(
                 entries.Evict(
                     public_key=key,

@@ -19,7 +19,7 @@ from venire.model.weights import DEFAULT_MODEL_PATH, load_model
 from venire.review.document import read_document
 from venire.review.structure import is_heading
 
-# Labelled clauses are about 11% of the text of CUAD's contracts.
+# Labeled clauses are about 11% of the text of CUAD's contracts.
 NEGATIVES_PER_POSITIVE = 8
 
 
@@ -28,19 +28,19 @@ def normalize_text(text):
 
 
 def collect_negatives(contract_paths, examples):
-    labelled_texts = [normalize_text(example.text) for example in examples]
+    labeled_texts = [normalize_text(example.text) for example in examples]
     negatives = []
     for path in contract_paths:
         clauses = read_document(path).clauses
         content = "".join(map(normalize_text, clauses))
-        is_labelled = np.zeros(len(content), bool)
-        for text in labelled_texts:
+        is_labeled = np.zeros(len(content), bool)
+        for text in labeled_texts:
             if (start := content.find(text)) >= 0:
-                is_labelled[start : start + len(text)] = True
+                is_labeled[start : start + len(text)] = True
         start = 0
         for clause in clauses:
             end = start + len(normalize_text(clause))
-            if not is_labelled[start:end].any() and not is_heading(clause):
+            if not is_labeled[start:end].any() and not is_heading(clause):
                 negatives.append(clause)
             start = end
     return negatives
@@ -84,7 +84,7 @@ def main():
         f"{len(positives)} positives, {is_correct.mean():.1%} correct; {len(negatives)} negatives"
     )
 
-    print("| Score | AUROC | Negatives labelled at 60 / 70 / 80% of positives correctly labelled |")
+    print("| Score | AUROC | Negatives labeled at 60 / 70 / 80% of positives correctly labeled |")
     for name, scores in positive_scores.items():
         area = (scores[:, None] > negative_scores[name]).mean()
         descending = np.sort(scores[is_correct])[::-1]
@@ -94,7 +94,7 @@ def main():
         ]
         print(f"| {name} | {area:.3f} | {' / '.join(f'{rate:.1%}' for rate in rates)} |")
 
-    print("| Threshold | Correct | Wrong | Negatives labelled | Precision | F1 |")
+    print("| Threshold | Correct | Wrong | Negatives labeled | Precision | F1 |")
     for threshold in (0, 0.5, 0.8, 0.9, 0.95, 0.98, 0.99, 0.995, 0.999):
         is_kept = positive_scores["probability"] >= threshold
         recall, error_rate = (is_kept & is_correct).mean(), (is_kept & ~is_correct).mean()

@@ -44,7 +44,7 @@ its segment.
 ## What aggregation costs
 
 - **One bad vote spoils the sum**, and finding it takes as long as checking three batches. The
-  offence has no transferable proof either. The gateway therefore authenticates connections, bisects
+  offense has no transferable proof either. The gateway therefore authenticates connections, bisects
   a spoiled sum, and bans the offenders through the log for a day.
 - **Rogue keys.** A key chosen as a difference of keys forges an aggregate; a test does so. Joining
   requires a proof of possession in its own domain.
@@ -66,4 +66,4 @@ The sources are listed in [quorum.md](quorum.md#sources).
 | drand [1] | Threshold BLS, with schemes in G2 and in G1; it does not aggregate independent keys | One signature would be smaller still, but needs a key generation per committee, and hides who was skipped. We use it for the beacon alone. |
 | Ethereum [3] | BLS aggregates with bitmaps and proofs of possession; 48-byte keys and 96-byte signatures; about 16 aggregators per committee | The same construction with the groups exchanged. Its gossip verifies each attestation before forwarding; our votes make one authenticated hop, so we can verify the sum first. |
 | Algorand [2] | One-time Ed25519 keys, deleted after use. Outsiders get state proofs, which reveal a pseudorandom sample of signatures. | Forward-secure, which ours is not. Sampling pays with thousands of signers, not with 40. |
-| Polkadot approvals [4] | Individual signatures, gossiped; one signature may approve several candidates | We amortise the same way, with one vote on the Merkle root of up to 256 requests. It needs no portable certificate. |
+| Polkadot approvals [4] | Individual signatures, gossiped; one signature may approve several candidates | We amortize the same way, with one vote on the Merkle root of up to 256 requests. It needs no portable certificate. |

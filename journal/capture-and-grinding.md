@@ -7,7 +7,7 @@ experiment therefore also runs against a naive design that it must break.
 
 All ran on one machine with real node processes, three gateways, five signers, TLS and the embedded
 log. The hostile gateway (`experiments/hostile/`) holds no node's or signer's key, so every vote and
-share came from another process. It executes five segments honestly and has an accomplice forge the
+share came from another process. It executes five segments honestly and has a colluder forge the
 last.
 
 ## Capture
@@ -63,8 +63,8 @@ controls succeeded: settling the bound text, and evicting a real forger.
 | Another text or tenant under a bound ID | Settle it with full quorums; relabel that evidence with the victim's key |
 | An unlisted model | Make all nodes load it and vote on it; bind the ID to either model |
 | A second outcome | Repeat the settlement; accept, commit and settle the ID again |
-| No quorum | One signer short; all 40 accomplices; an earlier round's randomness; settle after 30 s |
-| Evict an honest node | Its right vote, or its vote on another input, segment or model, as signed and relabelled |
+| No quorum | One signer short; all 40 colluders; an earlier round's randomness; settle after 30 s |
+| Evict an honest node | Its right vote, or its vote on another input, segment or model, as signed and relabeled |
 
 ## Churn
 
@@ -89,4 +89,4 @@ makes conflicts rarer but does not remove them.
   both periodic, with a fixed phase. Arrivals are now random.
 - The first grinding run hung with no forger left in the roster. The likely cause is that the hostile
   gateway stalled while computing, so honest gateways took its pending requests over and evicted the
-  nodes that forged them. It now encrypts its payloads with its own secret, and keeps its accomplices.
+  nodes that forged them. It now encrypts its payloads with its own secret, and keeps its colluders.

@@ -7,7 +7,7 @@ only the summaries and function names.
 
 The detector reported 44 pairs, nearly all of them imports, field lists and option declarations.
 Reading found the real copies, which had different spellings. Vulture found no dead code: its
-reports were callbacks, serialised fields, and two names that only tests and benchmarks use.
+reports were callbacks, serialized fields, and two names that only tests and benchmarks use.
 
 ## Changed
 
@@ -23,6 +23,7 @@ reports were callbacks, serialised fields, and two names that only tests and ben
 | Path types and shared options were declared again in each command | `cli/_types.py`, `cli/_cluster_options.py` |
 | `Node` also downloaded models | `node/downloads.py` |
 | Four `wait_until` functions and several command runners in tests | `tests/support/` |
+| `Vault`, `Inquiry`, `Standing` and `NodeCensus` were metaphors, and spelling was mixed | `Keyring`, `TaskFanout`, `MembershipUpdate`, `NodeActivity`; American spelling |
 | The manual said that any other planned size resets the peak | Only a lower one does |
 
 | Mistake | Before |
@@ -56,7 +57,5 @@ the quota.
 - The launcher writes `cluster.json` itself, with absolute paths, and `deploy` writes relative ones.
 - `gateway/api/tenants.py` is a file format that the CLI and the launcher also use.
 - `Replica` holds both following and catch-up, and `LocalCluster` both creation and lifecycle.
-- `Vault`, `Inquiry`, `Standing` and `NodeCensus` are metaphors. The last two are part of a wire
-  format and of a file name. Identifiers mix British and American spelling.
 - `model/datasets.py` chooses a CSV delimiter from the header, which the manual promises.
 - `venire infer` prints nothing while it retries an unreachable network, by default for 20 s.

@@ -39,7 +39,7 @@ thing in that version.
 | Prefetch to L1 | 22.3 | 20.8 | 37.8 | 22.4 |
 | Prefetch 16 KiB ahead | 22.3 | 20.9 | 38.1 | 22.5 |
 | No huge pages | 22.5 | 20.9 | 39.2 | 22.6 |
-| Vector float division in the normalisation | 21.7 | 20.2 | 36.8 | 21.7 |
+| Vector float division in the normalization | 21.7 | 20.2 | 36.8 | 21.7 |
 | Probe: half of the weight broadcasts (wrong output) | 18.1 | 16.7 | 35.4 | 19.0 |
 | Probe: no layers, only the call | 1.5 | 0.3 | 14.5 | 2.0 |
 
@@ -61,7 +61,7 @@ and is multiplied by the tokens and by the tokens with adjacent lanes swapped.
 | 128-bit broadcasts | 19.7 | 18.7 | 41.4 | 22.0 |
 
 The dot product instructions alone took 13.6 µs in that run, so the kernel is at 74% of the roofline.
-The rest is normalisation, shifts and saturation. Of a cold single request, about 14 µs is the
+The rest is normalization, shifts and saturation. Of a cold single request, about 14 µs is the
 interpreter and call path missing the cache, with no layer run. Hashing and pooling add 4 µs to
 segment 0 for a typical clause (about 20 µs cold), and 0.6 ms for 64 KiB.
 
@@ -84,6 +84,6 @@ parent's heap before the fork gave 748 KiB, so about half is fragmentation.
 - The prototype selected its ARM back end from the `+dotprod` flag. LLVM does not report that flag
   for a Linux host, so ARM machines would have run the generic code. The engine now compiles a small
   dot product for the target and looks for `sdot`.
-- The 256-bit VNNI back end first measured slower than AVX2 (87 against 67). That was an artefact of
+- The 256-bit VNNI back end first measured slower than AVX2 (87 against 67). That was an artifact of
   compiling it for an AVX-512 target, where LLVM splits and rejoins registers in the inner loop.
   Compiled for its own targets it takes 38 to 60, AVX2 72 to 149 and the generic back end 166 to 250.

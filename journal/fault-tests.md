@@ -8,7 +8,7 @@ RocksDB. The promises needed a check that trusts nothing inside the network.
 ## Decisions
 
 - **No general linearizability checker.** An ID moves only from unknown to pending to an outcome, so
-  comparing each call with the first acknowledgement and the first outcome is exact and linear. Each
+  comparing each call with the first acknowledgment and the first outcome is exact and linear. Each
   ID belongs to one load process, so one monotonic clock orders its calls.
 - **Verify after the load.** The recorder stores each distinct body once, in 2-second chunks, so one
   checker process sees a whole batch. At 4,000 nodes, 500,062 calls took 335 MB. The final reads took

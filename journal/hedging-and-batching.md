@@ -60,7 +60,7 @@ After this series, `21a5057` dropped spares on saturated nodes and kept two batc
 
 ## Second series, `6044dc9`: 12,000/min
 
-The scheduler now penalised late votes, and `delay` was adapted to that rule. The first trial of
+The scheduler now penalized late votes, and `delay` was adapted to that rule. The first trial of
 each run, `delay` at 8,000/min, had a p99 of 307 to 513 ms with 52 to 59 asked.
 
 | withhold, all certified | p50 ms | p99 ms | Asked | CPU |
@@ -85,7 +85,7 @@ each run, `delay` at 8,000/min, had a p99 of 307 to 513 ms with 52 to 59 asked.
 
 The `delay` table cannot rank the settings, because the state degraded from trial to trial. It
 exposed a defect: up to 230 nodes were asked per segment, where `eb9a60b` asked about 50 in threefold
-overload. The inferred cause is a feedback loop: honest nodes on a busy machine are penalised and
-skipped, skips enlarge the quorum, and that adds load. The scheduler has since stopped penalising
+overload. The inferred cause is a feedback loop: honest nodes on a busy machine are penalized and
+skipped, skips enlarge the quorum, and that adds load. The scheduler has since stopped penalizing
 lateness in saturation, and bounds the share of ranks that it avoids. These trials were not repeated
 after that change.

@@ -31,10 +31,10 @@ and curly quotation marks are now replaced by ASCII. The training set contains n
 ## Trainer
 
 Every layer accumulator is below 2^24, so a float32 forward pass equals the integer model exactly and
-there is no quantisation gap. The backward pass is a few dozen lines of NumPy, checked against finite
+there is no quantization gap. The backward pass is a few dozen lines of NumPy, checked against finite
 differences, which spares users a deep learning framework.
 
-Embeddings and head alone train in seconds, so the loss and optimiser were tuned without the layers:
+Embeddings and head alone train in seconds, so the loss and optimizer were tuned without the layers:
 
 | Change | Accuracy |
 | --- | --- |
@@ -54,7 +54,7 @@ On two of the folds, where embeddings and head alone score 88.1:
 
 | Variant | Accuracy |
 | --- | --- |
-| Normalisation epsilon 1, head deviation 32, layer rate 0.003 / 0.03 | 86.7 / 85.7 |
+| Normalization epsilon 1, head deviation 32, layer rate 0.003 / 0.03 | 86.7 / 85.7 |
 | epsilon 1, smaller initial layer weights | diverged to NaN |
 | epsilon 1024, rate 0.003 | 87.0 |
 | epsilon 1024, head deviation 12 | 85.3 |

@@ -1,6 +1,6 @@
 # Contract review
 
-Data: CUAD (The Atticus Project, CC BY 4.0): its labelled clauses, and three whole contracts of 11,
+Data: CUAD (The Atticus Project, CC BY 4.0): its labeled clauses, and three whole contracts of 11,
 37 and 292 KB.
 
 ## When to say "no category"
@@ -9,8 +9,8 @@ The model has no class for other text, which is about 89% of a contract. Without
 labels in a report are wrong.
 
 `experiments/review_no_category.py` takes the validation clauses as positives, and the contracts'
-clauses that overlap no training clause as negatives. Three caveats: the labelled data omits clauses
-with several labels, so some negatives do belong to a category; the three contracts' labelled clauses
+clauses that overlap no training clause as negatives. Three caveats: the labeled data omits clauses
+with several labels, so some negatives do belong to a category; the three contracts' labeled clauses
 are in the training set; and one contract supplies most negatives. Two small models stand for a
 user's own: 500 examples of 5 labels, and 200 examples of 2. The shipped model is that of `60a19f1`.
 
@@ -27,7 +27,7 @@ labels together. The standard score needs no logit scale, but is constant with t
 largest logit is up to 0.016 better on three models, but cross-entropy does not constrain the logits'
 offset, so nothing makes one threshold valid for every model.
 
-| Threshold | Shipped: recall / negatives labelled / F1 | 5 labels | 2 labels |
+| Threshold | Shipped: recall / negatives labeled / F1 | 5 labels | 2 labels |
 | --- | --- | --- | --- |
 | 0.5 | 88% / 39% / 0.34 | 91% / 67% / 0.25 | 99% / 100% / 0.20 |
 | 0.9 | 77% / 14% / 0.53 | 82% / 11% / 0.61 | 91% / 24% / 0.47 |
@@ -68,7 +68,7 @@ any layout. Clauses are therefore sentences, and paragraph ends matter only for 
 
 The first version classified whole paragraphs as headings. It lost a heading whenever the line
 before it was full, which hides a paragraph end in a PDF or at a page break. The second classifies
-the words since the last boundary, and recognises a subsection number after punctuation anywhere.
+the words since the last boundary, and recognizes a subsection number after punctuation anywhere.
 
 | Clauses that differ from the original text file's, of about 1,440 | First | Second |
 | --- | --- | --- |

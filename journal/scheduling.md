@@ -31,7 +31,7 @@ Wrong guess: that the engine had slowed down under contention. It took 16 µs al
 | No such penalty while saturated, and at most a fifth of ranks avoided for slowness | | 46 to 55 asked on a saturated Zen 5 | Yes |
 | No spares while saturated (Zen 3 goodput, in thousands a minute) | 31, 31, 32 | 42, 49, 33 | Yes |
 | 24 batches a second instead of 45 (Zen 3 at 12,000 a minute, p99) | 1020, 1065, 726 ms | 462, 453, 351 ms | 27 |
-| Distance from TCP's round trip, not from vote time (500 clauses on 3 cores; "after" is the misjudgement switched off) | 11.2, 15.8 s | 7.1, 4.7 s | Yes |
+| Distance from TCP's round trip, not from vote time (500 clauses on 3 cores; "after" is the misjudgment switched off) | 11.2, 15.8 s | 7.1, 4.7 s | Yes |
 | One scheduling group for a local cluster, nodes at niceness 3 (`delay`, p99 at 30,000) | 529 and 573 ms | 262 ms | Yes |
 | The same at 75,000 | 94 and 99% certified | 100%, p99 705 ms | |
 | A fast estimate of mass absence that widens first asks (`withhold` turning at 90,000) | 87% certified over 30 s | 80% over 20 s | No |

@@ -14,7 +14,7 @@ such as a crash between a write and its fsync.
 2. **Replace the event loop.** Chosen. `run_gateway`, `run_signer` and `Node` run unchanged on a loop
    in virtual time. A context variable assigns each callback to a process, so a pause holds its
    callbacks, and a crash disables its I/O in the middle of one. Production code had to stop iterating
-   over sets for its dialers, sessions, waiters and standings. A seed costs about 2.5 s.
+   over sets for its dialers, sessions, waiters and membership updates. A seed costs about 2.5 s.
 
 The fake curve replaces the two libraries rather than `protocol/bls.py`, so that module's own logic
 still runs. Each seed enables a random subset of the 15 faults.

@@ -17,7 +17,7 @@ trials, on a machine without VNNI. The designs ran alternately.
   Options: `--set scheduling.max_batch_size=1 --set scheduling.min_spare_count=108
   --set verifier_count=8 --duration 7`.
 
-Three choices favour the textbook design: it keeps the hedged workers, votes beyond the quorum are
+Three choices favor the textbook design: it keeps the hedged workers, votes beyond the quorum are
 not verified, and signers and clients still verify aggregates.
 
 ## Textbook against product

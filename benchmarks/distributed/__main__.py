@@ -58,7 +58,7 @@ class MachineRun:
         self._machine = machines[index]
         self._directory = directory
         self._load_count = len(list_hosts(machines, "load"))
-        # The first load generator's directory also collects every machine's census and usage.
+        # The first load generator's directory collects every machine's node activity and usage.
         self._host_directory = self._get_load_directory(0)
 
     def start_processes(self, **node_options: Any) -> None:

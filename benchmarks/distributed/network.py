@@ -69,7 +69,7 @@ class DistributedProvisioner(Provisioner):
             api_key=self._api_key_path.read_text(),
             ca_path=self._layout.operator_directory / "ca.pem",
             operator_directory=self._layout.operator_directory,
-            is_dormant=True,
+            starts_honest=True,
         )
         shutil.copytree(self._layout.directory, cluster.directory, dirs_exist_ok=True)
         for name in machine.process_names:

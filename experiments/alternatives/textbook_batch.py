@@ -132,7 +132,7 @@ class TextbookBatch(Batch):
 
     def _commit_segment(self):
         attempt, index = self._attempt, len(self._attempt.checks)
-        self._nonce = nonce = self._context.vault.generate_bytes(HASH_SIZE_BYTES)
+        self._nonce = nonce = self._context.keyring.generate_bytes(HASH_SIZE_BYTES)
         self._is_drawn = False
         if index < SEGMENT_COUNT - 1:
             execution = self._pipeline.stages[index].get_execution(attempt.roots[index + 1])

@@ -1,6 +1,6 @@
 """A gateway with the product's replica, relays and registrar, and a script for a scheduler.
 
-It knows which nodes are its accomplices, but holds no node's or signer's key: every signature
+It knows which nodes are its colluders, but holds no node's or signer's key: every signature
 comes from another process.
 """
 
@@ -18,10 +18,10 @@ from venire.config import load_config
 from venire.gateway.answers import AnswerReader
 from venire.gateway.config import GatewayConfig
 from venire.gateway.follower import Follower
+from venire.gateway.keyring import Keyring
 from venire.gateway.links import RelayConnection, deliver_message
 from venire.gateway.registrar import Registrar
 from venire.gateway.relay import run_relay
-from venire.gateway.vault import Vault
 from venire.node.config import Identity
 from venire.protocol import bls, entries, messages, requests
 from venire.protocol.committee import encode_bitmap, rank_committee
@@ -86,9 +86,9 @@ class HostileGateway:
         self.dishonest_keys = set()
         self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()
         # With the shared secret, honest gateways would take the pending requests over, and evict
-        # the accomplices that forge them.
-        self._vault = Vault(secrets.token_bytes(32))
-        self._reader = AnswerReader(self.ledger, self._vault)
+        # the colluders that forge them.
+        self._keyring = Keyring(secrets.token_bytes(32))
+        self._reader = AnswerReader(self.ledger, self._keyring)
         self._task_ids = count()
         self._replies = {}
         self._verdicts = {}
@@ -130,7 +130,7 @@ class HostileGateway:
         return Request(tenant_id, request_id, text, key, salt, commitment, tree.root)
 
     async def bind_request(self, request, model_id=None):
-        payload = self._vault.encrypt_items([request.text])
+        payload = self._keyring.encrypt_items([request.text])
         accept = entries.Accept(
             gateway=HOSTILE_GATEWAY_NAME,
             model_id=model_id or self.model_id,
@@ -232,7 +232,7 @@ class HostileGateway:
 
         results = await asyncio.gather(*map(collect_votes, range(SEGMENT_COUNT)))
         bitmaps, aggregates = zip(*results, strict=True)
-        payload = self._vault.encrypt_items([attempt.values[-1], request.salt])
+        payload = self._keyring.encrypt_items([attempt.values[-1], request.salt])
         evidence = Evidence(
             nonce=attempt.nonce,
             model_id=attempt.model_id,

@@ -1,6 +1,6 @@
-"""Runs an altered signer: `python -m experiments.hostile.signer CONFIG BEHAVIOUR`.
+"""Runs an altered signer: `python -m experiments.hostile.signer CONFIG BEHAVIOR`.
 
-`withhold` and `corrupt` give valid shares to the hostile gateway alone. Any other behaviour names
+`withhold` and `corrupt` give valid shares to the hostile gateway alone. Any other behavior names
 a seeding of `designs.py`, which the signer then follows honestly with a quorum of 6 of 9.
 """
 
@@ -26,12 +26,12 @@ class WithholdingSigner(Signer):
 
 class CorruptingSigner(Signer):
     def _send_shares(self, peer):
-        self._is_accomplice = peer.name == HOSTILE_GATEWAY_NAME
+        self._is_colluder = peer.name == HOSTILE_GATEWAY_NAME
         self._get_share_frame.cache_clear()
         super()._send_shares(peer)
 
     def _get_secret_share(self, share_key):
-        if self._is_accomplice:
+        if self._is_colluder:
             return super()._get_secret_share(share_key)
         return bls.generate_secret_key()
 
@@ -47,8 +47,8 @@ class WeakSigner(Signer):
 
 
 if __name__ == "__main__":
-    config_path, behaviour = sys.argv[1:]
-    WeakSigner.seeding = behaviour
+    config_path, behavior = sys.argv[1:]
+    WeakSigner.seeding = behavior
     classes = {"withhold": WithholdingSigner, "corrupt": CorruptingSigner}
-    with patch("venire.signer.main.Signer", classes.get(behaviour, WeakSigner)):
+    with patch("venire.signer.main.Signer", classes.get(behavior, WeakSigner)):
         run_signer(load_config(SignerConfig, Path(config_path)))

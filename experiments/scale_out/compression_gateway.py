@@ -7,10 +7,10 @@ The comparison is in journal/gateway-egress.md. Run the distributed benchmark wi
 import sys
 
 from venire.cli.main import main
-from venire.gateway.scheduling import inquiry
+from venire.gateway.scheduling import fanout
 from venire.gateway.scheduling.effects import SendTask
 
 if __name__ == "__main__":
     is_compressed = {"always": True, "never": False}[sys.argv.pop(1)]
-    inquiry.SendTask = lambda task, public_keys, _: SendTask(task, public_keys, is_compressed)
+    fanout.SendTask = lambda task, public_keys, _: SendTask(task, public_keys, is_compressed)
     main()

@@ -45,7 +45,7 @@ def append_commits(network, commit_count):
 
 def test_history_with_every_kind_of_entry_passes(network):
     log, keys, nodes = network.log, network.keys, network.nodes
-    network.set_behaviour(nodes[:4], network.forge_reply)
+    network.set_behavior(nodes[:4], network.forge_reply)
     network.infer_many([TEXT] * 5)
     network.run_for(1000)
     network.refuse(TEXT)
@@ -191,7 +191,7 @@ def select_all_but_one(self, *_, **__):
     return set(sorted(self.members)[1:])
 
 
-def invent_policy(self):
+def forge_policy(self):
     return replace(self.epoch.policy, max_commits_per_second=5000)
 
 
@@ -226,7 +226,7 @@ LEDGER_DEFECTS = {
         (Membership, "_select_roster", select_all_but_one),
         lambda network: network.remove_nodes(network.nodes[:1]),
     ),
-    "no entry authorises the policy": ((Membership, "get_latest_policy", invent_policy), None),
+    "no entry authorizes the policy": ((Membership, "get_latest_policy", forge_policy), None),
     "dishonest_count=4, expected at least 5": (
         (ledger_module, "compute_dishonest_count", lambda size: size // 5),
         None,

@@ -10,7 +10,7 @@ from venire.cluster.bench.public_log import (
     LogSummary,
     check_log_agreement,
     check_sanctions,
-    summarise_log,
+    summarize_log,
 )
 from venire.cluster.bench.results import BenchError, NodeSummary
 
@@ -56,7 +56,7 @@ def test_invalid_certificate_is_detected(network):
 
 def test_wrong_output_with_a_valid_certificate_is_detected():
     network = InMemoryNetwork(node_count=10)
-    network.set_behaviour(network.nodes, network.forge_reply)
+    network.set_behavior(network.nodes, network.forge_reply)
     (violation,) = check_reply(network, network.infer(TEXT, "answered")).violations
     assert "differ from the locally computed" in violation
 
@@ -72,7 +72,7 @@ def test_log_differences_are_detected(network):
     rounds, epochs = network.list_rounds(), network.list_epoch_records()
 
     def compare_logs(other_rounds, other_epochs):
-        logs = {"a": summarise_log(rounds, epochs), "b": summarise_log(other_rounds, other_epochs)}
+        logs = {"a": summarize_log(rounds, epochs), "b": summarize_log(other_rounds, other_epochs)}
         return check_log_agreement(logs, last_round=2)
 
     assert compare_logs(rounds, epochs) == compare_logs(rounds[:2], epochs[:1]) == []

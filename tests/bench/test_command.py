@@ -37,7 +37,7 @@ def count_stopped_processes(pids):
 
 
 def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
-    cluster = start_cluster(28, gateway_count=1, signer_count=1, is_dormant=True)
+    cluster = start_cluster(28, gateway_count=1, signer_count=1, starts_honest=True)
     nodes = [
         cluster.add_nodes(1, dishonest_share=1, strategy=strategy)[0] for strategy in STRATEGY_NAMES
     ]
@@ -63,7 +63,12 @@ def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
 
 def test_separate_parts_inject_real_faults_and_merge(start_cluster, tmp_path):
     cluster = start_cluster(
-        20, gateway_count=2, signer_count=1, dishonest_share=0.2, strategy="delay", is_dormant=True
+        20,
+        gateway_count=2,
+        signer_count=1,
+        dishonest_share=0.2,
+        strategy="delay",
+        starts_honest=True,
     )
     pids = {node.pid for node in cluster.list_processes("node")}
     load_directory, faults_directory = tmp_path / "load", tmp_path / "faults"

@@ -17,31 +17,31 @@ PHASE = Phase(name="test", duration_s=0.105, rate_per_minute=6000, is_poisson=Fa
 REQUEST_COUNT = 10
 
 
-def create_handler(behaviour, submissions):
+def create_handler(behavior, submissions):
     async def handle_request(request):
         submissions.append(await request.json())
-        if behaviour == "disconnect":
+        if behavior == "disconnect":
             request.transport.abort()
-        elif behaviour == "silent":
+        elif behavior == "silent":
             await asyncio.Event().wait()
-        elif behaviour == "overloaded":
+        elif behavior == "overloaded":
             if len(submissions) > 1:
                 return web.Response(status=429)
             await asyncio.sleep(1.3)
             return web.json_response({"status": "certified"})
-        elif isinstance(behaviour, int):
-            return web.Response(status=behaviour)
-        return web.json_response({"status": behaviour})
+        elif isinstance(behavior, int):
+            return web.Response(status=behavior)
+        return web.json_response({"status": behavior})
 
     return handle_request
 
 
-async def run_generator(directory, behaviours, *, start_delay_s=0.1, **options):
+async def run_generator(directory, behaviors, *, start_delay_s=0.1, **options):
     """Return the samples, and the submissions that each gateway received."""
-    submissions, urls = [[] for _ in behaviours], []
+    submissions, urls = [[] for _ in behaviors], []
     async with AsyncExitStack() as stack:
-        for behaviour, received in zip(behaviours, submissions, strict=True):
-            server = RawTestServer(create_handler(behaviour, received))
+        for behavior, received in zip(behaviors, submissions, strict=True):
+            server = RawTestServer(create_handler(behavior, received))
             urls.append(str((await stack.enter_async_context(server)).make_url("")))
         config = LoadConfig(client=ClientConfig(urls, "key", directory), **options)
         schedule = Schedule(start_time_s=time.time() + start_delay_s, phases=(PHASE,))
@@ -51,20 +51,20 @@ async def run_generator(directory, behaviours, *, start_delay_s=0.1, **options):
     return next(iterate_results([directory], Samples)), submissions
 
 
-@pytest.mark.parametrize("behaviour", ["disconnect", "silent", 503, 202])
-async def test_failed_gateway_causes_resubmission_under_the_same_id(tmp_path, behaviour):
-    samples, (failed, served) = await run_generator(tmp_path, [behaviour, "certified"])
+@pytest.mark.parametrize("behavior", ["disconnect", "silent", 503, 202])
+async def test_failed_gateway_causes_resubmission_under_the_same_id(tmp_path, behavior):
+    samples, (failed, served) = await run_generator(tmp_path, [behavior, "certified"])
     assert list(samples.outcomes) == [Outcome.CERTIFIED] * REQUEST_COUNT
     assert failed
     assert all(submission in served for submission in failed)
 
 
 @pytest.mark.parametrize(
-    ("behaviour", "expected_outcome"),
+    ("behavior", "expected_outcome"),
     [(429, Outcome.REJECTED), (401, Outcome.ERROR), ("refused", Outcome.REFUSED)],
 )
-async def test_final_failure_is_not_retried(tmp_path, behaviour, expected_outcome):
-    samples, _ = await run_generator(tmp_path, [behaviour, "certified"], silence_timeout_s=10)
+async def test_final_failure_is_not_retried(tmp_path, behavior, expected_outcome):
+    samples, _ = await run_generator(tmp_path, [behavior, "certified"], silence_timeout_s=10)
     assert list(samples.outcomes) == [expected_outcome, Outcome.CERTIFIED] * (REQUEST_COUNT // 2)
     assert samples.retry_count == 0
 

@@ -39,7 +39,7 @@ def test_percentiles_use_the_nearest_rank():
 @pytest.mark.parametrize("outcome", sorted(set(Outcome) - {Outcome.CERTIFIED}))
 def test_a_fast_failure_has_infinite_latency(outcome):
     rows = [(1.5, 0.1, Outcome.CERTIFIED)] * 98 + [(1.5, 0.001, outcome)] * 2
-    window = SampleTable([build_samples(rows)]).summarise_window(1, 3)
+    window = SampleTable([build_samples(rows)]).summarize_window(1, 3)
     assert window.latency_ms == Percentiles(100, math.inf, math.inf, math.inf)
     assert window.certified_share == 0.98
     assert (window.offered_per_minute, window.certified_per_minute) == (3000, 2940)

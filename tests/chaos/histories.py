@@ -5,7 +5,7 @@ import msgspec
 from tests.support.network import TENANT_ID
 from venire.cluster.chaos.history import Call, Session, hash_content
 from venire.cluster.chaos.promises import RequestHistory
-from venire.cluster.chaos.replies import summarise_body
+from venire.cluster.chaos.replies import summarize_body
 from venire.protocol.api import Problem
 from venire.protocol.certificate import Reply
 
@@ -56,5 +56,5 @@ class HistoryBuilder:
     def build_request(self):
         verifier = self.network.create_verifier()
         engines = {self.network.keys.model_id: self.network.engine}
-        bodies = {key: summarise_body(body, verifier, engines) for key, body in self.bodies.items()}
+        bodies = {key: summarize_body(body, verifier, engines) for key, body in self.bodies.items()}
         return RequestHistory(self.calls, bodies, self.session)

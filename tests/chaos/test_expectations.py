@@ -46,7 +46,7 @@ def test_refusal_and_takeover_need_opposite_outcomes(history, answer, refusal, i
 
 
 @pytest.mark.parametrize(("start_s", "expected"), [(9.0, False), (10.0, True)])
-def test_acknowledgement_during_an_outage_is_detected(history, start_s, expected):
+def test_acknowledgment_during_an_outage_is_detected(history, start_s, expected):
     history.add_post(503).add_post(202, PENDING, start_s=start_s)
     assert is_met("outage", requests=[history.build_request()]) == expected
 

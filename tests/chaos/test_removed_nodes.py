@@ -10,7 +10,7 @@ from tests.system.helpers import (
     fetch_status,
     open_client,
     run_command,
-    wait_for_standing,
+    wait_for_node_status,
 )
 
 # A node that ignores the end of its membership, and keeps reconnecting.
@@ -35,7 +35,7 @@ def test_revoked_nodes_that_keep_running_form_no_quorum(start_cluster, tmp_path)
             arguments = ["-c", NODE_PROGRAM, "node", "--dir", directory, "--invite", invite]
             processes.append(stack.enter_context(subprocess.Popen([sys.executable, *arguments])))
             stack.callback(processes[-1].kill)
-            wait_for_standing(directory / "data", "active")
+            wait_for_node_status(directory / "data", "active")
         for node in cluster.list_processes("node"):
             cluster.stop(node.name, signal_number=signal.SIGKILL)
         certify_clause(config_path)
@@ -43,7 +43,7 @@ def test_revoked_nodes_that_keep_running_form_no_quorum(start_cluster, tmp_path)
         for invite in invites:
             run_command(f"admin invite revoke {invite} {options}")
         for index in range(len(invites)):
-            wait_for_standing(tmp_path / str(index) / "data", "left")
+            wait_for_node_status(tmp_path / str(index) / "data", "left")
         # With fewer, no committee would be drawn, whatever the revoked nodes did.
         wait_until(lambda: fetch_status(config_path).roster_size == 3)
         with open_client(config_path) as client:

@@ -17,7 +17,7 @@ def batch(log):
 
 
 def build_proof(log, batch, *, draw=None, **execution_fields):
-    """Accuse the first node on the strength of the latest entry."""
+    """Append an eviction proof against the first node that cites the latest entry."""
     execution = batch.build_execution(2, **execution_fields)
     return batch.build_eviction(
         log.nodes[0].public_key, execution, settle_position=log.ledger.position, draw=draw
@@ -57,7 +57,7 @@ def test_execution_of_another_segment_on_the_same_input_is_no_proof(log, batch):
     log.assert_rejected(build_proof(log, batch, input_root=batch.roots[1], output_root=WRONG_ROOT))
 
 
-def test_proof_needs_the_signature_of_the_accused_on_this_network(log, batch):
+def test_proof_needs_the_signature_of_the_named_node_on_this_network(log, batch):
     proof = build_proof(log, batch, output_root=WRONG_ROOT)
     foreign_message = proof.execution.compute_message(bytes(32), None)
     for fields in (

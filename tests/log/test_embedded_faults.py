@@ -42,7 +42,7 @@ async def test_in_place_restore_that_keeps_the_marker_is_refused(cluster):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="requires prlimit")
-async def test_write_failure_stops_acknowledgements_and_loses_nothing(cluster):
+async def test_write_failure_stops_acknowledgments_and_loses_nothing(cluster):
     pid = cluster.processes[0].pid
     limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (1 << 20, limits[1]))

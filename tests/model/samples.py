@@ -1,4 +1,4 @@
-"""Clauses written for these tests (model-labelled), and generators of extreme tensors."""
+"""Clauses written for these tests (model-labeled), and generators of extreme tensors."""
 
 import numpy as np
 

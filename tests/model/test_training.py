@@ -3,13 +3,13 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from tests.model.samples import CLAUSES, generate_model
-from venire.model.architecture import NORMALISATION_NUMERATOR
+from venire.model.architecture import NORMALIZATION_NUMERATOR
 from venire.model.datasets import Example
 from venire.model.features import extract_buckets
 from venire.model.reference import ReferenceEngine
 from venire.model.training import network
 from venire.model.training.network import NetworkPass
-from venire.model.training.optimiser import initialise_parameters
+from venire.model.training.optimizer import initialize_parameters
 from venire.model.training.trainer import train_model
 from venire.model.training.weighting import (
     MAX_LABEL_WEIGHT,
@@ -38,12 +38,12 @@ def test_training_forward_pass_equals_integer_reference(model, pattern):
 def test_gradients_match_finite_differences_without_rounding(monkeypatch):
     class ExactNumerator:
         def __floordiv__(self, divisors):
-            return NORMALISATION_NUMERATOR / divisors
+            return NORMALIZATION_NUMERATOR / divisors
 
-    monkeypatch.setattr(network, "NORMALISATION_NUMERATOR", ExactNumerator())
+    monkeypatch.setattr(network, "NORMALIZATION_NUMERATOR", ExactNumerator())
     monkeypatch.setattr(np, "floor", np.positive)
     random = np.random.default_rng(0)
-    parameters = initialise_parameters(random, row_count=40, label_count=3)
+    parameters = initialize_parameters(random, row_count=40, label_count=3)
     tensors = {name: tensor.astype(np.float64) for name, tensor in parameters.items()}
     # Large enough to saturate some activations.
     tensors["embeddings"] *= 120

@@ -32,15 +32,15 @@ def restart_without_disk(cluster, name):
 @pytest.mark.parametrize("name", ["gateway-0", "signer-4"])
 def test_empty_replica_stores_nothing_false_from_lying_peers(cluster, clients, name, lie_name):
     def alter_transfer(source, destination, transfer):
-        rounds = LIES[lie_name](transfer.rounds) if source.name in liars else transfer.rounds
+        rounds = LIES[lie_name](transfer.rounds) if source.name in faulty_names else transfer.rounds
         return [] if rounds is None else [replace(transfer, rounds=rounds)]
 
-    liars, target_round = list(cluster.machines), cluster.read_signed_round(name)
+    faulty_names, target_round = list(cluster.machines), cluster.read_signed_round(name)
     cluster.loop.intercept_messages(Transfer, alter_transfer)
     restart_without_disk(cluster, name)
     cluster.loop.run_for(1.5)
     assert cluster.read_signed_round(name) == 0
-    liars = CORRUPT_NAMES
+    faulty_names = CORRUPT_NAMES
     assert cluster.loop.run_until(
         lambda: cluster.read_signed_round(name) > target_round, timeout_s=30
     )

@@ -5,7 +5,7 @@ import pytest
 from tests.support.network import TENANT_ID
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.effects import AppendEntry, BatchReport, RunJob, SendTask
-from venire.gateway.scheduling.inquiry import TASK_TTL_MS, Inquiry
+from venire.gateway.scheduling.fanout import TASK_TTL_MS, TaskFanout
 from venire.protocol.entries import Commit, Settle
 from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES
@@ -31,18 +31,18 @@ def test_burst_shares_batches_of_bounded_size(create_network):
 
 
 def test_settled_batch_is_freed_without_the_garbage_collector(create_network):
-    def count_inquiries():
-        return sum(Inquiry in type(item).__mro__ for item in gc.get_objects())
+    def count_fanouts():
+        return sum(TaskFanout in type(item).__mro__ for item in gc.get_objects())
 
     network = create_network()
     gc.disable()
     try:
-        initial_count = count_inquiries()
+        initial_count = count_fanouts()
         network.assert_certified(network.infer_many(["text"]))
-        assert count_inquiries() > initial_count
+        assert count_fanouts() > initial_count
         network.run_for(2 * TASK_TTL_MS)
         network.effects.clear()
-        assert count_inquiries() == initial_count
+        assert count_fanouts() == initial_count
     finally:
         gc.enable()
 

@@ -24,10 +24,10 @@ def list_excluded_nodes(network):
 @pytest.mark.parametrize("order", ["forged", "forged honest", "honest forged"])
 def test_forgers_are_evicted_and_change_no_answer(create_network, worker_count, order):
     network = create_network(scheduling=SchedulingConfig(worker_count=worker_count))
-    behaviours = {"forged": network.forge_reply, "honest": network.compute_reply}
-    network.set_behaviour(
+    behaviors = {"forged": network.forge_reply, "honest": network.compute_reply}
+    network.set_behavior(
         network.nodes[:4],
-        lambda node, task: [behaviours[name](node, task)[0] for name in order.split()],
+        lambda node, task: [behaviors[name](node, task)[0] for name in order.split()],
     )
     apply_load(network, duration_s=5)
     assert list_excluded_nodes(network) == network.nodes[:4]
@@ -43,7 +43,7 @@ def test_committee_overrules_unanimous_workers(create_network):
 
     network, forgers = create_network(), []
     counters = network.ledger.counters
-    network.set_behaviour(network.nodes, forge_first_claims)
+    network.set_behavior(network.nodes, forge_first_claims)
     network.assert_certified([network.infer("text")])
     network.run_for(3_000)
     assert counters.commit_count == 2
@@ -51,21 +51,21 @@ def test_committee_overrules_unanimous_workers(create_network):
 
 
 @pytest.mark.parametrize("fill_byte", [b"\x00", b"\xff"], ids=["wrong_point", "malformed"])
-@pytest.mark.parametrize("behaviour_name", ["compute_reply", "forge_reply"])
-def test_invalid_signatures_ban_without_evicting(create_network, fill_byte, behaviour_name):
-    def spoil_signature(node, task):
-        (reply,) = getattr(network, behaviour_name)(node, task)
+@pytest.mark.parametrize("behavior_name", ["compute_reply", "forge_reply"])
+def test_invalid_signatures_ban_without_evicting(create_network, fill_byte, behavior_name):
+    def corrupt_signature(node, task):
+        (reply,) = getattr(network, behavior_name)(node, task)
         return [replace(reply, signature=fill_byte * len(reply.signature))]
 
     network = create_network()
-    network.set_behaviour(network.nodes[:4], spoil_signature)
+    network.set_behavior(network.nodes[:4], corrupt_signature)
     apply_load(network, duration_s=5)
     assert list_excluded_nodes(network) == network.nodes[:4]
     assert network.ledger.counters.eviction_count == 0
 
 
 @pytest.mark.parametrize(
-    "behaviour",
+    "behavior",
     [
         lambda node, task: [],
         lambda node, task: [Decline(task.task_id)],
@@ -73,12 +73,12 @@ def test_invalid_signatures_ban_without_evicting(create_network, fill_byte, beha
     ],
     ids=["silent", "declining", "unusable"],
 )
-def test_absent_nodes_are_suspended_and_serve_again_after_they_recover(create_network, behaviour):
+def test_absent_nodes_are_suspended_and_serve_again_after_they_recover(create_network, behavior):
     network = create_network(gateway_count=1)
-    network.set_behaviour(network.nodes[:4], behaviour)
+    network.set_behavior(network.nodes[:4], behavior)
     apply_load(network, duration_s=35)
     assert list_excluded_nodes(network) == network.nodes[:4]
-    network.behaviours.clear()
+    network.behaviors.clear()
     apply_load(network, duration_s=50)
     assert list_excluded_nodes(network) == []
 
@@ -90,23 +90,23 @@ def test_reply_from_a_node_that_was_not_asked_is_ignored(create_network):
         return network.compute_reply(node, task)
 
     network = create_network()
-    network.set_behaviour(network.nodes, inject_reply)
+    network.set_behavior(network.nodes, inject_reply)
     network.assert_certified([network.infer("text")])
     assert network.ledger.counters.commit_count == 1
 
 
 def test_forgers_alone_cause_a_refusal_and_service_returns(create_network):
     network = create_network()
-    network.set_behaviour(network.nodes, network.withhold_reply)
-    network.set_behaviour(network.nodes[:4], network.forge_reply)
+    network.set_behavior(network.nodes, network.withhold_reply)
+    network.set_behavior(network.nodes[:4], network.forge_reply)
     assert network.infer("text").status == "refused"
-    network.set_behaviour(network.nodes[4:], network.compute_reply)
+    network.set_behavior(network.nodes[4:], network.compute_reply)
     network.assert_certified([network.infer("text")])
 
 
 def test_5_percent_absence_causes_no_redraw_and_at_most_45_asks(create_network):
     network = create_network(1000)
-    network.set_behaviour(network.nodes[:50], network.withhold_reply)
+    network.set_behavior(network.nodes[:50], network.withhold_reply)
     apply_load(network, duration_s=5)
     reports = network.list_effects(BatchReport)
     assert network.ledger.counters.commit_count == len(reports)

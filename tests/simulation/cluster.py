@@ -194,7 +194,7 @@ class SimulatedCluster:
                 node_listen_address=spec.node_address,
                 api_listen_address="127.0.0.1:0",
                 tenants_path=unused_path,
-                secret_path=self._write_file("secret", keys.vault_secret),
+                secret_path=self._write_file("secret", keys.gateway_secret),
                 scheduling=self._scheduling,
                 **common,
             )

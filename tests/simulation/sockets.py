@@ -77,7 +77,7 @@ class Endpoint(asyncio.Transport):
     abort = close
 
     def disconnect(self):
-        """End this side, and lose whatever is in flight towards it."""
+        """End this side, and lose whatever is in flight toward it."""
         if not self._is_closing:
             self._is_closing = True
             del self._loop.endpoints[self]

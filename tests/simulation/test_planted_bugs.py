@@ -63,7 +63,7 @@ def test_p2_detects_a_ledger_that_binds_a_finished_key_again(wrap_method):
     assert_detected("P2", "several outcomes", "disturb_log")
 
 
-def test_p3_detects_an_acknowledgement_before_the_append(wrap_method):
+def test_p3_detects_an_acknowledgment_before_the_append(wrap_method):
     async def acknowledge_early(original, service, query, *, wait_ms):
         if query.submitted and wait_ms == 0:
             text = query.submitted.text.decode()
@@ -123,10 +123,10 @@ def test_share_monitor_detects_a_header_that_depends_on_a_restart(wrap_method):
 
 
 def test_sanctions_detect_the_eviction_of_honest_nodes(wrap_method):
-    def audit_other_roots(original, sanctions, inquiries, evidence, position):
-        original(sanctions, inquiries[:1], replace(evidence, roots=evidence.roots[::-1]), position)
+    def audit_other_roots(original, sanctions, fanouts, evidence, position):
+        original(sanctions, fanouts[:1], replace(evidence, roots=evidence.roots[::-1]), position)
 
-    wrap_method(Sanctions, "audit_inquiries", audit_other_roots)
+    wrap_method(Sanctions, "audit_fanouts", audit_other_roots)
     wrap_method(Evidence, "contradicts", lambda *arguments: True)
     assert_detected("sanctions", "Evict", duration_s=0.5)
 

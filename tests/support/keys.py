@@ -22,7 +22,7 @@ class NetworkKeys:
     def __init__(self, manifest, *, planned_size, seed=0, gateway_count=3, **policy_fields):
         self.random = Random(f"keys-{seed}")
         self.operator_secret = self.random.randbytes(32)
-        self.vault_secret = self.random.randbytes(32)
+        self.gateway_secret = self.random.randbytes(32)
         self.clock_secrets = [self.random.randbytes(32) for _ in range(5)]
         coefficients = [self.generate_scalar() for _ in range(compute_threshold(5))]
         self.beacon_secret = coefficients[0]

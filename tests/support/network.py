@@ -13,11 +13,11 @@ from random import Random
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.gateway.answers import AnswerReader
+from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling import effects
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.scheduler import Scheduler
 from venire.gateway.takeover import build_request
-from venire.gateway.vault import Vault
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
 from venire.protocol.entries import Accept, hash_payload
@@ -30,9 +30,9 @@ _TIMER_INTERVAL_MS = 5
 _TICK_INTERVAL_MS = 200
 
 
-def build_accept(requests, vault, *, gateway="gateway-0"):
+def build_accept(requests, keyring, *, gateway="gateway-0"):
     """Return the `Accept` entry of `requests` and its payload."""
-    payload = vault.encrypt_items([request.text for request in requests])
+    payload = keyring.encrypt_items([request.text for request in requests])
     entry = Accept(
         gateway=gateway,
         model_id=requests[0].model_id,
@@ -54,20 +54,20 @@ class InMemoryNetwork:
         self.genesis = self.keys.genesis
         self.log = SignedLog(self.keys, store=store)
         self.ledger = self.log.ledger
-        self.vault = Vault(self.keys.vault_secret, Random(seed).randbytes)
-        self.reader = AnswerReader(self.ledger, self.vault)
+        self.keyring = Keyring(self.keys.gateway_secret, Random(seed).randbytes)
+        self.reader = AnswerReader(self.ledger, self.keyring)
         self.now_ms = 1_000
         self.scheduler = Scheduler(
             scheduling or SchedulingConfig(),
             gateway_name="gateway-0",
             network_id=self.keys.network_id,
             epoch=self.ledger.membership.epoch,
-            vault=self.vault,
+            keyring=self.keyring,
             random=Random(seed),
             now_ms=self.now_ms,
         )
-        # By public key: `behaviour(node, task)` returns the replies of a node that is not honest.
-        self.behaviours = {}
+        # By public key: `behavior(node, task)` returns the replies of a node that is not honest.
+        self.behaviors = {}
         # Every effect of the scheduler so far. `filter_effect` returns False to lose one.
         self.effects = []
         self.filter_effect = lambda effect: True
@@ -94,9 +94,9 @@ class InMemoryNetwork:
             self.nodes.remove(node)
         self.log.advance_epoch()
 
-    def set_behaviour(self, nodes, behaviour):
-        """`behaviour` is, for example, `network.withhold_reply` or `network.forge_reply`."""
-        self.behaviours.update({node.public_key: behaviour for node in nodes})
+    def set_behavior(self, nodes, behavior):
+        """`behavior` is, for example, `network.withhold_reply` or `network.forge_reply`."""
+        self.behaviors.update({node.public_key: behavior for node in nodes})
 
     def compute_reply(self, node, task, alter_outputs=bytes):
         input_root, outputs = run_task(self.engine, task)
@@ -132,7 +132,7 @@ class InMemoryNetwork:
         self._request_count += 1
         request_id = f"request-{self._request_count}" if request_id is None else request_id
         request = self.create_request(text, request_id, **options)
-        assert self.log.append_entry(*build_accept([request], self.vault))
+        assert self.log.append_entry(*build_accept([request], self.keyring))
         if is_scheduled:
             self.scheduler.add_request(request, now_ms=self.now_ms)
         return request_id
@@ -211,8 +211,8 @@ class InMemoryNetwork:
         match effect:
             case effects.SendTask():
                 for public_key in effect.public_keys:
-                    behaviour = self.behaviours.get(public_key, self.compute_reply)
-                    for reply in behaviour(self.keys.nodes[public_key], effect.task):
+                    behavior = self.behaviors.get(public_key, self.compute_reply)
+                    for reply in behavior(self.keys.nodes[public_key], effect.task):
                         self.scheduler.handle_reply(public_key, reply, now_ms=self.now_ms)
             case effects.RunJob():
                 result = effect.function(*effect.arguments)

@@ -85,7 +85,7 @@ def export_verifier(config_path, log_directory):
     return load_verifier(log_directory, config.genesis_path)
 
 
-def wait_for_standing(data_directory, expected_status):
+def wait_for_node_status(data_directory, expected_status):
     def read_expected_report():
         report = read_status(data_directory)
         return report and report.status == expected_status and report

@@ -12,7 +12,7 @@ from tests.system.helpers import (
     finish_command,
     run_command,
     start_command,
-    wait_for_standing,
+    wait_for_node_status,
 )
 from venire.client.public_log import create_epoch_loader
 from venire.node.status import read_status
@@ -56,7 +56,7 @@ def test_volunteer_joins_works_within_its_cpu_limit_and_leaves(
 ):
     member_count = count_members(cluster)
     process = start_volunteer(f"--invite {run_admin('invite issue')} --cpu-limit 0.00001")
-    wait_for_standing(tmp_path / "data", "active")
+    wait_for_node_status(tmp_path / "data", "active")
     assert count_members(cluster) == member_count + 1
     assert "already running" in finish_command(start_volunteer(), 1)
 
@@ -76,7 +76,7 @@ def test_volunteer_joins_works_within_its_cpu_limit_and_leaves(
 def test_stopped_volunteer_can_leave(cluster, run_admin, start_volunteer, tmp_path):
     member_count = count_members(cluster)
     process = start_volunteer(f"--invite {run_admin('invite issue')}")
-    wait_for_standing(tmp_path / "data", "active")
+    wait_for_node_status(tmp_path / "data", "active")
     process.terminate()
     finish_command(process)
     assert count_members(cluster) == member_count + 1
@@ -102,7 +102,7 @@ def test_unusable_invites_are_rejected_and_a_valid_one_then_works(
         assert expected_cause in finish_command(start_volunteer(f"--invite {invite}"), 1)
     assert count_members(cluster) == member_count
     process = start_volunteer(f"--invite {valid}")
-    wait_for_standing(tmp_path / "data", "active")
+    wait_for_node_status(tmp_path / "data", "active")
     run_admin(f"invite revoke {valid}")
     assert "the operator revoked its invite" in finish_command(process, 1)
 

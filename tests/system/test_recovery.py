@@ -11,7 +11,7 @@ from tests.system.helpers import (
     certify_clause,
     fetch_reply,
     fetch_status,
-    wait_for_standing,
+    wait_for_node_status,
 )
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
@@ -75,8 +75,8 @@ def test_absent_node_is_suspended_and_returns_by_itself(cluster):
     wait_until(lambda: fetch_status(cluster.config_path).roster_size == NODE_COUNT - 1)
     assert fetch_status(cluster.config_path).member_count == NODE_COUNT
     cluster.start("node-1")
-    assert "disconnected" in wait_for_standing(data_directory, "suspended").reason
-    assert "disconnected" in wait_for_standing(data_directory, "active").last_suspension_reason
+    assert "disconnected" in wait_for_node_status(data_directory, "suspended").reason
+    assert "disconnected" in wait_for_node_status(data_directory, "active").last_suspension_reason
     assert certify_clause(cluster.config_path).certificate.draw.header.roster_size == NODE_COUNT
 
 

@@ -133,7 +133,7 @@ def record_history(
 ) -> None:
     """Record load on a running network, while you inject the faults.
 
-    Afterwards it reads every request ID from every live gateway and exports their public logs.
+    Afterward it reads every request ID from every live gateway and exports their public logs.
     """
     from venire.client.config import load_client_config
     from venire.cluster.chaos.history import Clock

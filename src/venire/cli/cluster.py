@@ -41,9 +41,9 @@ _add_dishonest_share = click.option(
     default=0.0,
     help="The share of these nodes that is dishonest.",
 )
-_add_dormant = click.option(
-    "--dormant",
-    "is_dormant",
+_add_start_honest = click.option(
+    "--start-honest",
+    "starts_honest",
     is_flag=True,
     help="Dishonest nodes behave honestly until DIR/dishonest.switch exists.",
 )
@@ -66,7 +66,7 @@ def command() -> None:
 )
 @_add_dishonest_share
 @add_strategy_option
-@_add_dormant
+@_add_start_honest
 @add_gateway_overrides_option
 @click.option("--detach", is_flag=True, help="Return once all nodes serve, and keep them running.")
 def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
@@ -107,13 +107,13 @@ def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
 )
 @_add_dishonest_share
 @add_strategy_option
-@_add_dormant
+@_add_start_honest
 def join_network(
     cluster: LocalCluster,
     config_path: Path,
     invites_file: TextIO | None,
     operator_directory: Path | None,
-    is_dormant: bool,
+    starts_honest: bool,
     **options: Any,
 ) -> None:
     """Run only nodes, for a network deployed elsewhere. Returns once all of them serve."""
@@ -122,7 +122,7 @@ def join_network(
         **msgspec.structs.asdict(load_client_config(config_path)),
         operator_directory=operator_directory,
         invites=invites_file.read().split() if invites_file else (),
-        is_dormant=is_dormant,
+        starts_honest=starts_honest,
     )
     try:
         cluster.wait_until_serving([status.name for status in cluster.add_nodes(**options)])

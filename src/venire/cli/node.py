@@ -19,7 +19,7 @@ from venire.node.status import read_status
 from venire.pidfile import acquire_pid_file, read_live_pid
 from venire.protocol.messages import FINAL_STATUSES
 
-# A running node rewrites its status file within this time of being signalled.
+# A running node rewrites its status file within this time of being signaled.
 _STATUS_DELAY_S: Final = 0.2
 
 
@@ -101,7 +101,7 @@ def command(
 @command.command("status")
 @_add_location_options
 def print_status(**location: Any) -> None:
-    """Show the node's standing and contribution."""
+    """Show the node's membership status and contribution."""
     config = _load_node_config(**location)
     if pid := read_live_pid(_get_pid_path(config)):
         os.kill(pid, STATUS_SIGNAL)
@@ -109,13 +109,13 @@ def print_status(**location: Any) -> None:
     report = read_status(config.data_directory)
     if report is None:
         raise click.ClickException(f"no node has reported a status in {config.data_directory}")
-    standing = report.status + (f": {report.reason}" if report.reason else "")
+    membership = report.status + (f": {report.reason}" if report.reason else "")
     if report.status == "suspended":
         return_time = datetime.fromtimestamp(report.return_time_ms // 1000)
-        standing += f"; it returns at {return_time}"
+        membership += f"; it returns at {return_time}"
     rows = {
         "Process": f"running, PID {pid}" if pid else "stopped",
-        "Standing" if pid else "Last standing": standing,
+        "Membership" if pid else "Last membership": membership,
         "Last suspension": report.last_suspension_reason or "none",
         "Gateways": ", ".join(report.connected_gateways if pid else ()) or "none connected",
         "Contribution": f"{report.vote_count:,} votes, {report.claim_count:,} worker claims, "

@@ -70,7 +70,7 @@ class LocalCluster:
         log_member_count: int = 3,
         dishonest_share: float = 0.0,
         strategy: str = "mixed",
-        is_dormant: bool = False,
+        starts_honest: bool = False,
         planned_size: int | None = None,
         epoch_duration_ms: int = 2_000,
         gateway_overrides: Sequence[str] = (),
@@ -78,7 +78,7 @@ class LocalCluster:
     ) -> None:
         """Write the keys and configuration of a new network. `up` starts it.
 
-        With `is_dormant`, dishonest nodes behave honestly until `switch_path` exists. Overrides
+        With `starts_honest`, dishonest nodes behave honestly until `switch_path` exists. Overrides
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
         """
         from venire.cluster.provisioning import Provisioner
@@ -108,7 +108,7 @@ class LocalCluster:
         if self.layout.settings_path.exists():
             self._check_resumable(network)
             return
-        with self._initialize_directory(is_dormant=is_dormant):
+        with self._initialize_directory(starts_honest=starts_honest):
             network = replace(network, first_port=self._reserve_ports())
             provisioner = Provisioner(self.layout, network)
             write_json(self.genesis_path, provisioner.create_genesis(), is_public=True)
@@ -130,7 +130,7 @@ class LocalCluster:
         ca_path: Path | None = None,
         operator_directory: Path | None = None,
         invites: Sequence[str] = (),
-        is_dormant: bool = False,
+        starts_honest: bool = False,
     ) -> None:
         """Prepare the directory so that `add_nodes` joins a network that runs elsewhere."""
         if bool(invites) == bool(operator_directory):
@@ -141,7 +141,7 @@ class LocalCluster:
             operator_directory=str(operator_directory.resolve()) if operator_directory else None,
             invites=tuple(invites),
         )
-        with self._initialize_directory(is_dormant=is_dormant):
+        with self._initialize_directory(starts_honest=starts_honest):
             shutil.copyfile(genesis_path, self.genesis_path)
             self._write_settings(
                 settings, gateway_urls=gateway_urls, api_key=api_key, ca_path=ca_path
@@ -234,7 +234,7 @@ class LocalCluster:
             raise ClusterError(f"{self.directory} holds no cluster; run `venire cluster up` first")
 
     @contextmanager
-    def _initialize_directory(self, *, is_dormant: bool) -> Iterator[None]:
+    def _initialize_directory(self, *, starts_honest: bool) -> Iterator[None]:
         """Claim the empty directory, and empty it again if the body fails."""
         self.directory.mkdir(parents=True, exist_ok=True)
         if any(self.directory.iterdir()):
@@ -243,7 +243,7 @@ class LocalCluster:
         with self.layout.hold_lock("lifecycle"):
             try:
                 self.layout.spec_directory.mkdir(mode=0o700)
-                if not is_dormant:
+                if not starts_honest:
                     self.switch_path.touch()
                 yield
             except BaseException:

@@ -8,7 +8,7 @@ import msgspec
 
 from venire.deploy.errors import DeploymentError
 from venire.files import read_json, write_file_atomically, write_json
-from venire.gateway.vault import SECRET_SIZE_BYTES
+from venire.gateway.keyring import SECRET_SIZE_BYTES
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record
 from venire.protocol.policy import Genesis, Policy

@@ -5,15 +5,15 @@ from collections.abc import Callable
 from typing import Final
 
 from venire.gateway.follower import Follower
+from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling.queue import Request
-from venire.gateway.vault import Vault
 from venire.protocol.entries import Accept, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.runtime import BackgroundTasks
 
 # The start of a batch normally flushes the group sooner.
 _MAX_DELAY_S: Final = 0.1
-# How long a client that waits for its acknowledgement lets others join the group.
+# How long a client that waits for its acknowledgment lets others join the group.
 _ACKNOWLEDGEMENT_DELAY_S: Final = 0.005
 
 
@@ -21,13 +21,13 @@ class Acceptor:
     def __init__(
         self,
         follower: Follower,
-        vault: Vault,
+        keyring: Keyring,
         tasks: BackgroundTasks,
         handle_failure: Callable[[list[bytes]], None],
     ) -> None:
         """`handle_failure` receives the keys of an entry whose append was not confirmed."""
         self._follower = follower
-        self._vault = vault
+        self._keyring = keyring
         self._tasks = tasks
         self._handle_failure = handle_failure
         self._group: dict[bytes, Request] = {}
@@ -68,7 +68,7 @@ class Acceptor:
 
     async def _append_requests(self, requests: list[Request]) -> None:
         keys = [request.key for request in requests]
-        payload = self._vault.encrypt_items([request.text for request in requests])
+        payload = self._keyring.encrypt_items([request.text for request in requests])
         entry = Accept(
             gateway=self._follower.name,
             model_id=requests[0].model_id,

@@ -4,7 +4,7 @@ from functools import lru_cache
 from typing import Final, NamedTuple
 
 from venire.gateway.errors import PrunedError
-from venire.gateway.vault import UnreadablePayloadError, Vault
+from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.ledger.ledger import Ledger, build_commitment_tree
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.certificate import (
@@ -47,16 +47,16 @@ class _SettledBatch(NamedTuple):
 
 
 class AnswerReader:
-    def __init__(self, ledger: Ledger, vault: Vault) -> None:
+    def __init__(self, ledger: Ledger, keyring: Keyring) -> None:
         self._ledger = ledger
-        self._vault = vault
+        self._keyring = keyring
         self._manifests: dict[bytes, ModelManifest] = {}
         self._get_texts = lru_cache(_CACHED_ACCEPT_COUNT)(self._decrypt_payload)
         self._get_batch = lru_cache(_CACHED_BATCH_COUNT)(self._load_batch)
         self._get_outcome_round = lru_cache(_CACHED_BATCH_COUNT)(self._load_outcome_round)
 
     def commit_input(self, request_key: bytes, text: bytes) -> Input:
-        salt = self._vault.derive_salt(request_key=request_key, text=text)
+        salt = self._keyring.derive_salt(request_key=request_key, text=text)
         return Input(text, salt, compute_input_commitment(salt=salt, text=text))
 
     def read_input(self, request_key: bytes, state: PendingRequest | Outcome) -> Input:
@@ -125,7 +125,7 @@ class AnswerReader:
         payload = self._ledger.tables.payloads.get(position)
         if payload is None:
             raise PrunedError(f"the operator has pruned the payload at log {position=}")
-        return self._vault.decrypt_items(payload)
+        return self._keyring.decrypt_items(payload)
 
     def _load_outcome_round(self, round_number: int) -> tuple[Header, bytes, MerkleTree]:
         tables = self._ledger.tables

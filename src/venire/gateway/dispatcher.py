@@ -9,13 +9,13 @@ from typing import Final
 
 from venire.clock import read_clock_ms
 from venire.gateway.follower import Follower
+from venire.gateway.keyring import Keyring
 from venire.gateway.links import Link, deliver_message
 from venire.gateway.registrar import Registrar
 from venire.gateway.scheduling import effects
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.queue import Request
 from venire.gateway.scheduling.scheduler import Scheduler
-from venire.gateway.vault import Vault
 from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.runtime import BackgroundTasks
@@ -29,7 +29,7 @@ _TASK_REPLY_TYPES: Final = (messages.Vote, messages.Claim, messages.Decline)
 
 class Dispatcher:
     def __init__(
-        self, config: SchedulingConfig, follower: Follower, vault: Vault, tasks: BackgroundTasks
+        self, config: SchedulingConfig, follower: Follower, keyring: Keyring, tasks: BackgroundTasks
     ) -> None:
         self._follower = follower
         self._tasks = tasks
@@ -38,7 +38,7 @@ class Dispatcher:
             gateway_name=follower.name,
             network_id=follower.ledger.network_id,
             epoch=follower.ledger.membership.epoch,
-            vault=vault,
+            keyring=keyring,
             random=Random(),
             now_ms=read_clock_ms(),
         )

@@ -8,9 +8,9 @@ from venire.config import ConfigError
 from venire.gateway.config import GatewayConfig
 from venire.gateway.dispatcher import Dispatcher
 from venire.gateway.follower import Follower
+from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
 from venire.gateway.links import RelayConnection
 from venire.gateway.requests import RequestService
-from venire.gateway.vault import SECRET_SIZE_BYTES, Vault
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 
@@ -22,16 +22,16 @@ class Gateway:
         secret = config.secret_path.read_bytes()
         if len(secret) != SECRET_SIZE_BYTES:
             raise ConfigError(f"{config.secret_path} must hold exactly {SECRET_SIZE_BYTES} bytes")
-        vault = Vault(secret)
+        keyring = Keyring(secret)
         self.config = config
         self._tasks = BackgroundTasks()
         self.follower = Follower(config, pools)
-        self.dispatcher = Dispatcher(config.scheduling, self.follower, vault, self._tasks)
+        self.dispatcher = Dispatcher(config.scheduling, self.follower, keyring, self._tasks)
         self._relay_sockets = {RelayConnection(self.dispatcher): end for end in relay_sockets}
         self.requests = RequestService(
             self.follower,
             self.dispatcher,
-            vault,
+            keyring,
             self._tasks,
             [pools.beacon, pools.general, *self._relay_sockets],
         )

@@ -29,7 +29,7 @@ class Link:
     round_trip_ms: float
     is_open: bool = True
     model_ids: tuple[bytes, ...] = ()
-    standing: messages.Standing | None = None
+    membership: messages.MembershipUpdate | None = None
     leave: Leave | None = None
     append_time_ms: float = 0.0
 

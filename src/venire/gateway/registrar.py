@@ -1,4 +1,4 @@
-"""Admits connected nodes, appends their joins and leaves, and tells each its standing."""
+"""Admits connected nodes, appends their joins and leaves, and tells each its membership status."""
 
 import asyncio
 from collections.abc import Callable
@@ -11,17 +11,17 @@ from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import Join, Leave
-from venire.protocol.messages import Standing
+from venire.protocol.messages import MembershipUpdate
 from venire.runtime import BackgroundTasks
 
 # Every gateway hears a join or a leave. One appends it at once, and the others after this delay
 # if it is still missing.
 _APPEND_RETRY_MS: Final = 3_000
 _MAX_CONCURRENT_APPEND_COUNT: Final = 16
-_DEPARTURE_STANDINGS: Final = {
-    "left": Standing("left", "it left the network; a new identity needs a new invite"),
-    "revoked": Standing("left", "the operator revoked its invite"),
-    "evicted": Standing("evicted", "it signed an output that a settled quorum contradicts"),
+_DEPARTURE_UPDATES: Final = {
+    "left": MembershipUpdate("left", "it left the network; a new identity needs a new invite"),
+    "revoked": MembershipUpdate("left", "the operator revoked its invite"),
+    "evicted": MembershipUpdate("evicted", "it signed an output that a settled quorum contradicts"),
 }
 
 
@@ -41,7 +41,7 @@ class Registrar:
         self._unsettled: dict[bytes, Link] = {}
         # By invite key: links admitted before their join. Their holder can create any number of
         # keys, so each invite keeps only its latest.
-        self._applicants: dict[bytes, Link] = {}
+        self._joining_links: dict[bytes, Link] = {}
         self._epoch = self._ledger.membership.epoch
         self._roster_keys = set(self._epoch.roster)
         self._append_slots = asyncio.Semaphore(_MAX_CONCURRENT_APPEND_COUNT)
@@ -68,8 +68,8 @@ class Registrar:
             return
         if message is None:
             del self.links[public_key]
-            if self._applicants.get(link.join.invite.invite_key) is link:
-                del self._applicants[link.join.invite.invite_key]
+            if self._joining_links.get(link.join.invite.invite_key) is link:
+                del self._joining_links[link.join.invite.invite_key]
             self._unsettled.pop(public_key, None)
             self._set_node_models(public_key, ())
         elif isinstance(message, messages.Ready):
@@ -85,7 +85,7 @@ class Registrar:
         while True:
             await asyncio.sleep(0.5)
             for link in list(self._unsettled.values()):
-                if link.leave or (link.standing and link.standing.status == "joining"):
+                if link.leave or (link.membership and link.membership.status == "joining"):
                     self._update_link(link)
 
     async def _verify_entry(self, entry: Join | Leave) -> bool:
@@ -99,13 +99,15 @@ class Registrar:
         public_key, invite_key = link.join.public_key, link.join.invite.invite_key
         is_member = public_key in self._ledger.membership.members
         if not is_member and not await self._verify_entry(link.join):
-            deliver_message(Standing("rejected", "the invite has an invalid signature"), [link])
+            deliver_message(
+                MembershipUpdate("rejected", "the invite has an invalid signature"), [link]
+            )
             link.close()
         elif link.is_open:
             self._drop_link(self.links.get(public_key))
             if not is_member:
-                self._drop_link(self._applicants.get(invite_key))
-                self._applicants[invite_key] = link
+                self._drop_link(self._joining_links.get(invite_key))
+                self._joining_links[invite_key] = link
             self.links[public_key] = link
             self._update_link(link)
             deliver_message(self._build_directory(), [link])
@@ -139,14 +141,14 @@ class Registrar:
         self._update_link(link)
 
     def _update_link(self, link: Link) -> None:
-        public_key, standing = link.join.public_key, self._compute_standing(link.join)
-        if standing != link.standing:
-            link.standing = standing
-            deliver_message(standing, [link])
-        if standing.status in messages.FINAL_STATUSES:
+        public_key, membership = link.join.public_key, self._compute_membership(link.join)
+        if membership != link.membership:
+            link.membership = membership
+            deliver_message(membership, [link])
+        if membership.status in messages.FINAL_STATUSES:
             link.close()
             return
-        if standing.status == "active" and link.leave is None:
+        if membership.status == "active" and link.leave is None:
             self._unsettled.pop(public_key, None)
             return
         self._unsettled[public_key] = link
@@ -176,20 +178,20 @@ class Registrar:
                 await self._follower.append_entry(entry)
         link.append_time_ms = read_clock_ms() + _APPEND_RETRY_MS
 
-    def _compute_standing(self, join: Join) -> Standing:
+    def _compute_membership(self, join: Join) -> MembershipUpdate:
         ledger = self._ledger
         if join.public_key in self._roster_keys:
-            return Standing("active")
+            return MembershipUpdate("active")
         if member := ledger.membership.members.get(join.public_key):
             if member.return_time_ms == 0:
-                return Standing("joining")
+                return MembershipUpdate("joining")
             reason = (
                 "it sent an invalid signature"
                 if member.is_banned
                 else "gateways found it disconnected, late or declining its tasks"
             )
-            return Standing("suspended", reason, member.return_time_ms)
+            return MembershipUpdate("suspended", reason, member.return_time_ms)
         if departure := ledger.tables.departures.get(join.public_key):
-            return _DEPARTURE_STANDINGS[departure.reason]
+            return _DEPARTURE_UPDATES[departure.reason]
         error = ledger.membership.find_invite_error(join.invite, ledger.time_ms)
-        return Standing("rejected", error) if error else Standing("joining")
+        return MembershipUpdate("rejected", error) if error else MembershipUpdate("joining")

@@ -12,9 +12,9 @@ from venire.gateway.acceptor import Acceptor
 from venire.gateway.answers import AnswerReader, Input
 from venire.gateway.dispatcher import Dispatcher
 from venire.gateway.follower import Follower
+from venire.gateway.keyring import Keyring
 from venire.gateway.links import RelayConnection
 from venire.gateway.takeover import BULK_DEADLINE_MS, Takeover, build_request
-from venire.gateway.vault import Vault
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.certificate import Reply
@@ -42,7 +42,7 @@ class RequestService:
         self,
         follower: Follower,
         dispatcher: Dispatcher,
-        vault: Vault,
+        keyring: Keyring,
         tasks: BackgroundTasks,
         children: Sequence[ProcessPool | RelayConnection],
     ) -> None:
@@ -52,8 +52,8 @@ class RequestService:
         self._dispatcher = dispatcher
         self._scheduler = dispatcher.scheduler
         self._loop = asyncio.get_running_loop()
-        self._reader = AnswerReader(follower.ledger, vault)
-        self._acceptor = Acceptor(follower, vault, tasks, self._handle_accept_failure)
+        self._reader = AnswerReader(follower.ledger, keyring)
+        self._acceptor = Acceptor(follower, keyring, tasks, self._handle_accept_failure)
         self._takeover = Takeover(follower.name, follower.ledger, self._reader, self._scheduler)
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
         self._serving_peers: dict[str, Status] = {}

@@ -48,7 +48,7 @@ class Membership:
         )
 
     def can_evict(self, public_key: bytes) -> bool:
-        """Leaving does not erase an offence, so a former member can be evicted too."""
+        """Leaving does not erase an offense, so a former member can be evicted too."""
         departure = self._tables.departures.get(public_key)
         return departure.reason != "evicted" if departure else public_key in self.members
 
@@ -105,7 +105,7 @@ class Membership:
         if policy.planned_size < previous.policy.planned_size:
             counters.peak_member_count = len(self.members)
         if (policy.signers, policy.gateways) != (previous.policy.signers, previous.policy.gateways):
-            self._lift_bans()
+            self._clear_bans()
         reference_size = max(policy.planned_size, counters.peak_member_count)
         keys = self._select_roster(time_ms, minimum_size=-(-reference_size // 2))
         if (
@@ -121,7 +121,7 @@ class Membership:
             )
             self._tables.epochs[self.epoch.number] = self.epoch.build_record(previous)
 
-    def _lift_bans(self) -> None:
+    def _clear_bans(self) -> None:
         """A ban has no proof, so none outlasts the replacement of a replica that could forge it."""
         for public_key in [key for key, member in self.members.items() if member.is_banned]:
             self._tables.members[public_key] = Member()

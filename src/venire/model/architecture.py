@@ -26,11 +26,11 @@ MACS_PER_LAYER: Final = ACTIVATION_SIZE_BYTES * (TOKEN_COUNT + 2 * HIDDEN_CHANNE
 # 4 / sqrt(feature_count). The variance of a token is therefore independent of the text's length.
 POOLING_NUMERATOR: Final = 1 << 28
 POOLING_SHIFT: Final = 12
-# Normalisation multiplies a token by 32 * CHANNEL_COUNT / (L1 norm + NORMALISATION_EPSILON). The
+# Normalization multiplies a token by 32 * CHANNEL_COUNT / (L1 norm + NORMALIZATION_EPSILON). The
 # epsilon limits that gain to 3; gradients overflow when 96 much larger gains compound.
-NORMALISATION_EPSILON: Final = 1024
-NORMALISATION_SHIFT: Final = 12
-NORMALISATION_NUMERATOR: Final = 32 * CHANNEL_COUNT << NORMALISATION_SHIFT
+NORMALIZATION_EPSILON: Final = 1024
+NORMALIZATION_SHIFT: Final = 12
+NORMALIZATION_NUMERATOR: Final = 32 * CHANNEL_COUNT << NORMALIZATION_SHIFT
 TOKEN_SHIFT: Final = 11
 EXPAND_SHIFT: Final = 9
 PROJECT_SHIFT: Final = 12

@@ -1,4 +1,4 @@
-"""Reading of texts and labelled examples from JSON Lines and CSV files."""
+"""Reading of texts and labeled examples from JSON Lines and CSV files."""
 
 import csv
 import itertools

@@ -15,7 +15,7 @@ from venire.protocol.limits import SEGMENT_COUNT
 
 
 class Engine(BaseEngine):
-    """Compiles and packs everything in the constructor, and is immutable afterwards.
+    """Compiles and packs everything in the constructor, and is immutable afterward.
 
     Forked processes therefore share the code and the weights, and threads may call it
     concurrently. `backend` defaults to the fastest one that the CPU supports.

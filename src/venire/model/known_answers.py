@@ -14,7 +14,7 @@ KNOWN_TEXTS: Final = (
     "This Agreement is governed by the laws of Zürich (§ 12.3), without exception.".encode(),
     bytes(range(256)) + shake_128(b"text").digest(4096),
 )
-# Full-range values saturate the residual additions, and sparse values saturate the normalisation.
+# Full-range values saturate the residual additions, and sparse values saturate the normalization.
 KNOWN_ACTIVATIONS: Final = shake_128(b"activation").digest(ACTIVATION_SIZE_BYTES) + (
     b"\x80\x7f\x01\xff" * 3
 ).ljust(ACTIVATION_SIZE_BYTES, b"\0")

@@ -1,6 +1,6 @@
 """The plain NumPy implementation that defines the model's arithmetic.
 
-A state is int32 [request, token, channel] with values in the int8 range. `>>` rounds towards
+A state is int32 [request, token, channel] with values in the int8 range. `>>` rounds toward
 negative infinity. No intermediate value overflows int32 for any model that `decode_model` accepts.
 """
 
@@ -15,9 +15,9 @@ from venire.model.architecture import (
     CHANNEL_COUNT,
     EXPAND_SHIFT,
     LAYERS_PER_SEGMENT,
-    NORMALISATION_EPSILON,
-    NORMALISATION_NUMERATOR,
-    NORMALISATION_SHIFT,
+    NORMALIZATION_EPSILON,
+    NORMALIZATION_NUMERATOR,
+    NORMALIZATION_SHIFT,
     POOLING_NUMERATOR,
     POOLING_SHIFT,
     PROJECT_SHIFT,
@@ -38,7 +38,7 @@ def saturate_int8(values: Tensor) -> Tensor:
 
 
 def apply_linear(inputs: Tensor, matrix: Tensor, bias: Tensor) -> Tensor:
-    # Equal to `inputs @ matrix`, for which NumPy has no vectorised integer loop.
+    # Equal to `inputs @ matrix`, for which NumPy has no vectorized integer loop.
     products: Tensor = np.einsum("...i,io->...o", inputs, matrix.astype(np.int32))
     return products + bias
 
@@ -56,22 +56,22 @@ def embed_text(embeddings: Tensor, text: bytes) -> Tensor:
     return saturate_int8(totals * compute_pooling_scale(len(buckets)) >> POOLING_SHIFT)
 
 
-def normalise_tokens(state: Tensor) -> Tensor:
+def normalize_tokens(state: Tensor) -> Tensor:
     norms = np.abs(state).sum(axis=-1, keepdims=True, dtype=np.int32)
-    scales = NORMALISATION_NUMERATOR // (norms + NORMALISATION_EPSILON)
-    return saturate_int8(state * scales >> NORMALISATION_SHIFT)
+    scales = NORMALIZATION_NUMERATOR // (norms + NORMALIZATION_EPSILON)
+    return saturate_int8(state * scales >> NORMALIZATION_SHIFT)
 
 
 def run_layer(weights: Weights, layer_index: int, state: Tensor) -> Tensor:
     """Apply one mixer block: a linear map across tokens, then a perceptron across channels."""
     mixed = apply_linear(
-        normalise_tokens(state).mT,
+        normalize_tokens(state).mT,
         weights.token_weights[layer_index],
         weights.token_bias[layer_index],
     )
     state = saturate_int8(state + (mixed.mT >> TOKEN_SHIFT))
     expanded = apply_linear(
-        normalise_tokens(state),
+        normalize_tokens(state),
         weights.expand_weights[layer_index],
         weights.expand_bias[layer_index],
     )

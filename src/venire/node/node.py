@@ -98,8 +98,8 @@ class Node:
                 self._handle_directory(session, message)
             case messages.ModelChunk():
                 self._handle_model_chunk(session, message.data)
-            case messages.Standing():
-                self.handle_standing(message)
+            case messages.MembershipUpdate():
+                self.handle_membership_update(message)
 
     def handle_close(self, session: Session) -> None:
         self._sessions.pop(session, None)
@@ -137,19 +137,19 @@ class Node:
         )
         session.send_message(reply)
 
-    def handle_standing(self, standing: messages.Standing) -> None:
+    def handle_membership_update(self, membership: messages.MembershipUpdate) -> None:
         report = self.report
-        if (standing.status, standing.return_time_ms) == (report.status, report.return_time_ms):
+        if (membership.status, membership.return_time_ms) == (report.status, report.return_time_ms):
             return
-        report.status, report.reason = standing.status, standing.reason
-        report.return_time_ms = standing.return_time_ms
-        if standing.status == "suspended":
-            report.last_suspension_reason = standing.reason
+        report.status, report.reason = membership.status, membership.reason
+        report.return_time_ms = membership.return_time_ms
+        if membership.status == "suspended":
+            report.last_suspension_reason = membership.reason
         logger.info(
-            "standing changed", extra={"status": standing.status, "reason": standing.reason}
+            "membership changed", extra={"status": membership.status, "reason": membership.reason}
         )
         self._write_status()
-        if standing.status in messages.FINAL_STATUSES:
+        if membership.status in messages.FINAL_STATUSES:
             error = MembershipEndedError(f"this node's status is {report.status}: {report.reason}")
             self._finish(None if self._is_leaving else error)
 

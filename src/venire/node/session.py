@@ -41,6 +41,6 @@ class Session(MessageConnection[GatewayMessage]):
     def measure_age_ms(self, sent_ms: float) -> float:
         """Return how much longer than the fastest message so far this message took to arrive.
 
-        This needs no synchronised clocks, and includes time spent in a paused node's socket.
+        This needs no synchronized clocks, and includes time spent in a paused node's socket.
         """
         return self._gateway_clock.add_reading(sent_ms)

@@ -1,4 +1,4 @@
-"""The status file, from which a volunteer reads the node's standing and contribution."""
+"""The status file, from which a volunteer reads the node's membership status and contribution."""
 
 from pathlib import Path
 from typing import Final, Literal

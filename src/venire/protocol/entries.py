@@ -107,7 +107,7 @@ class ReportAbsence(Record, frozen=True, tag="report_absence"):
 
 
 class Ban(Record, frozen=True, tag="ban"):
-    """Suspends senders of invalid signatures. That offence has no proof, so it cannot evict."""
+    """Suspends senders of invalid signatures. That offense has no proof, so it cannot evict."""
 
     gateway: Name
     public_keys: Annotated[tuple[bls.PublicKey, ...], Meta(max_length=MAX_REPORTED_KEY_COUNT)]

@@ -2,7 +2,7 @@
 
     gateway: Challenge      node: Hello
     gateway: Directory      node: FetchModel (answered by ModelChunk) for each missing model, Ready
-    gateway: Standing, whenever the node's membership changes
+    gateway: MembershipUpdate, whenever the node's membership changes
     gateway: Task           node: Claim as a worker, Vote as a checker, or Decline
 
 A receiver ignores trailing fields that it does not know, so a later release can append some.
@@ -72,7 +72,7 @@ class Ready(Message, frozen=True):
     model_ids: Annotated[tuple[Hash, ...], Meta(max_length=MAX_MODEL_COUNT)]
 
 
-class Standing(Message, frozen=True):
+class MembershipUpdate(Message, frozen=True):
     status: NodeStatus
     reason: str = ""
     return_time_ms: Uint = 0  # When a suspension ends, in log time.
@@ -117,5 +117,7 @@ class Decline(Message, frozen=True):
 
 
 TaskReply: TypeAlias = Claim | Vote | Decline
-GatewayMessage: TypeAlias = Challenge | Directory | ModelChunk | Standing | Task | CompressedTask
+GatewayMessage: TypeAlias = (
+    Challenge | Directory | ModelChunk | MembershipUpdate | Task | CompressedTask
+)
 NodeMessage: TypeAlias = Hello | FetchModel | Ready | Depart | TaskReply

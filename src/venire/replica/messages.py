@@ -61,7 +61,7 @@ class Transfer(Message, frozen=True):
 
 
 class TakeSnapshot(Message, frozen=True):
-    """Honoured only from a holder of the replica's own certificate."""
+    """Honored only from a holder of the replica's own certificate."""
 
 
 class SnapshotTaken(Message, frozen=True):

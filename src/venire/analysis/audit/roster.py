@@ -71,7 +71,7 @@ class RosterChecker:
 
     def _check_epoch(self, epoch: Epoch, changed_keys: set[bytes]) -> None:
         if epoch.policy not in self._authorized_policies:
-            raise VerificationError(f"no entry authorises the policy of epoch {epoch.number}")
+            raise VerificationError(f"no entry authorizes the policy of epoch {epoch.number}")
         del self._authorized_policies[: self._authorized_policies.index(epoch.policy)]
         for public_key in self._members.symmetric_difference(epoch.roster) - changed_keys:
             if public_key not in self._members:

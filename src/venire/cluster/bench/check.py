@@ -20,9 +20,9 @@ from venire.cluster.bench.public_log import (
     LogSummary,
     check_log_agreement,
     check_sanctions,
-    summarise_export,
+    summarize_export,
 )
-from venire.cluster.bench.results import BenchError, CheckResult, NodeCensus
+from venire.cluster.bench.results import BenchError, CheckResult, NodeActivity
 from venire.protocol.api import parse_tenant_id
 
 _MAX_LISTED_REPLY_VIOLATION_COUNT: Final = 10
@@ -32,7 +32,7 @@ _REPLY_DIRECTORIES_PER_PROCESS: Final = 4
 
 def _export_log(client: ClientConfig, url: str, log_directory: Path) -> LogSummary:
     asyncio.run(export_public_log(url, log_directory, ca_path=client.ca_path))
-    return summarise_export(log_directory)
+    return summarize_export(log_directory)
 
 
 @cache
@@ -84,8 +84,8 @@ def check_results(
         )
         findings = list(executor.map(partial(_check_replies, load_checker), reply_directories))
 
-    censuses = results.iterate_results([directory], NodeCensus)
-    nodes = [node for census in censuses for node in census.nodes]
+    activities = results.iterate_results([directory], NodeActivity)
+    nodes = [node for activity in activities for node in activity.nodes]
     sanctions = check_sanctions(nodes, logs[longest_url])
     counts = Counter(sanctions.counts)
     counts.update(exported_logs=len(logs), unavailable_logs=len(errors))

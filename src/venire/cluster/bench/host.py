@@ -6,18 +6,18 @@ from pathlib import Path
 from threading import Event
 from typing import Final
 
-from venire.cluster.bench.census import CensusTaker
 from venire.cluster.bench.concurrency import run_threads
 from venire.cluster.bench.crashes import check_redundancy, crash_operator_processes
 from venire.cluster.bench.faults import FaultConfig, FaultMix
+from venire.cluster.bench.node_activity import ActivityCollector
 from venire.cluster.bench.results import Result, save_result
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.usage import CpuMonitor
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.processes import ProcessStatus
 
-# The census wakes every node, so it waits for the last requests and their eviction proofs.
-_CENSUS_DELAY_S: Final = 2.0
+# Collection wakes every node, so it waits for the last requests and their eviction proofs.
+_COLLECTION_DELAY_S: Final = 2.0
 
 
 class HostRun:
@@ -29,7 +29,7 @@ class HostRun:
             check_redundancy(cluster)
         cluster.switch_path.unlink(missing_ok=True)
         self._cluster = cluster
-        self._census_taker = CensusTaker(cluster)
+        self._activity_collector = ActivityCollector(cluster)
         self._cpu_monitor = CpuMonitor(cluster.list_processes())
         self._fault_mix = FaultMix(cluster, faults, handle_join=self._handle_join)
 
@@ -48,11 +48,13 @@ class HostRun:
         if self._has_crashes:
             parts.append(partial(crash_operator_processes, self._cluster, schedule))
         results = run_threads(parts, stop)
-        if not stop.wait(_CENSUS_DELAY_S):
-            results.append(self._census_taker.take_census(start_duration_s=start_duration_s))
+        if not stop.wait(_COLLECTION_DELAY_S):
+            results.append(
+                self._activity_collector.collect_activity(start_duration_s=start_duration_s)
+            )
             for result in results:
                 save_result(directory, result)
 
     def _handle_join(self, node: ProcessStatus) -> None:
-        self._census_taker.add_node(node)
+        self._activity_collector.add_node(node)
         self._cpu_monitor.add_process(node)

@@ -52,7 +52,7 @@ def run_benchmark(
         cluster, start_duration_s = LocalCluster(cluster_directory or directory / "cluster"), None
         if cluster_directory is None:
             start_time_s = time.monotonic()
-            cluster.create(is_dormant=True, **cluster_options)
+            cluster.create(starts_honest=True, **cluster_options)
             stack.callback(cluster.down)
             cluster.up()
             start_duration_s = time.monotonic() - start_time_s

@@ -27,7 +27,7 @@ def _hash_record(record: PublicRound | EpochRecord) -> bytes:
     return sha256(msgspec.msgpack.encode(record)).digest()
 
 
-def summarise_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) -> LogSummary:
+def summarize_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) -> LogSummary:
     summary = LogSummary(epoch_hashes=list(map(_hash_record, epochs)))
     for public_round in rounds:
         summary.round_hashes.append(_hash_record(public_round))
@@ -42,9 +42,9 @@ def summarise_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) 
     return summary
 
 
-def summarise_export(log_directory: Path) -> LogSummary:
+def summarize_export(log_directory: Path) -> LogSummary:
     epochs = map(create_epoch_loader(log_directory), range(read_manifest(log_directory).epoch + 1))
-    return summarise_log(iterate_rounds(log_directory), filter(None, epochs))
+    return summarize_log(iterate_rounds(log_directory), filter(None, epochs))
 
 
 def check_log_agreement(summaries: Mapping[str, LogSummary], *, last_round: int) -> list[str]:

@@ -118,14 +118,14 @@ def build_report(directories: Sequence[Path]) -> Report:
                 request_count=bulk.request_count,
                 certified_count=bulk.certified_count,
                 duration_s=bulk.duration_s,
-                interactive=table.summarise_window(bulk.start_s, bulk.start_s + bulk.duration_s),
+                interactive=table.summarize_window(bulk.start_s, bulk.start_s + bulk.duration_s),
                 overrun_s=max(bulk.start_s + bulk.duration_s - samples[0].schedule.duration_s, 0),
             )
             for bulk in submissions
         ],
         overload=_build_overload_report(phases, table),
         retry_count=sum(part.retry_count for part in samples),
-        nodes=_build_node_report(list(iterate_results(directories, results.NodeCensus))),
+        nodes=_build_node_report(list(iterate_results(directories, results.NodeActivity))),
         fault_counts=_sum_by_key(part.counts for part in faults),
         mean_certificate_size_bytes=certificate_bytes / max(check_counts["verified_answers"], 1),
         check_counts=dict(check_counts),
@@ -170,7 +170,7 @@ def _build_phase_reports(
     for index, (phase, start_s, end_s) in enumerate(schedule.iterate_phases()):
         if not phase.is_timed:
             continue
-        requests = table.summarise_window(start_s, end_s)
+        requests = table.summarize_window(start_s, end_s)
         answer_count = table.count_answers(requests) + sum(
             bulk.certified_count * min((end_s - bulk.start_s) / bulk.duration_s, 1)
             for bulk in submissions
@@ -224,17 +224,17 @@ def _build_overload_report(phases: list[PhaseReport], table: SampleTable) -> Ove
     )
 
 
-def _build_node_report(censuses: Sequence[results.NodeCensus]) -> NodeReport | None:
-    nodes = [node for census in censuses for node in census.nodes]
+def _build_node_report(activities: Sequence[results.NodeActivity]) -> NodeReport | None:
+    nodes = [node for activity in activities for node in activity.nodes]
     if not nodes:
         return None
     vote_counts = [
         node.vote_count for node in nodes if node.vote_count is not None and not node.strategy
     ] or [0]
-    pss_sizes_bytes = [size for census in censuses for size in census.pss_sizes_bytes] or [0]
+    pss_sizes_bytes = [size for activity in activities for size in activity.pss_sizes_bytes] or [0]
     suspended_counts = Counter(bool(node.strategy) for node in nodes if node.was_suspended)
     return NodeReport(
-        start_duration_s=censuses[0].start_duration_s,
+        start_duration_s=activities[0].start_duration_s,
         mean_pss_mib=fmean(pss_sizes_bytes) / 2**20,
         honest_suspended_count=suspended_counts[False],
         dishonest_suspended_count=suspended_counts[True],

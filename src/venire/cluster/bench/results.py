@@ -76,7 +76,7 @@ class NodeSummary(Struct, kw_only=True):
     forgeries: set[tuple[int, bytes]]
 
 
-class NodeCensus(Result, kw_only=True):
+class NodeActivity(Result, kw_only=True):
     nodes: list[NodeSummary]
     pss_sizes_bytes: list[int]
     start_duration_s: float | None

@@ -55,7 +55,7 @@ class SampleTable:
         self._latencies_ms = 1000 * np.concatenate([part.latencies_s for part in parts])[order]
         self._latencies_ms[self._outcomes != Outcome.CERTIFIED] = math.inf
 
-    def summarise_window(self, start_s: float, end_s: float) -> WindowStatistics:
+    def summarize_window(self, start_s: float, end_s: float) -> WindowStatistics:
         rows = slice(*np.searchsorted(self._offsets_s, [start_s, end_s]))
         counts = np.bincount(self._outcomes[rows], minlength=len(Outcome)).tolist()
         request_count, duration_s = sum(counts), end_s - start_s
@@ -78,7 +78,7 @@ class SampleTable:
 
     def build_timeline(self, start_s: float, end_s: float) -> list[WindowStatistics]:
         return [
-            self.summarise_window(start_s + second, min(start_s + second + 1, end_s))
+            self.summarize_window(start_s + second, min(start_s + second + 1, end_s))
             for second in range(math.ceil(end_s - start_s))
         ]
 

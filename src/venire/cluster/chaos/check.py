@@ -11,13 +11,13 @@ from typing import Final
 from venire.client.public_log import load_verifier
 from venire.cluster.bench.answers import load_engines
 from venire.cluster.bench.concurrency import PROCESS_CONTEXT
-from venire.cluster.bench.public_log import check_log_agreement, check_sanctions, summarise_export
-from venire.cluster.bench.results import NodeCensus, iterate_results
+from venire.cluster.bench.public_log import check_log_agreement, check_sanctions, summarize_export
+from venire.cluster.bench.results import NodeActivity, iterate_results
 from venire.cluster.chaos import history, public_log
 from venire.cluster.chaos.expectations import EXPECTATION_CHECKERS, Observations
 from venire.cluster.chaos.history import Call, ChaosError, Chunk, Session, Timeline
 from venire.cluster.chaos.promises import REQUEST_CHECKERS, RequestHistory
-from venire.cluster.chaos.replies import BodySummary, summarise_body
+from venire.cluster.chaos.replies import BodySummary, summarize_body
 from venire.cluster.chaos.report import Report
 from venire.cluster.chaos.resources import ResourceSamples, check_growth, compute_peaks
 from venire.model.weights import DEFAULT_MODEL_PATH
@@ -35,7 +35,7 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
     size_bytes = sum(path.stat().st_size for path in directory.glob("calls/*/*"))
     process_count = min(len(os.sched_getaffinity(0)), 1 + size_bytes // _SIZE_BYTES_PER_PROCESS)
     with ProcessPoolExecutor(process_count, PROCESS_CONTEXT) as executor:
-        summaries = executor.map(summarise_export, log_directories)
+        summaries = executor.map(summarize_export, log_directories)
         logs = dict(zip(map(str, log_directories), summaries, strict=True))
         log_directory = Path(max(logs, key=lambda name: len(logs[name].round_hashes)))
         bound_keys = executor.submit(public_log.collect_bound_keys, log_directory)
@@ -63,8 +63,10 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
     report = Report(counts=_count_observations(observed), violations=violations)
     report.counts["exported logs"] = len(logs)
     report.add_latencies(observed.operations)
-    for census in iterate_results([directory], NodeCensus):
-        violations["sanctions"] = check_sanctions(census.nodes, logs[str(log_directory)]).violations
+    for activity in iterate_results([directory], NodeActivity):
+        violations["sanctions"] = check_sanctions(
+            activity.nodes, logs[str(log_directory)]
+        ).violations
     for samples in iterate_results([directory], ResourceSamples):
         report.peak_sizes_bytes = compute_peaks(samples)
         if samples.is_long_run():
@@ -78,20 +80,20 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
 
 
 @cache
-def _load_summariser(
+def _load_summarizer(
     log_directory: Path, genesis_path: Path, *model_paths: Path
 ) -> Callable[[bytes], BodySummary]:
     verifier = load_verifier(log_directory, genesis_path)
-    return partial(summarise_body, verifier=verifier, engines=load_engines(model_paths))
+    return partial(summarize_body, verifier=verifier, engines=load_engines(model_paths))
 
 
-def _summarise_chunks(
+def _summarize_chunks(
     paths: Sequence[Path], chunk_directory: Path
 ) -> tuple[list[Chunk], dict[bytes, BodySummary]]:
-    summarise = _load_summariser(*paths)
+    summarize = _load_summarizer(*paths)
     chunks, summaries = list(iterate_results([chunk_directory], Chunk)), {}
     for chunk in chunks:
-        summaries.update({body_hash: summarise(body) for body_hash, body in chunk.bodies.items()})
+        summaries.update({body_hash: summarize(body) for body_hash, body in chunk.bodies.items()})
         chunk.bodies.clear()
     return chunks, summaries
 
@@ -102,7 +104,7 @@ def _load_observations(
     calls: dict[tuple[bytes, str], list[Call]] = defaultdict(list)
     bodies, operations, probes = {}, [], []
     chunk_directories = history.list_chunk_directories(directory)
-    for chunks, summaries in executor.map(partial(_summarise_chunks, paths), chunk_directories):
+    for chunks, summaries in executor.map(partial(_summarize_chunks, paths), chunk_directories):
         bodies.update(summaries)
         for chunk in chunks:
             operations.extend(chunk.operations)

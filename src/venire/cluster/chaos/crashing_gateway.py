@@ -39,7 +39,7 @@ class CrashingFollower(Follower):
             return await super().append_entry(entry, payload)
         self._own_entries += (entry,)
         if isinstance(entry, Commit):
-            # Execution overlaps the acknowledgement, which the client must have before the crash.
+            # Execution overlaps the acknowledgment, which the client must have before the crash.
             await self.wait_for_barrier()
             await asyncio.sleep(_RESPONSE_DELAY_S)
         self._finish_step(_STEPS_BEFORE_APPEND.get(type(entry)))

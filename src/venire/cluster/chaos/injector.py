@@ -84,7 +84,7 @@ class Injector:
 
     @contextmanager
     def kill_processes(self, *names: str, disk: DiskState = "own") -> Iterator[None]:
-        """Kill `names` but not their children, and restart them afterwards."""
+        """Kill `names` but not their children, and restart them afterward."""
         with self._record_fault(f"SIGKILL, then {disk} disk", names):
             self._cluster.stop(*names, signal_number=signal.SIGKILL)
             yield
@@ -127,7 +127,7 @@ class Injector:
 
     @contextmanager
     def fill_disks(self, *names: str) -> Iterator[None]:
-        """Afterwards, free the space and restart the processes that have stopped."""
+        """Afterward, free the space and restart the processes that have stopped."""
         paths = [self._layout.get_data_directory(name) / _FILLER_NAME for name in names]
         with self._record_fault("full disk", names):
             for path in paths:
@@ -139,7 +139,7 @@ class Injector:
 
     @contextmanager
     def shift_clocks(self, *names: str, offset_s: int) -> Iterator[None]:
-        """The wall clocks of `names` jump within 2 s, and jump back afterwards."""
+        """The wall clocks of `names` jump within 2 s, and jump back afterward."""
         with self._record_fault(f"clock {offset_s:+} s", names):
             for name in names:
                 self._set_clock_offset(name, offset_s)

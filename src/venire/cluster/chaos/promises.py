@@ -12,7 +12,7 @@ from venire.cluster.chaos.replies import BodySummary
 _DEADLINE_TOLERANCE_S: Final = 0.5
 # The assumed difference between the client's clock and an honest signer's.
 _CLOCK_TOLERANCE_S: Final = 1.0
-# Every recorded call is valid and authorised, so no other error is documented for it.
+# Every recorded call is valid and authorized, so no other error is documented for it.
 _ERROR_STATUSES: Final = {"GET": (404, 429, 503), "POST": (409, 429, 503)}
 
 
@@ -79,7 +79,7 @@ def check_linearizability(request: RequestHistory) -> Iterator[str]:
     bound_s, finished_s = request.find_first_end_s(200, 202, 409), request.find_first_end_s(200)
     for call in request.calls:
         if call.status == 404 and call.start_s > bound_s:
-            yield f"{_format_call(call)} follows an acknowledgement at {bound_s:.3f} s"
+            yield f"{_format_call(call)} follows an acknowledgment at {bound_s:.3f} s"
         if call.status == 202 and call.start_s > finished_s:
             yield f"{_format_call(call)} follows an outcome at {finished_s:.3f} s"
 

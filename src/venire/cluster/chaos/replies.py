@@ -27,7 +27,7 @@ class BodySummary(msgspec.Struct, kw_only=True, gc=False):
     verification_error: str | None = None
 
 
-def summarise_body(
+def summarize_body(
     body: bytes, verifier: Verifier, engines: Mapping[bytes, BaseEngine]
 ) -> BodySummary:
     """Verify the certificate in `body`, if it has one, and recompute its output."""

@@ -13,8 +13,8 @@ from threading import Event
 from typing import Final
 
 from venire.client.config import load_client_config
-from venire.cluster.bench.census import CensusTaker
 from venire.cluster.bench.faults import FaultConfig, FaultMix
+from venire.cluster.bench.node_activity import ActivityCollector
 from venire.cluster.bench.results import Result, save_result
 from venire.cluster.bench.schedule import Phase, Schedule
 from venire.cluster.chaos.health import get_probe_url
@@ -64,7 +64,7 @@ def record_scenario(
         log_backend="etcd",
         dishonest_share=0.2 if requirements.strategy else 0.0,
         strategy=requirements.strategy or "mixed",
-        is_dormant=True,
+        starts_honest=True,
         gateway_overrides=options.gateway_overrides,
     )
     with ExitStack() as mounts, ExitStack() as stack:
@@ -72,7 +72,7 @@ def record_scenario(
         other_api_key = create_api_key(cluster.layout.tenants_path, "other")
         injector = _prepare_injector(cluster, requirements, namespaces, mounts)
         cluster.up()
-        census_taker = CensusTaker(cluster)
+        activity_collector = ActivityCollector(cluster)
         replica_names = list_names(cluster, "gateway", "signer")
         injector.clock = Clock(time.time() + START_DELAY_S)
         load = LoadConfig(
@@ -85,8 +85,10 @@ def record_scenario(
             probe_urls={name: get_probe_url(cluster, name) for name in replica_names},
         )
         trial = Trial(cluster, injector, load, seed=options.seed, duration_s=options.duration_s)
-        _run_trial(module.run_scenario, trial, _list_monitors(cluster, requirements, census_taker))
-        save_result(directory, census_taker.take_census(start_duration_s=None))
+        _run_trial(
+            module.run_scenario, trial, _list_monitors(cluster, requirements, activity_collector)
+        )
+        save_result(directory, activity_collector.collect_activity(start_duration_s=None))
         export_logs(load.client, directory)
 
 
@@ -113,7 +115,7 @@ def _prepare_injector(
 
 
 def _list_monitors(
-    cluster: LocalCluster, requirements: Requirements, census_taker: CensusTaker
+    cluster: LocalCluster, requirements: Requirements, activity_collector: ActivityCollector
 ) -> list[Callable[[Event], Result]]:
     """Return the functions that run beside the scenario until their event is set."""
     functions: list[Callable[[Event], Result]] = []
@@ -123,7 +125,7 @@ def _list_monitors(
             Phase(name="faults", duration_s=math.inf, rate_per_minute=0),
         )
         schedule = Schedule(start_time_s=time.time() + START_DELAY_S, phases=phases)
-        fault_mix = FaultMix(cluster, FaultConfig(), handle_join=census_taker.add_node)
+        fault_mix = FaultMix(cluster, FaultConfig(), handle_join=activity_collector.add_node)
         functions.append(partial(fault_mix.run, schedule))
     if requirements.measures_resources:
         functions.append(partial(sample_resources, cluster, ("gateway-0", "signer-0", "log-0")))

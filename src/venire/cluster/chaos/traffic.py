@@ -1,4 +1,4 @@
-"""The mix of client behaviours that one load process draws from."""
+"""The mix of client behaviors that one load process draws from."""
 
 import asyncio
 from collections.abc import Sequence
@@ -58,10 +58,10 @@ class Traffic:
         request_id = f"{self._recorder.id_prefix}/{len(self._issued_ids)} %2F?é"
         self._issued_ids.append((api_key, request_id))
         submission = self._build_submission(request_id)
-        [behaviour] = self._random.choices(list(self._weights), list(self._weights.values()))
+        [behavior] = self._random.choices(list(self._weights), list(self._weights.values()))
         coroutines = [
-            behaviour(api_key, submission)
-            if behaviour
+            behavior(api_key, submission)
+            if behavior
             else self._time_request(api_key, submission, scheduled_s)
         ]
         if self._random.random() < _REVISIT_SHARE and len(self._issued_ids) > 1:

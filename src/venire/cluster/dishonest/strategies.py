@@ -81,7 +81,7 @@ class DelayingNode(DishonestNode):
     """Replies correctly, as late as it can while each gateway still relies on it.
 
     It tracks its penalty at each gateway. When that allows, it misses the timeout as a worker or
-    together with its accomplices in one committee of each batch, which exhausts that committee's
+    together with its colluders in one committee of each batch, which exhausts that committee's
     spares. Every other reply arrives just before the timeout.
     """
 

@@ -60,7 +60,7 @@ class InferenceRoutes:
                 "/v1/requests",
                 self._submit_request,
                 "Submit one request and wait for its outcome, or with `Prefer: respond-async` "
-                "for its acknowledgement",
+                "for its acknowledgment",
                 body_type=Submission,
                 max_body_size_bytes=MAX_SUBMISSION_SIZE_BYTES,
                 check_admission=self._check_admission,

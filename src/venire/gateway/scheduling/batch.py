@@ -12,7 +12,7 @@ from typing import Final
 from venire.gateway.scheduling.check import SegmentCheck
 from venire.gateway.scheduling.context import Context
 from venire.gateway.scheduling.effects import AppendEntry, BatchReport, RunJob
-from venire.gateway.scheduling.inquiry import TASK_TTL_MS, Inquiry
+from venire.gateway.scheduling.fanout import TASK_TTL_MS, TaskFanout
 from venire.gateway.scheduling.nodes import NodeRecord
 from venire.gateway.scheduling.pipeline import Pipeline, Stage
 from venire.gateway.scheduling.queue import Request
@@ -60,7 +60,7 @@ class Batch:
         self._input_commitments = tuple([request.input_commitment for request in requests])
         self._attempt: _Attempt | None = None
         self._commit_count = 0
-        self._abandoned_checks: list[Inquiry] = []
+        self._abandoned_checks: list[TaskFanout] = []
         task = Task(
             task_id=0,
             sent_ms=0.0,
@@ -161,7 +161,7 @@ class Batch:
         )
         outputs = self._pipeline.stages[-1].outputs[attempt.roots[-1]]
         salts = [request.salt for request in self.requests]
-        payload = self._context.vault.encrypt_items([outputs, *salts])
+        payload = self._context.keyring.encrypt_items([outputs, *salts])
         entry = Settle(
             evidence=evidence,
             randomness=attempt.randomness,
@@ -176,8 +176,8 @@ class Batch:
         attempt = self._attempt
         assert attempt is not None and attempt.settle_time_ms is not None
         stages = self._pipeline.stages + self._pipeline.discarded_stages
-        inquiries = [*stages, *attempt.checks, *self._abandoned_checks]
-        self._sanctions.audit_inquiries(inquiries, evidence, position)
+        fanouts = [*stages, *attempt.checks, *self._abandoned_checks]
+        self._sanctions.audit_fanouts(fanouts, evidence, position)
         times_ms = (
             sum(request.arrival_time_ms for request in self.requests) / len(self.requests),
             self.start_time_ms,
@@ -211,7 +211,7 @@ class Batch:
             for stage, root, worker in zip(stages, roots[1:], workers, strict=True)
         ]
         signatures = tuple(signature for _, _, signature in statements)
-        nonce = self._context.vault.generate_bytes(HASH_SIZE_BYTES)
+        nonce = self._context.keyring.generate_bytes(HASH_SIZE_BYTES)
         self._attempt = attempt = _Attempt(
             nonce=nonce,
             commitment=compute_commitment(

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from venire.gateway.scheduling.context import Context
 from venire.gateway.scheduling.effects import RunJob
-from venire.gateway.scheduling.inquiry import Inquiry
+from venire.gateway.scheduling.fanout import TaskFanout
 from venire.gateway.scheduling.nodes import NodeRecord
 from venire.gateway.scheduling.pipeline import Stage
 from venire.gateway.scheduling.sanctions import Sanctions
@@ -50,7 +50,7 @@ class CheckListener(Protocol):
     def handle_contradiction(self, stage: Stage, output_root: bytes) -> None: ...
 
 
-class SegmentCheck(Inquiry):
+class SegmentCheck(TaskFanout):
     def __init__(
         self,
         context: Context,

@@ -3,10 +3,10 @@
 from dataclasses import dataclass, field
 from typing import Final, Protocol
 
+from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.effects import Effect
 from venire.gateway.scheduling.nodes import NodePool, NodeRecord
-from venire.gateway.vault import Vault
 from venire.protocol.epochs import Epoch
 from venire.protocol.messages import TaskReply
 
@@ -37,7 +37,7 @@ class Context:
     gateway_name: str
     network_id: bytes
     config: SchedulingConfig
-    vault: Vault
+    keyring: Keyring
     nodes: NodePool
     epoch: Epoch
     now_ms: float

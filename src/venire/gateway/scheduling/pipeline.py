@@ -10,7 +10,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.gateway.scheduling.context import Context
-from venire.gateway.scheduling.inquiry import Inquiry
+from venire.gateway.scheduling.fanout import TaskFanout
 from venire.gateway.scheduling.nodes import NodeRecord
 from venire.model.weights import ACTIVATION_SIZE_BYTES
 from venire.protocol.limits import SEGMENT_COUNT
@@ -22,7 +22,7 @@ _MIN_TIMEOUT_MS: Final = 6.0
 _MAX_WORKER_COUNT: Final = 24
 
 
-class Stage(Inquiry):
+class Stage(TaskFanout):
     """The workers of one segment."""
 
     def __init__(

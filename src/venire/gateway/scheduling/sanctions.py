@@ -1,4 +1,4 @@
-"""Turns observed misbehaviour into log entries: absence reports, bans and evictions."""
+"""Turns observed misbehavior into log entries: absence reports, bans and evictions."""
 
 from collections import deque
 from collections.abc import Iterable
@@ -6,7 +6,7 @@ from typing import Final
 
 from venire.gateway.scheduling.context import Context
 from venire.gateway.scheduling.effects import AppendEntry, RunJob
-from venire.gateway.scheduling.inquiry import Inquiry
+from venire.gateway.scheduling.fanout import TaskFanout
 from venire.gateway.scheduling.nodes import NodeRecord
 from venire.gateway.scheduling.verification import verify_reply
 from venire.protocol.entries import MAX_REPORTED_KEY_COUNT, Ban, Evict, ReportAbsence
@@ -28,7 +28,7 @@ class Sanctions:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._proof_jobs: deque[RunJob] = deque()
-        self._accused: set[NodeRecord] = set()
+        self._pending_evictions: set[NodeRecord] = set()
         self._banned_keys: dict[bytes, None] = {}
         self._round_time_ms = context.now_ms
         self._proof_time_ms = self._ban_time_ms = self._absence_time_ms = context.now_ms
@@ -46,21 +46,21 @@ class Sanctions:
         node.exclude(self._context.now_ms)
         self._banned_keys[node.public_key] = None
 
-    def audit_inquiries(
-        self, inquiries: Iterable[Inquiry], evidence: Evidence, settle_position: int
+    def audit_fanouts(
+        self, fanouts: Iterable[TaskFanout], evidence: Evidence, settle_position: int
     ) -> None:
         """Evict every node whose reply, now or later, contradicts the settled `evidence`."""
 
-        def audit_signature(inquiry: Inquiry, output_root: bytes, node: NodeRecord) -> None:
-            if evidence.contradicts(inquiry.get_execution(output_root)):
-                self._accuse_node(inquiry, output_root, node, settle_position)
+        def audit_signature(fanout: TaskFanout, output_root: bytes, node: NodeRecord) -> None:
+            if evidence.contradicts(fanout.get_execution(output_root)):
+                self._queue_eviction_proof(fanout, output_root, node, settle_position)
 
-        for inquiry in inquiries:
-            inquiry.audit_signature = audit_signature
-            for output_root, signatures in inquiry.signatures.items():
-                if output_root != evidence.roots[inquiry.task.segment_index + 1]:
+        for fanout in fanouts:
+            fanout.audit_signature = audit_signature
+            for output_root, signatures in fanout.signatures.items():
+                if output_root != evidence.roots[fanout.task.segment_index + 1]:
                     for node in signatures:
-                        audit_signature(inquiry, output_root, node)
+                        audit_signature(fanout, output_root, node)
 
     def handle_timer(self) -> None:
         context, now_ms = self._context, self._context.now_ms
@@ -85,17 +85,17 @@ class Sanctions:
             entry = entry_type(self._context.gateway_name, tuple(chunk))
             self._context.effects.append(AppendEntry(entry))
 
-    def _accuse_node(
-        self, inquiry: Inquiry, output_root: bytes, node: NodeRecord, settle_position: int
+    def _queue_eviction_proof(
+        self, fanout: TaskFanout, output_root: bytes, node: NodeRecord, settle_position: int
     ) -> None:
-        if node in self._accused:
+        if node in self._pending_evictions:
             return
-        self._accused.add(node)
+        self._pending_evictions.add(node)
         node.exclude(self._context.now_ms)
-        execution, draw = inquiry.get_execution(output_root), inquiry.task.draw
+        execution, draw = fanout.get_execution(output_root), fanout.task.draw
 
         def handle_result(signature: bytes | None) -> None:
-            self._accused.remove(node)
+            self._pending_evictions.remove(node)
             if signature is None:
                 self.ban_node(node)
                 return
@@ -108,6 +108,6 @@ class Sanctions:
             )
             self._context.effects.append(AppendEntry(proof))
 
-        signature = inquiry.signatures[output_root][node]
-        arguments = (node.public_key, inquiry.compute_message(output_root), signature, bool(draw))
+        signature = fanout.signatures[output_root][node]
+        arguments = (node.public_key, fanout.compute_message(output_root), signature, bool(draw))
         self._proof_jobs.append(RunJob(verify_reply, arguments, handle_result))

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Final
 
+from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling.batch import Batch
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.context import Context
@@ -18,7 +19,6 @@ from venire.gateway.scheduling.nodes import NodePool
 from venire.gateway.scheduling.queue import Request, RequestQueue
 from venire.gateway.scheduling.sanctions import Sanctions
 from venire.gateway.scheduling.window import Window
-from venire.gateway.vault import Vault
 from venire.ledger.ledger import CompletedRound
 from venire.protocol.entries import Ban, Commit, Entry, Evict, LoggedEntry, Settle
 from venire.protocol.epochs import Epoch
@@ -83,7 +83,7 @@ class Scheduler:
         gateway_name: str,
         network_id: bytes,
         epoch: Epoch,
-        vault: Vault,
+        keyring: Keyring,
         random: Random,
         now_ms: float,
     ) -> None:
@@ -91,7 +91,7 @@ class Scheduler:
             gateway_name=gateway_name,
             network_id=network_id,
             config=config,
-            vault=vault,
+            keyring=keyring,
             nodes=NodePool(random),
             epoch=epoch,
             now_ms=now_ms,

@@ -23,7 +23,7 @@ def verify_reply(
 
 def aggregate_votes(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> bytes | list[bytes]:
     """Return the verified aggregate of (key, signature) `votes`, or else the offending keys."""
-    return _aggregate_if_valid(message, votes) or _find_offenders(message, votes)
+    return _aggregate_if_valid(message, votes) or _find_invalid_signers(message, votes)
 
 
 def _aggregate_if_valid(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> bytes | None:
@@ -35,7 +35,7 @@ def _aggregate_if_valid(message: bytes, votes: Sequence[tuple[bytes, bytes]]) ->
     return aggregate if bls.verify_statements([(public_keys, message, aggregate)]) else None
 
 
-def _find_offenders(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
+def _find_invalid_signers(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
     """Bisect `votes`, whose aggregate is invalid."""
     if len(votes) == 1:
         # Two keys that sum to infinity spoil an aggregate of valid votes, so elimination alone
@@ -43,8 +43,8 @@ def _find_offenders(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> lis
         return [] if _aggregate_if_valid(message, votes) else [votes[0][0]]
     left, right = votes[: len(votes) // 2], votes[len(votes) // 2 :]
     if _aggregate_if_valid(message, left):
-        return _find_offenders(message, right)
-    offenders = [left[0][0]] if len(left) == 1 else _find_offenders(message, left)
+        return _find_invalid_signers(message, right)
+    invalid_keys = [left[0][0]] if len(left) == 1 else _find_invalid_signers(message, left)
     if len(right) > 1 and _aggregate_if_valid(message, right):
-        return offenders
-    return offenders + _find_offenders(message, right)
+        return invalid_keys
+    return invalid_keys + _find_invalid_signers(message, right)

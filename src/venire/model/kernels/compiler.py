@@ -26,7 +26,7 @@ def compile_kernel(function: Callable[..., None], *argument_types: Any) -> Calla
 
 
 def define_stack_allocator(element_type: Any, element_count: int) -> Callable[[], Any]:
-    """Return a function, callable from Numba, that returns a pointer to uninitialised memory."""
+    """Return a function, callable from Numba, that returns a pointer to uninitialized memory."""
     vector_count = -(-element_count * element_type.bitwidth // (8 * VECTOR_SIZE_BYTES))
 
     def generate_code(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> Any:

@@ -12,9 +12,9 @@ from venire.model.architecture import (
     EXPAND_SHIFT,
     HIDDEN_CHANNEL_COUNT,
     LAYERS_PER_SEGMENT,
-    NORMALISATION_EPSILON,
-    NORMALISATION_NUMERATOR,
-    NORMALISATION_SHIFT,
+    NORMALIZATION_EPSILON,
+    NORMALIZATION_NUMERATOR,
+    NORMALIZATION_SHIFT,
     PROJECT_SHIFT,
     TOKEN_COUNT,
     TOKEN_SHIFT,
@@ -39,7 +39,7 @@ class LayerEmitter:
         self.backend = backend
         self.builder = backend.builder
         self.state = backend.allocate_vectors(CHANNEL_COUNT)
-        self.normalised = backend.allocate_vectors(CHANNEL_COUNT // backend.group_size)
+        self.normalized = backend.allocate_vectors(CHANNEL_COUNT // backend.group_size)
         self.hidden = backend.allocate_vectors(HIDDEN_CHANNEL_COUNT // backend.group_size)
         # The L1 norm of each token, accumulated while `state` is written.
         self.norms = backend.allocate_variable(create_constant(0))
@@ -54,9 +54,9 @@ class LayerEmitter:
             )
         cursor = backend.allocate_variable(weights)
         with backend.emit_loop(LAYERS_PER_SEGMENT):
-            self.normalise_state(interleave=False)
+            self.normalize_state(interleave=False)
             self.mix_tokens(cursor)
-            self.normalise_state(interleave=True)
+            self.normalize_state(interleave=True)
             self.expand_channels(cursor)
             self.project_channels(cursor)
         with backend.emit_loop(CHANNEL_COUNT) as channel:
@@ -88,20 +88,20 @@ class LayerEmitter:
         ]
         self.store_state([backend.clamp_vector(vector, -128, 127) for vector in sums], tile)
 
-    def normalise_state(self, *, interleave: bool) -> None:
+    def normalize_state(self, *, interleave: bool) -> None:
         backend, builder = self.backend, self.builder
-        divisors = builder.add(builder.load(self.norms), create_constant(NORMALISATION_EPSILON))
+        divisors = builder.add(builder.load(self.norms), create_constant(NORMALIZATION_EPSILON))
         builder.store(create_constant(0), self.norms)
-        scales = builder.udiv(create_constant(NORMALISATION_NUMERATOR), divisors)
+        scales = builder.udiv(create_constant(NORMALIZATION_NUMERATOR), divisors)
         with backend.emit_loop(CHANNEL_COUNT // backend.group_size) as group_index:
             group = self.select_block(self.state, group_index, backend.group_size)
             products = [
                 builder.mul(backend.load_vector(group, index), scales)
                 for index in range(backend.group_size)
             ]
-            vectors = [backend.shift_right(product, NORMALISATION_SHIFT) for product in products]
+            vectors = [backend.shift_right(product, NORMALIZATION_SHIFT) for product in products]
             packed = backend.pack_operands(vectors, rectify=False, interleave=interleave)
-            backend.store_vector(packed, self.normalised, group_index)
+            backend.store_vector(packed, self.normalized, group_index)
 
     def mix_tokens(self, cursor: ir.Value) -> None:
         backend = self.backend
@@ -111,7 +111,7 @@ class LayerEmitter:
             for _ in range(1 + group_count)
         )
         with backend.emit_loop(CHANNEL_COUNT // backend.group_size) as tile_index:
-            operands = backend.offset_pointer(self.normalised, tile_index)
+            operands = backend.offset_pointer(self.normalized, tile_index)
             totals = [bias] * backend.group_size
             for group_index, row in enumerate(rows):
                 for channel, total in enumerate(totals):
@@ -135,7 +135,7 @@ class LayerEmitter:
         backend = self.backend
         group_size = backend.group_size
         with backend.emit_loop(HIDDEN_CHANNEL_COUNT // backend.tile_size) as tile_index:
-            totals = self.multiply_tile(cursor, self.normalised, CHANNEL_COUNT)
+            totals = self.multiply_tile(cursor, self.normalized, CHANNEL_COUNT)
             vectors = [backend.shift_right(total, EXPAND_SHIFT) for total in totals]
             tile = self.select_block(self.hidden, tile_index, backend.tile_size // group_size)
             for start in range(0, backend.tile_size, group_size):

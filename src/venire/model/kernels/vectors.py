@@ -53,7 +53,7 @@ class VectorBuilder:
         return cgutils.alloca_once_value(self.builder, initial_value)
 
     def allocate_vectors(self, vector_count: int) -> ir.Value:
-        """Return a pointer to uninitialised stack memory that is aligned to a cache line."""
+        """Return a pointer to uninitialized stack memory that is aligned to a cache line."""
         with self.builder.goto_entry_block():
             pointer = self.builder.alloca(INT8, vector_count * VECTOR_SIZE_BYTES)
         pointer.align = VECTOR_SIZE_BYTES

@@ -1,1 +1,1 @@
-"""Quantisation-aware training of a model on labelled texts."""
+"""Quantization-aware training of a model on labeled texts."""

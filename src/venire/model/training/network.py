@@ -15,9 +15,9 @@ from venire.model.architecture import (
     CHANNEL_COUNT,
     EXPAND_SHIFT,
     LAYER_COUNT,
-    NORMALISATION_EPSILON,
-    NORMALISATION_NUMERATOR,
-    NORMALISATION_SHIFT,
+    NORMALIZATION_EPSILON,
+    NORMALIZATION_NUMERATOR,
+    NORMALIZATION_SHIFT,
     POOLING_SHIFT,
     PROJECT_SHIFT,
     TOKEN_COUNT,
@@ -39,10 +39,10 @@ def clamp_values(values: Array, minimum: int = -128) -> tuple[Array, NDArray[np.
     return clamped, clamped == values
 
 
-def normalise_tokens(state: Array) -> tuple[Array, BackwardFunction]:
-    divisors = np.einsum("rc->r", np.abs(state))[:, None] + NORMALISATION_EPSILON
-    scales = NORMALISATION_NUMERATOR // divisors * 2.0**-NORMALISATION_SHIFT
-    normalised, mask = clamp_values(np.floor(state * scales))
+def normalize_tokens(state: Array) -> tuple[Array, BackwardFunction]:
+    divisors = np.einsum("rc->r", np.abs(state))[:, None] + NORMALIZATION_EPSILON
+    scales = NORMALIZATION_NUMERATOR // divisors * 2.0**-NORMALIZATION_SHIFT
+    normalized, mask = clamp_values(np.floor(state * scales))
 
     def propagate_gradient(gradient: Array) -> Array:
         gradient *= mask
@@ -51,7 +51,7 @@ def normalise_tokens(state: Array) -> tuple[Array, BackwardFunction]:
         gradient *= scales
         return gradient
 
-    return normalised, propagate_gradient
+    return normalized, propagate_gradient
 
 
 class NetworkPass:
@@ -111,23 +111,23 @@ class NetworkPass:
         return np.floor(outputs, out=outputs), propagate_gradient
 
     def _mix_tokens(self, layer_index: int, state: Array) -> Array:
-        normalised, propagate_normalisation = normalise_tokens(state)
-        tokens = normalised.reshape(TOKEN_COUNT, -1).T
+        normalized, propagate_normalization = normalize_tokens(state)
+        tokens = normalized.reshape(TOKEN_COUNT, -1).T
         mixed, propagate_mixing = self._apply_linear("token", layer_index, tokens, TOKEN_SHIFT)
         output, mask = clamp_values(state + mixed.T.reshape(state.shape))
 
         def propagate_gradient(gradient: Array) -> Array:
             gradient *= mask
             token_gradient = propagate_mixing(gradient.reshape(TOKEN_COUNT, -1).T)
-            return gradient + propagate_normalisation(token_gradient.T.reshape(gradient.shape))
+            return gradient + propagate_normalization(token_gradient.T.reshape(gradient.shape))
 
         self._backward_functions.append(propagate_gradient)
         return output
 
     def _mix_channels(self, layer_index: int, state: Array) -> Array:
-        normalised, propagate_normalisation = normalise_tokens(state)
+        normalized, propagate_normalization = normalize_tokens(state)
         expanded, propagate_expansion = self._apply_linear(
-            "expand", layer_index, normalised, EXPAND_SHIFT
+            "expand", layer_index, normalized, EXPAND_SHIFT
         )
         hidden, hidden_mask = clamp_values(expanded, minimum=0)
         projected, propagate_projection = self._apply_linear(
@@ -138,7 +138,7 @@ class NetworkPass:
         def propagate_gradient(gradient: Array) -> Array:
             gradient *= mask
             hidden_gradient = propagate_projection(gradient) * hidden_mask
-            return gradient + propagate_normalisation(propagate_expansion(hidden_gradient))
+            return gradient + propagate_normalization(propagate_expansion(hidden_gradient))
 
         self._backward_functions.append(propagate_gradient)
         return output

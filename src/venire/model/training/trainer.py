@@ -11,7 +11,7 @@ from threadpoolctl import threadpool_limits
 from venire.model.datasets import Example, collect_labels
 from venire.model.features import extract_buckets
 from venire.model.training.network import Array, Indices, NetworkPass, Tensors
-from venire.model.training.optimiser import Optimiser, initialise_parameters
+from venire.model.training.optimizer import Optimizer, initialize_parameters
 from venire.model.training.weighting import compute_label_weights, compute_row_weights
 from venire.model.weights import Model, Weights, build_model, describe_tensors
 
@@ -45,8 +45,8 @@ def train_model(
     report_progress(f"training on {len(examples)} examples with {len(labels)} labels")
 
     random = np.random.default_rng(seed)
-    optimiser = Optimiser(
-        initialise_parameters(random, row_count=len(used_buckets), label_count=len(labels)),
+    optimizer = Optimizer(
+        initialize_parameters(random, row_count=len(used_buckets), label_count=len(labels)),
         compute_row_weights(example_rows, label_indices, row_count=len(used_buckets)),
     )
     label_weights = compute_label_weights(label_indices)
@@ -58,15 +58,15 @@ def train_model(
                 batch_rows, inputs = compact_indices(
                     [drop_features(random, example_rows[index]) for index in batch]
                 )
-                tensors = optimiser.quantise_parameters(batch_rows)
+                tensors = optimizer.quantize_parameters(batch_rows)
                 loss, gradients = compute_batch_gradients(
                     executor, tensors, inputs, label_indices[batch], label_weights
                 )
                 progress = (epoch_index + batch_index / batch_count) / epoch_count
-                optimiser.apply_gradients(gradients, batch_rows, rate_factor=1 - progress)
+                optimizer.apply_gradients(gradients, batch_rows, rate_factor=1 - progress)
                 mean_loss += loss / len(examples)
             report_progress(f"epoch {epoch_index + 1}/{epoch_count}: loss {mean_loss:.4f}")
-    tensors = optimiser.quantise_parameters(np.arange(len(used_buckets)))
+    tensors = optimizer.quantize_parameters(np.arange(len(used_buckets)))
     return export_model(tensors, used_buckets, labels)
 
 

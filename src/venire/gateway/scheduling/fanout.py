@@ -24,7 +24,7 @@ _OVERDUE_MARGIN_MS: Final = 25
 _LOSS_ROUND_TRIP_COUNT: Final = 4
 
 
-class Inquiry(ABC):
+class TaskFanout(ABC):
     def __init__(self, context: Context, task: Task, input_root: bytes) -> None:
         self._context = context
         self.task = replace(task, task_id=context.next_task_id)
@@ -39,7 +39,7 @@ class Inquiry(ABC):
         # Unverified signatures, by output root.
         self.signatures: dict[bytes, dict[NodeRecord, bytes]] = {}
         # Called with each signature that arrives after the batch has settled.
-        self.audit_signature: Callable[[Inquiry, bytes, NodeRecord], None] | None = None
+        self.audit_signature: Callable[[TaskFanout, bytes, NodeRecord], None] | None = None
 
     @abstractmethod
     def _read_reply(self, reply: TaskReply) -> tuple[bytes, bytes] | None:
@@ -95,7 +95,7 @@ class Inquiry(ABC):
         self._handle_output(node, output_root)
 
     def handle_expiry(self) -> None:  # noqa: B027
-        """Called when replies no longer reach this inquiry."""
+        """Called when replies no longer reach this fanout."""
 
     def handle_timer(self) -> bool:
         """Return whether any node is still awaited."""

@@ -31,7 +31,7 @@ INITIAL_MEANS: Final = {
     "expand_bias": 2**EXPAND_SHIFT / 2,
     "project_bias": 2**PROJECT_SHIFT / 2,
 }
-ORTHOGONALISATION_STEP_COUNT: Final = 20
+ORTHOGONALIZATION_STEP_COUNT: Final = 20
 
 EMBEDDING_LEARNING_RATE: Final = 6.0
 # In multiples of the mean row variance. Without it Adagrad overfits features that occur once.
@@ -44,7 +44,7 @@ ADAM_VARIANCE_DECAY: Final = 0.99
 EPSILON: Final = 1e-20
 
 
-def initialise_parameters(
+def initialize_parameters(
     random: np.random.Generator, *, row_count: int, label_count: int
 ) -> Tensors:
     shapes = {name: shape for name, (_, shape) in describe_tensors(label_count).items()}
@@ -53,20 +53,20 @@ def initialise_parameters(
     for name, shape in shapes.items():
         values = random.normal(INITIAL_MEANS.get(name, 0), INITIAL_DEVIATIONS.get(name, 0), shape)
         parameters[name] = values.astype(np.float32)
-    # The random biases must cancel across layers, or their sum would favour some labels.
+    # The random biases must cancel across layers, or their sum would favor some labels.
     parameters["project_bias"] += INITIAL_MEANS["project_bias"] - parameters["project_bias"].mean(
         axis=0
     )
     # Alternating projection makes the head nearly orthogonal within the int8 range.
     head = parameters["head_weights"]
     singular_value = INITIAL_DEVIATIONS["head_weights"] * math.sqrt(max(head.shape))
-    for _ in range(ORTHOGONALISATION_STEP_COUNT):
+    for _ in range(ORTHOGONALIZATION_STEP_COUNT):
         left, _, right = np.linalg.svd(head, full_matrices=False)
         head[:] = (left @ right * singular_value).clip(-127, 127)
     return parameters
 
 
-class Optimiser:
+class Optimizer:
     """Row-wise Adagrad for the embeddings, and Adam for the layers and the head."""
 
     def __init__(self, parameters: Tensors, row_weights: Array) -> None:
@@ -80,13 +80,13 @@ class Optimiser:
         }
         self._step_count = 0
 
-    def quantise_parameters(self, rows: Indices) -> Tensors:
+    def quantize_parameters(self, rows: Indices) -> Tensors:
         """Return the rounded parameters, with only `rows` of the embeddings."""
         parameters = self._parameters | {"embeddings": self._embeddings[rows]}
         return {name: np.rint(clamp_parameter(name, tensor)) for name, tensor in parameters.items()}
 
     def apply_gradients(self, gradients: Tensors, rows: Indices, rate_factor: float) -> None:
-        """Take one step, given the gradients of `quantise_parameters(rows)`."""
+        """Take one step, given the gradients of `quantize_parameters(rows)`."""
         self._row_variances[rows] += np.square(gradients["embeddings"]).mean(axis=1, keepdims=True)
         damping = ADAGRAD_DAMPING * self._row_variances.mean() + EPSILON
         rates = rate_factor * self._row_rates[rows] / np.sqrt(self._row_variances[rows] + damping)

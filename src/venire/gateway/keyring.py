@@ -24,7 +24,7 @@ class UnreadablePayloadError(VenireError):
     """A payload was not encrypted with this gateway's secret."""
 
 
-class Vault:
+class Keyring:
     def __init__(
         self, secret: bytes, generate_bytes: Callable[[int], bytes] = secrets.token_bytes
     ) -> None:

@@ -6,7 +6,7 @@ from typing import Final
 
 import psutil
 
-from venire.cluster.bench.results import NodeCensus, NodeSummary
+from venire.cluster.bench.results import NodeActivity, NodeSummary
 from venire.cluster.dishonest.forgeries import read_forgeries
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.processes import ProcessStatus
@@ -20,8 +20,8 @@ _STATUS_TIMEOUT_S: Final = 1.0
 _PSS_SAMPLE_SIZE: Final = 200
 
 
-class CensusTaker:
-    """Create it before the run, and call `take_census` afterwards."""
+class ActivityCollector:
+    """Create it before the run, and call `collect_activity` afterward."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
@@ -31,7 +31,7 @@ class CensusTaker:
     def add_node(self, node: ProcessStatus) -> None:
         self._nodes.append(node)
 
-    def take_census(self, *, start_duration_s: float | None) -> NodeCensus:
+    def collect_activity(self, *, start_duration_s: float | None) -> NodeActivity:
         vote_counts = {
             name: count - self._initial_vote_counts[name]
             for name, count in self._collect_vote_counts().items()
@@ -54,7 +54,7 @@ class CensusTaker:
             if pid := self._cluster.processes.get_pid(node.name):
                 with suppress(psutil.NoSuchProcess):
                     pss_sizes_bytes.append(psutil.Process(pid).memory_full_info().pss)
-        return NodeCensus(
+        return NodeActivity(
             nodes=summaries, pss_sizes_bytes=pss_sizes_bytes, start_duration_s=start_duration_s
         )
 
