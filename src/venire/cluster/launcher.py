@@ -3,149 +3,25 @@
 All state is in the directory, so any number of `LocalCluster` objects can use it concurrently.
 """
 
-import shutil
 import signal
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from functools import cached_property
-from pathlib import Path
+from collections.abc import Sequence
 from typing import Final
 
-import msgspec
-from msgspec.structs import replace
-
-from venire.client.config import load_client_config
-from venire.cluster import ports
-from venire.cluster.dishonest import STRATEGY_NAMES
+from venire.cluster.directory import ClusterDirectory, assign_strategies, run_concurrently
 from venire.cluster.fork_client import HoldPort, send_request
-from venire.cluster.layout import ClusterError, Layout, ProcessSpec, Role
-from venire.cluster.processes import ProcessStatus, ProcessTable
+from venire.cluster.layout import ClusterError, ProcessSpec
+from venire.cluster.processes import ProcessStatus
 from venire.cluster.readiness import wait_until_serving
-from venire.cluster.settings import ClusterSettings, NetworkSettings
-from venire.deploy.invites import issue_invites
-from venire.deploy.operator import OperatorDirectory
-from venire.files import read_json, write_json
 from venire.node.signals import LEAVE_SIGNAL
 from venire.node.status import read_status
-from venire.protocol.invitation import decode_invitation
 from venire.protocol.messages import FINAL_STATUSES
-from venire.runtime import Item, split_chunks
+from venire.runtime import split_chunks
 
-_INVITE_VALIDITY_S: Final = 365 * 86_400
 _SPAWN_CHUNK_SIZE: Final = 250
-# For fsync calls and for spawn requests, which both wait outside this process.
-_THREAD_COUNT: Final = 8
 
 
-class LocalCluster:
-    def __init__(self, directory: Path | str) -> None:
-        self.directory = Path(directory).resolve()
-        self.layout = Layout(self.directory)
-        self.genesis_path = self.layout.genesis_path
-        self.config_path = self.layout.client_config_path
-        self.switch_path = self.layout.switch_path
-        self.processes = ProcessTable(self.layout)
-
-    @cached_property
-    def settings(self) -> ClusterSettings:
-        self._check_exists()
-        return read_json(self.layout.settings_path, ClusterSettings)
-
-    @property
-    def gateway_urls(self) -> list[str]:
-        return load_client_config(self.config_path).gateway_urls
-
-    @property
-    def api_key(self) -> str:
-        return load_client_config(self.config_path).api_key
-
-    def create(
-        self,
-        node_count: int,
-        *,
-        gateway_count: int = 3,
-        signer_count: int = 5,
-        log_backend: str = "embedded",
-        log_member_count: int = 3,
-        dishonest_share: float = 0.0,
-        strategy: str = "mixed",
-        starts_honest: bool = False,
-        planned_size: int | None = None,
-        epoch_duration_ms: int = 2_000,
-        gateway_overrides: Sequence[str] = (),
-        signer_overrides: Sequence[str] = (),
-    ) -> None:
-        """Write the keys and configuration of a new network. `up` starts it.
-
-        With `starts_honest`, dishonest nodes behave honestly until `switch_path` exists. Overrides
-        have the form of `--set`. A stopped cluster with the same options is kept as it is.
-        """
-        from venire.cluster.provisioning import Provisioner
-        from venire.gateway.api.tenants import create_api_key
-        from venire.log.etcd.install import find_or_install_etcd
-
-        strategies = _assign_strategies(node_count, dishonest_share, strategy)
-        fields = {
-            "first_port": 0,
-            "planned_size": planned_size or max(node_count, 2),
-            "gateway_count": gateway_count,
-            "signer_count": signer_count,
-            "log_backend": log_backend,
-            "log_member_count": log_member_count if log_backend == "etcd" else 1,
-            "epoch_duration_ms": epoch_duration_ms,
-            "dishonest_share": dishonest_share,
-            "strategy": strategy,
-            "gateway_overrides": gateway_overrides,
-            "signer_overrides": signer_overrides,
-        }
-        try:
-            network = msgspec.convert(fields, NetworkSettings)
-        except msgspec.ValidationError as error:
-            raise ClusterError(f"invalid cluster options: {error}") from error
-        if log_backend == "etcd":
-            find_or_install_etcd()
-        if self.layout.settings_path.exists():
-            self._check_resumable(network)
-            return
-        with self._initialize_directory(starts_honest=starts_honest):
-            network = replace(network, first_port=self._reserve_ports())
-            provisioner = Provisioner(self.layout, network)
-            write_json(self.genesis_path, provisioner.create_genesis(), is_public=True)
-            for spec in provisioner.configure_roles():
-                self.processes.register_process(spec)
-            self._write_settings(
-                ClusterSettings(network=network, operator_directory="operator"),
-                gateway_urls=list(map(provisioner.get_gateway_url, range(gateway_count))),
-                api_key=create_api_key(self.layout.tenants_path, "local"),
-            )
-            self._register_nodes(strategies)
-
-    def create_fleet(
-        self,
-        *,
-        gateway_urls: Sequence[str],
-        genesis_path: Path,
-        api_key: str = "",
-        ca_path: Path | None = None,
-        operator_directory: Path | None = None,
-        invites: Sequence[str] = (),
-        starts_honest: bool = False,
-    ) -> None:
-        """Prepare the directory so that `add_nodes` joins a network that runs elsewhere."""
-        if bool(invites) == bool(operator_directory):
-            raise ClusterError("a fleet needs either invites or the operator's directory")
-        for invite in invites:
-            decode_invitation(invite)
-        settings = ClusterSettings(
-            operator_directory=str(operator_directory.resolve()) if operator_directory else None,
-            invites=tuple(invites),
-        )
-        with self._initialize_directory(starts_honest=starts_honest):
-            shutil.copyfile(genesis_path, self.genesis_path)
-            self._write_settings(
-                settings, gateway_urls=gateway_urls, api_key=api_key, ca_path=ca_path
-            )
+class LocalCluster(ClusterDirectory):
+    """Starts and stops the processes that the directory specifies."""
 
     def up(self, *, timeout_s: float | None = None) -> None:
         """Start every dead process, and return once all nodes serve. A failure stops them again."""
@@ -163,11 +39,6 @@ class LocalCluster:
         """Return once every gateway is ready and the nodes among `names` are in the roster."""
         timeout_s = timeout_s or 120 + len(names) / 10
         wait_until_serving(self.layout, self.processes, names, timeout_s)
-
-    def list_processes(self, role: Role | None = None) -> list[ProcessStatus]:
-        """Return the processes, except removed nodes that have exited."""
-        self._check_exists()
-        return [status for status in self.processes.list_statuses() if role in (None, status.role)]
 
     def start(self, *names: str) -> None:
         """Start those of `names` that are dead, from whatever their data directories hold."""
@@ -190,7 +61,7 @@ class LocalCluster:
     ) -> list[ProcessStatus]:
         """Spawn new nodes, which join by themselves."""
         self._check_exists()
-        strategies = _assign_strategies(node_count, dishonest_share, strategy)
+        strategies = assign_strategies(node_count, dishonest_share, strategy)
         with self.layout.hold_lock("lifecycle", is_shared=True):
             specs = self._register_nodes(strategies)
             self._spawn_dead_processes(specs)
@@ -219,88 +90,6 @@ class LocalCluster:
         with self.layout.hold_lock("lifecycle"):
             self.processes.stop_all_processes()
 
-    def _check_resumable(self, network: NetworkSettings) -> None:
-        stored = self.settings.network
-        if any(status.pid for status in self.list_processes()):
-            raise ClusterError(f"the cluster in {self.directory} is already running")
-        if stored is None or replace(network, first_port=stored.first_port) != stored:
-            raise ClusterError(
-                f"{self.directory} holds a cluster with other options ({self.layout.settings_path}"
-                "); repeat them to resume it, or use another directory"
-            )
-
-    def _check_exists(self) -> None:
-        if not self.layout.settings_path.exists():
-            raise ClusterError(f"{self.directory} holds no cluster; run `venire cluster up` first")
-
-    @contextmanager
-    def _initialize_directory(self, *, starts_honest: bool) -> Iterator[None]:
-        """Claim the empty directory, and empty it again if the body fails."""
-        self.directory.mkdir(parents=True, exist_ok=True)
-        if any(self.directory.iterdir()):
-            raise ClusterError(f"{self.directory} is not empty; a new cluster needs its own")
-        self.layout.run_directory.mkdir(mode=0o700)
-        with self.layout.hold_lock("lifecycle"):
-            try:
-                self.layout.spec_directory.mkdir(mode=0o700)
-                if not starts_honest:
-                    self.switch_path.touch()
-                yield
-            except BaseException:
-                self.processes.stop_all_processes()
-                for path in self.directory.iterdir():
-                    shutil.rmtree(path) if path.is_dir() else path.unlink()
-                raise
-
-    def _write_settings(
-        self,
-        settings: ClusterSettings,
-        *,
-        gateway_urls: Sequence[str],
-        api_key: str,
-        ca_path: Path | None = None,
-    ) -> None:
-        client_config = {
-            "gateway_urls": gateway_urls,
-            "api_key": api_key,
-            "genesis_path": str(self.genesis_path),
-        }
-        if ca_path:
-            client_config["ca_path"] = str(shutil.copyfile(ca_path, self.directory / "ca.pem"))
-        write_json(self.config_path, client_config)
-        write_json(self.layout.settings_path, settings)
-
-    def _reserve_ports(self) -> int:
-        for port in ports.iterate_blocks():
-            if send_request(self.layout, HoldPort(port)) is None and ports.is_block_unused(port):
-                return port
-        raise ClusterError("no block of loopback ports outside the ephemeral range is free")
-
-    def _register_nodes(self, strategies: Sequence[str | None]) -> list[ProcessSpec]:
-        path = self.layout.node_counter_path
-        with self.layout.hold_lock("node-counter"):
-            first_index = read_json(path, int) if path.exists() else 0
-            invites = self._obtain_invites(first_index, len(strategies))
-            write_json(path, first_index + len(strategies))
-        specs = [
-            ProcessSpec(name=f"node-{index}", role="node", strategy=strategy, invite=invite)
-            for index, (strategy, invite) in enumerate(
-                zip(strategies, invites, strict=True), first_index
-            )
-        ]
-        _run_concurrently(self.processes.register_process, specs)
-        return specs
-
-    def _obtain_invites(self, first_index: int, count: int) -> Sequence[str]:
-        if self.settings.operator_directory:
-            operator = OperatorDirectory(self.directory / self.settings.operator_directory)
-            policy = operator.read_genesis().policy
-            return issue_invites(operator, policy, count=count, validity_s=_INVITE_VALIDITY_S)
-        invites = self.settings.invites[first_index : first_index + count]
-        if len(invites) < count:
-            raise ClusterError(f"cannot add {count} nodes with {len(invites)} unused invites")
-        return invites
-
     def _spawn_dead_processes(self, specs: Sequence[ProcessSpec]) -> None:
         dead_specs = [spec for spec in specs if self.processes.get_pid(spec.name) is None]
         # The other roles go first, so that they start while the engine compiles.
@@ -308,27 +97,9 @@ class LocalCluster:
             self.processes.spawn_processes(other_specs)
         node_specs = [spec for spec in dead_specs if spec.role == "node"]
         chunks = split_chunks(node_specs, _SPAWN_CHUNK_SIZE)
-        _run_concurrently(self.processes.spawn_processes, chunks)
-
-
-def _run_concurrently(function: Callable[[Item], None], items: Iterable[Item]) -> None:
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        list(executor.map(function, items))
+        run_concurrently(self.processes.spawn_processes, chunks)
 
 
 def _has_departed(status: ProcessStatus) -> bool:
     report = read_status(status.data_directory)
     return report is not None and report.status in FINAL_STATUSES
-
-
-def _assign_strategies(node_count: int, dishonest_share: float, strategy: str) -> list[str | None]:
-    """Return each node's strategy, with the dishonest nodes spread evenly among the honest."""
-    if not 0 <= dishonest_share <= 1:
-        raise ClusterError(f"{dishonest_share=} must be between 0 and 1")
-    dishonest_count = round(node_count * dishonest_share)
-    if dishonest_count and strategy not in STRATEGY_NAMES:
-        raise ClusterError(f"{strategy=} must be one of {', '.join(STRATEGY_NAMES)}")
-    return [
-        strategy if (index + 1) * dishonest_count % node_count < dishonest_count else None
-        for index in range(node_count)
-    ]
