@@ -1,5 +1,6 @@
 import subprocess
 import sys
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from tests.support.network import TENANT_ID
 from venire.client import AsyncClient, errors
 from venire.client.bulk import derive_request_id, split_submissions
 from venire.client.config import ClientConfigError
+from venire.client.hedge_policy import HedgePolicy
 from venire.gateway.api.problems import build_problem
 from venire.protocol import api
 from venire.protocol.errors import VerificationError
@@ -20,8 +22,9 @@ API_KEY = api.format_api_key(TENANT_ID, b"secret")
 @pytest.fixture(autouse=True)
 def disable_hedging(monkeypatch):
     """The fake gateways compute on the client's loop, which would look like silence."""
-    for name in ("bulk._SILENCE_TIMEOUT_S", "hedging._HEDGE_DELAY_S", "hedging._MAX_HEDGE_DELAY_S"):
-        monkeypatch.setattr(f"venire.client.{name}", 60)
+    monkeypatch.setattr("venire.client.bulk._SILENCE_TIMEOUT_S", 60)
+    create_policy = partial(HedgePolicy, silence_timeout_s=60, hedge_delay_s=60)
+    monkeypatch.setattr("venire.client.failover.HedgePolicy", create_policy)
 
 
 @pytest.fixture

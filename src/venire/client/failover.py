@@ -7,6 +7,7 @@ from typing import Any, Final
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import GatewayError
+from venire.client.hedge_policy import HedgePolicy
 from venire.errors import VenireError
 from venire.runtime import cancel_tasks
 
@@ -18,11 +19,6 @@ _MIN_BACKOFF_S: Final = 0.05
 _MAX_BACKOFF_S: Final = 0.5
 # An attempt that lost to its hedge may still finish within this time, and keep its connection.
 DRAIN_TIMEOUT_S: Final = 3.0
-_HEDGES_PER_SECOND: Final = 10
-_HEDGE_BURST_SIZE: Final = 32
-# A call is not late until it has taken this multiple of the fastest call so far, or this long.
-_LATENESS_FACTOR: Final = 3
-_MAX_LATENESS_S: Final = 3.0
 
 
 def compute_backoff_s(error: VenireError, failure_count: int) -> float:
@@ -31,36 +27,11 @@ def compute_backoff_s(error: VenireError, failure_count: int) -> float:
     return max(backoff_s, retry_after_s) * random.uniform(1.0, 1.5)
 
 
-class HedgeBudget:
-    """Limits the hedges for which nothing shows that another gateway would do better.
-
-    A hedge needs another connection, and so often a TLS handshake that costs a gateway more
-    than a request. Without a limit, a network that is slow as a whole never recovers.
-    """
-
-    def __init__(self) -> None:
-        self._refill_time_s = float("-inf")
-        self.min_delay_s = 0.0
-
-    def record_latency(self, latency_s: float) -> None:
-        # The floor keeps a call within one tick of the loop's clock from resetting the minimum.
-        delay_s = max(_LATENESS_FACTOR * latency_s, _MIN_BACKOFF_S)
-        self.min_delay_s = min(delay_s, self.min_delay_s or _MAX_LATENESS_S)
-
-    def claim_hedge(self, now_s: float) -> bool:
-        refill_time_s = max(self._refill_time_s, now_s) + 1 / _HEDGES_PER_SECOND
-        if refill_time_s - now_s > _HEDGE_BURST_SIZE / _HEDGES_PER_SECOND:
-            return False
-        self._refill_time_s = refill_time_s
-        return True
-
-
 class GatewayPool:
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
         self.endpoints = list(endpoints)
         self._rotation = random.randrange(len(endpoints))
-        self.success_times_s = dict.fromkeys(endpoints, 0.0)
-        self.hedge_budget = HedgeBudget()
+        self.hedge_policy = HedgePolicy(endpoints)
         self._draining_tasks: dict[asyncio.Task[Any], asyncio.TimerHandle] = {}
         # An unhealthy gateway is tried last, until its task sees it ready.
         self._recovery_tasks: dict[Endpoint, asyncio.Task[None]] = {}

@@ -7,17 +7,13 @@ from typing import Any, Final, Generic, TypeVar
 from venire.client.endpoint import Endpoint
 from venire.client.errors import OverloadedError, UnavailableError
 from venire.client.failover import GatewayPool, compute_backoff_s
+from venire.client.hedge_policy import SILENCE_TIMEOUT_S
 from venire.errors import VenireError
 from venire.protocol.errors import VerificationError
 from venire.runtime import cancel_tasks
 
 Result = TypeVar("Result")
 
-# Another gateway is called after this much silence. By then a live gateway has bound the
-# request, so the hedge causes no second execution.
-_HEDGE_DELAY_S: Final = 0.5
-# A gateway that answers other calls is merely slow, and early hedges would add to the overload.
-_MAX_HEDGE_DELAY_S: Final = 1.5
 _BUDGET_POLL_INTERVAL_S: Final = 0.2
 
 
@@ -26,6 +22,7 @@ class HedgedCall(Generic[Result]):
         self, pool: GatewayPool, call_gateway: Callable[[Endpoint], Coroutine[Any, Any, Result]]
     ) -> None:
         self._pool = pool
+        self._policy = pool.hedge_policy
         self._loop = asyncio.get_running_loop()
         self._call_gateway = call_gateway
         # The gateways without an attempt in progress, and when each may be called.
@@ -46,8 +43,8 @@ class HedgedCall(Generic[Result]):
                     if isinstance(error := task.exception(), UnavailableError | VerificationError):
                         self._handle_failure(endpoint, error)
                     else:
-                        self._pool.success_times_s[endpoint] = self._loop.time()
-                        self._pool.hedge_budget.record_latency(self._loop.time() - start_time_s)
+                        self._policy.record_response(endpoint, self._loop.time())
+                        self._policy.record_latency(self._loop.time() - start_time_s)
                         while self._attempts:
                             self._pool.drain_attempt(self._attempts.popitem()[0])
                         return task.result()
@@ -64,31 +61,20 @@ class HedgedCall(Generic[Result]):
         candidate = min(self._retry_times_s, key=self._retry_times_s.__getitem__)
         due_time_s = self._retry_times_s[candidate]
         for endpoint, start_time_s in self._attempts.values():
-            late_time_s = start_time_s + self._pool.hedge_budget.min_delay_s
-            silent_time_s = max(start_time_s, self._pool.success_times_s[endpoint]) + _HEDGE_DELAY_S
-            if max(late_time_s, silent_time_s) <= now_s:
+            if self._policy.compute_failure_time_s(endpoint, start_time_s) <= now_s:
                 self._pool.mark_unhealthy(endpoint)
-            hedge_time_s = min(silent_time_s, start_time_s + _MAX_HEDGE_DELAY_S)
-            due_time_s = max(due_time_s, late_time_s, hedge_time_s)
+            hedge_time_s = self._policy.compute_hedge_time_s(
+                endpoint, start_time_s=start_time_s, send_time_s=start_time_s
+            )
+            due_time_s = max(due_time_s, hedge_time_s)
         if due_time_s > now_s:
             return due_time_s
-        if self._attempts and not self._claim_hedge(now_s):
+        awaited = [endpoint for endpoint, _ in self._attempts.values()]
+        if not self._policy.claim_attempt(awaited, now_s):
             return now_s + _BUDGET_POLL_INTERVAL_S
         del self._retry_times_s[candidate]
         self._attempts[asyncio.create_task(self._call_gateway(candidate))] = candidate, now_s
-        return now_s + _HEDGE_DELAY_S
-
-    def _claim_hedge(self, now_s: float) -> bool:
-        """The first hedge needs no budget if its gateway is silent while another one answers."""
-        answering = {
-            endpoint
-            for endpoint, success_time_s in self._pool.success_times_s.items()
-            if now_s - success_time_s < _HEDGE_DELAY_S
-        }
-        awaited = [endpoint for endpoint, _ in self._attempts.values()]
-        if len(awaited) == 1 and answering and answering.isdisjoint(awaited):
-            return True
-        return self._pool.hedge_budget.claim_hedge(now_s)
+        return now_s + SILENCE_TIMEOUT_S
 
     async def _wait_for_attempts(self, timeout_s: float) -> set[asyncio.Task[Result]]:
         if not self._attempts:
@@ -105,8 +91,7 @@ class HedgedCall(Generic[Result]):
             backoff_s = compute_backoff_s(error, self._failure_count)
             self._retry_times_s[endpoint] = self._loop.time() + backoff_s
         if isinstance(error, OverloadedError):
-            # A gateway that sheds is not silent, so its other calls need no early hedge.
-            self._pool.success_times_s[endpoint] = self._loop.time()
+            self._policy.record_response(endpoint, self._loop.time())
         else:
             self._pool.mark_unhealthy(endpoint)
         if not isinstance(self._error, VerificationError):

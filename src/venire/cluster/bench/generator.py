@@ -16,7 +16,7 @@ import msgspec
 import uvloop
 
 from venire.client.config import ClientConfig, create_https_context
-from venire.client.failover import HedgeBudget
+from venire.client.hedge_policy import HEDGE_DELAY_S, SILENCE_TIMEOUT_S, HedgePolicy
 from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
 from venire.cluster.bench.schedule import Schedule
@@ -47,11 +47,8 @@ _SAVE_DELAY_S: Final = 1.0
 class LoadConfig:
     client: ClientConfig
     texts_path: Path | None = None
-    # As in the client library, an attempt stays open and another gateway is tried too once its
-    # gateway has answered nothing for `silence_timeout_s`, and after `hedge_delay_s` in any case.
-    # Both need budget, unless the gateway is silent while another one answers.
-    silence_timeout_s: float = 0.5
-    hedge_delay_s: float = 1.5
+    silence_timeout_s: float = SILENCE_TIMEOUT_S
+    hedge_delay_s: float = HEDGE_DELAY_S
     request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
 
 
@@ -73,8 +70,11 @@ class LoadGenerator:
             for url in client.gateway_urls
         ]
         self._avoided_until_s = [_HEALTHY] * len(self._pools)
-        self._answer_offsets_s = [0.0] * len(self._pools)
-        self._hedge_budget = HedgeBudget()
+        self._hedge_policy = HedgePolicy(
+            range(len(self._pools)),
+            silence_timeout_s=config.silence_timeout_s,
+            hedge_delay_s=config.hedge_delay_s,
+        )
         self._random = Random()
         self._offsets_s = schedule.generate_arrivals(self._random, rate_share=rate_share)
         self._lags_s = [0.0] * len(self._offsets_s)
@@ -161,9 +161,9 @@ class LoadGenerator:
         now_s = self._measure_offset()
         self._avoided_until_s[gateway_index] = _HEALTHY
         if status in (200, 429):
-            self._answer_offsets_s[gateway_index] = now_s
+            self._hedge_policy.record_response(gateway_index, now_s)
         if status == 200:
-            self._hedge_budget.record_latency(now_s - self._offsets_s[index])
+            self._hedge_policy.record_latency(now_s - self._offsets_s[index])
             self._bodies[index] = body
             self._finish_request(index, Outcome.CERTIFIED)
         elif status in (CONNECTION_ERROR, 202) or status >= 500:
@@ -186,31 +186,22 @@ class LoadGenerator:
             due_s, index, attempt_count = heappop(self._retry_timers)
             if len(self._attempts.get(index, ())) != attempt_count:
                 continue
-            for gateway_index, exchange in self._get_open_exchanges(index).items():
-                silent_s = self._answer_offsets_s[gateway_index] + self._config.silence_timeout_s
-                hedge_s = exchange.send_time_s - self._origin_s + self._config.hedge_delay_s
-                late_s = self._offsets_s[index] + self._hedge_budget.min_delay_s
-                due_s = max(due_s, late_s, min(silent_s, hedge_s))
-                if max(late_s, silent_s) <= now_s:
+            start_s, awaited = self._offsets_s[index], self._get_open_exchanges(index)
+            for gateway_index, exchange in awaited.items():
+                send_s = exchange.send_time_s - self._origin_s
+                hedge_s = self._hedge_policy.compute_hedge_time_s(
+                    gateway_index, start_time_s=start_s, send_time_s=send_s
+                )
+                due_s = max(due_s, hedge_s)
+                if self._hedge_policy.compute_failure_time_s(gateway_index, start_s) <= now_s:
                     self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
             if due_s > now_s:
                 heappush(self._retry_timers, (due_s, index, attempt_count))
-            elif self._claim_attempt(index, now_s):
+            elif self._hedge_policy.claim_attempt(awaited, now_s):
                 self._start_attempt(index)
             else:
                 delay_s = max(_BACKOFF_S, len(self._attempts) / _MAX_BUDGET_POLLS_PER_SECOND)
                 heappush(self._retry_timers, (now_s + delay_s, index, attempt_count))
-
-    def _claim_attempt(self, index: int, now_s: float) -> bool:
-        awaited = self._get_open_exchanges(index)
-        answering = {
-            gateway_index
-            for gateway_index, answer_offset_s in enumerate(self._answer_offsets_s)
-            if now_s - answer_offset_s < self._config.silence_timeout_s
-        }
-        if not awaited or (len(awaited) == 1 and answering and answering.isdisjoint(awaited)):
-            return True
-        return self._hedge_budget.claim_hedge(now_s)
 
     def _finish_request(self, index: int, outcome: Outcome) -> None:
         self._latencies_s[index] = self._measure_offset() - self._offsets_s[index]

@@ -1,0 +1,73 @@
+"""Decides when a call also goes to another gateway. The caller supplies a monotonic clock."""
+
+from collections.abc import Collection, Iterable
+from typing import Final, Generic, TypeVar
+
+from venire.transport.rates import TokenBucket
+
+Gateway = TypeVar("Gateway")
+
+# Another gateway is called after this much silence. By then a live gateway has bound the
+# request, so the hedge causes no second execution.
+SILENCE_TIMEOUT_S: Final = 0.5
+# A gateway that answers other calls is merely slow, and early hedges would add to the overload.
+HEDGE_DELAY_S: Final = 1.5
+# A hedge needs another connection, and so often a TLS handshake that costs a gateway more than a
+# request. Without a limit, a network that is slow as a whole never recovers.
+_HEDGES_PER_SECOND: Final = 10
+_HEDGE_BURST_SIZE: Final = 32
+# A call is not late until it has taken this multiple of the fastest call so far, within these
+# bounds. The lower one keeps a call within one tick of the clock from resetting the minimum.
+_LATENESS_FACTOR: Final = 3
+_MIN_LATENESS_S: Final = 0.05
+_MAX_LATENESS_S: Final = 3.0
+
+
+class HedgePolicy(Generic[Gateway]):
+    def __init__(
+        self,
+        gateways: Iterable[Gateway],
+        *,
+        silence_timeout_s: float = SILENCE_TIMEOUT_S,
+        hedge_delay_s: float = HEDGE_DELAY_S,
+    ) -> None:
+        self._silence_timeout_s = silence_timeout_s
+        self._hedge_delay_s = hedge_delay_s
+        self._response_times_s = dict.fromkeys(gateways, 0.0)
+        self._lateness_s = 0.0
+        self._budget = TokenBucket(tokens_per_second=_HEDGES_PER_SECOND, capacity=_HEDGE_BURST_SIZE)
+
+    def record_response(self, gateway: Gateway, now_s: float) -> None:
+        """Call for an answer, and for HTTP 429: a gateway that sheds load is not silent."""
+        self._response_times_s[gateway] = now_s
+
+    def record_latency(self, latency_s: float) -> None:
+        lateness_s = max(_LATENESS_FACTOR * latency_s, _MIN_LATENESS_S)
+        self._lateness_s = min(lateness_s, self._lateness_s or _MAX_LATENESS_S)
+
+    def compute_failure_time_s(self, gateway: Gateway, start_time_s: float) -> float:
+        """Return when a call that began at `start_time_s` is late and `gateway` is silent."""
+        silence_start_time_s = max(start_time_s, self._response_times_s[gateway])
+        return max(start_time_s + self._lateness_s, silence_start_time_s + self._silence_timeout_s)
+
+    def compute_hedge_time_s(
+        self, gateway: Gateway, *, start_time_s: float, send_time_s: float
+    ) -> float:
+        """Return when a call's attempt, sent to `gateway` at `send_time_s`, is due for a hedge."""
+        slow_time_s = max(start_time_s + self._lateness_s, send_time_s + self._hedge_delay_s)
+        return min(self.compute_failure_time_s(gateway, start_time_s), slow_time_s)
+
+    def claim_attempt(self, awaited: Collection[Gateway], now_s: float) -> bool:
+        """Return whether a call with attempts in progress at `awaited` may start another one.
+
+        A retry needs no budget, nor does a first hedge whose gateway is silent while another
+        one answers.
+        """
+        answering = {
+            gateway
+            for gateway, response_time_s in self._response_times_s.items()
+            if now_s - response_time_s < self._silence_timeout_s
+        }
+        if not awaited or (len(awaited) == 1 and answering and answering.isdisjoint(awaited)):
+            return True
+        return self._budget.take_token(now_s)
