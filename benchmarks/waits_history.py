@@ -31,6 +31,7 @@ from venire.log.embedded.store import LogStore
 from venire.protocol import bls, requests
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.entries import encode_record
+from venire.protocol.manifest import LOGIT_SIZE_BYTES
 from venire.protocol.threshold import compute_lagrange_coefficient
 from venire.replica.config import STORE_DIRECTORY_NAME
 from venire.signer.config import load_signer_keys
@@ -93,7 +94,7 @@ class History(SignedLog):
         keys = tuple(requests.compute_request_key(self._tenant_id, item) for item in request_ids)
         texts = [derive_text(self._texts, item).encode() for item in request_ids]
         _, salts, commitments = zip(*map(self._reader.commit_input, keys, texts), strict=True)
-        outputs = random.randbytes(4 * len(labels) * len(keys))
+        outputs = random.randbytes(LOGIT_SIZE_BYTES * len(labels) * len(keys))
         keyed_salts = [key + salt for key, salt in zip(keys, salts, strict=True)]
         tree = requests.build_activation_tree(keyed_salts=keyed_salts, activations=outputs)
         append_batch(

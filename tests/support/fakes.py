@@ -12,7 +12,7 @@ from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.model.interface import BaseEngine
 from venire.protocol import bls
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.manifest import ModelManifest
+from venire.protocol.manifest import LOGIT_SIZE_BYTES, ModelManifest
 from venire.protocol.roster_keys import aggregate_roster_keys
 
 FAKE_MANIFEST = ModelManifest(1, "sha256-chain", bytes(32), ("first", "second", "third"))
@@ -37,7 +37,7 @@ class FakeEngine(BaseEngine):
     def _compute_output(self, segment_index, data):
         digest = sha256(bytes([segment_index]) + data).digest()
         if segment_index == SEGMENT_COUNT - 1:
-            return digest[: 4 * len(FAKE_MANIFEST.labels)]
+            return digest[: LOGIT_SIZE_BYTES * len(FAKE_MANIFEST.labels)]
         return digest * (ACTIVATION_SIZE_BYTES // len(digest))
 
 

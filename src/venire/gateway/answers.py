@@ -18,7 +18,7 @@ from venire.protocol.certificate import (
 from venire.protocol.entries import Settle
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import Header
-from venire.protocol.manifest import ModelManifest, decode_logits
+from venire.protocol.manifest import LOGIT_SIZE_BYTES, ModelManifest, decode_logits
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.requests import (
     build_activation_tree,
@@ -91,7 +91,7 @@ class AnswerReader:
                 reason=REFUSAL_REASON,
             )
         batch, leaf_index = self._get_batch(state.settle_position), state.leaf_index
-        size_bytes = 4 * len(batch.manifest.labels)
+        size_bytes = LOGIT_SIZE_BYTES * len(batch.manifest.labels)
         logits = decode_logits(
             batch.outputs[leaf_index * size_bytes : (leaf_index + 1) * size_bytes]
         )

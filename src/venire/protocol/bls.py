@@ -94,6 +94,16 @@ def verify_aggregated_statements(
     )
 
 
+def find_invalid_statements(
+    statements: Sequence[Statement], verify: Callable[[Sequence[Statement]], bool] | None = None
+) -> list[int]:
+    """Return no index if `statements` verify together, and otherwise those that fail alone."""
+    verify = verify or verify_statements
+    if verify(statements):
+        return []
+    return [index for index, statement in enumerate(statements) if not verify([statement])]
+
+
 def _verify_pairings(
     statements: Sequence[Statement],
     domain: bytes,

@@ -2,12 +2,14 @@
 
 import struct
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Final
 
 from msgspec import Meta, Struct
 
 from venire.protocol.encoding import Hash, Uint, hash_fields
 from venire.protocol.limits import MAX_LABEL_COUNT
+
+LOGIT_SIZE_BYTES: Final = 4
 
 
 class ModelManifest(Struct, frozen=True, forbid_unknown_fields=True):
@@ -32,4 +34,4 @@ def encode_logits(logits: Sequence[int]) -> bytes:
 
 
 def decode_logits(output: bytes) -> tuple[int, ...]:
-    return struct.unpack(f">{len(output) // 4}i", output)
+    return struct.unpack(f">{len(output) // LOGIT_SIZE_BYTES}i", output)

@@ -1,6 +1,6 @@
 """The offline verifier. It trusts the genesis file and nothing else."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import lru_cache, partial
 from typing import Final
 
@@ -24,18 +24,6 @@ from venire.protocol.roster_keys import aggregate_roster_keys
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
-
-
-def _require_statements(
-    statements: Sequence[bls.Statement],
-    verify_statements: Callable[[Sequence[bls.Statement]], bool],
-    description: str,
-) -> None:
-    if not verify_statements(statements):
-        segment_indices = [
-            index for index, item in enumerate(statements) if not verify_statements([item])
-        ]
-        raise VerificationError(f"{description} for {segment_indices=}")
 
 
 class Verifier:
@@ -150,14 +138,16 @@ class Verifier:
             )
         epoch = self._epochs.get_pinned_epoch(draw.header)
         statements = resolve_statements(evidence, draw, epoch)
-        _require_statements(
-            statements.workers,
-            bls.verify_statements,
-            "the worker signature does not match the worker",
+        if segment_indices := bls.find_invalid_statements(statements.workers):
+            raise VerificationError(
+                f"the worker signature does not match the worker for {segment_indices=}"
+            )
+        verify_votes = partial(
+            bls.verify_aggregated_statements, aggregate_keys=aggregate_roster_keys
         )
-        _require_statements(
-            statements.committees,
-            partial(bls.verify_aggregated_statements, aggregate_keys=aggregate_roster_keys),
-            "the aggregate signature does not match the committee bitmap",
-        )
+        if segment_indices := bls.find_invalid_statements(statements.committees, verify_votes):
+            raise VerificationError(
+                "the aggregate signature does not match the committee bitmap "
+                f"for {segment_indices=}"
+            )
         return epoch.manifests[evidence.model_id], evidence.compute_hash()

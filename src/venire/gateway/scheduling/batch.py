@@ -17,8 +17,8 @@ from venire.gateway.scheduling.nodes import NodeRecord
 from venire.gateway.scheduling.pipeline import Pipeline, Stage
 from venire.gateway.scheduling.queue import Request
 from venire.gateway.scheduling.sanctions import Sanctions
-from venire.gateway.scheduling.verification import find_invalid_statements
 from venire.model.weights import ACTIVATION_SIZE_BYTES
+from venire.protocol.bls import find_invalid_statements
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import Commit, Settle, hash_payload

@@ -14,6 +14,7 @@ from venire.gateway.scheduling.fanout import TaskFanout
 from venire.gateway.scheduling.nodes import NodeRecord
 from venire.model.weights import ACTIVATION_SIZE_BYTES
 from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.manifest import LOGIT_SIZE_BYTES
 from venire.protocol.messages import Claim, Task, TaskReply
 from venire.protocol.requests import build_activation_tree
 
@@ -112,7 +113,9 @@ class Pipeline:
 
     def get_output_size_bytes(self, segment_index: int) -> int:
         is_last = segment_index == SEGMENT_COUNT - 1
-        return self._request_count * (4 * self._label_count if is_last else ACTIVATION_SIZE_BYTES)
+        return self._request_count * (
+            LOGIT_SIZE_BYTES * self._label_count if is_last else ACTIVATION_SIZE_BYTES
+        )
 
     def resume(self) -> None:
         """Run until every segment has enough agreeing workers, then call `handle_completion`."""

@@ -6,12 +6,6 @@ from venire.protocol import bls
 from venire.protocol.errors import InvalidPointError
 
 
-def find_invalid_statements(statements: Sequence[bls.Statement]) -> list[int]:
-    if bls.verify_statements(statements):
-        return []
-    return [index for index, item in enumerate(statements) if not bls.verify_statements([item])]
-
-
 def verify_reply(
     public_key: bytes, message: bytes, signature: bytes, is_vote: bool
 ) -> bytes | None:
