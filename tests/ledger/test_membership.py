@@ -1,3 +1,5 @@
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -152,3 +154,16 @@ def test_new_epoch_is_built_once_and_equals_its_records(log):
     epoch = log.ledger.membership.epoch
     assert log.ledger.epochs.get_epoch(epoch.number) is epoch
     assert vars(EpochHistory(log.ledger.tables.epochs.get).get_epoch(epoch.number)) == vars(epoch)
+
+
+def test_incremental_roster_equals_a_selection_from_all_members(log):
+    random, nodes, members = Random(0), list(log.nodes), log.ledger.membership.members
+    for _ in range(60):
+        report_absence(log, random.sample(nodes, random.randrange(3)))
+        assert log.append_entry(log.keys.sign_leave(nodes.pop(random.randrange(10))))
+        nodes.append(log.keys.create_node())
+        assert log.append_entry(nodes[-1].join)
+        log.advance_time(random.choice([2_000, 2_000, 20_000]))
+        keys = sorted(members, key=lambda key: (members[key].return_time_ms, key))
+        active_count = sum(members[key].return_time_ms <= log.ledger.time_ms for key in keys)
+        assert list(log.ledger.membership.epoch.roster) == sorted(keys[: max(active_count, 5)])

@@ -1,5 +1,6 @@
 """Members, suspensions and policy changes, and the epochs at which they take effect."""
 
+from bisect import bisect_left
 from typing import Final
 
 from msgspec.structs import replace
@@ -24,6 +25,9 @@ class Membership:
         self._counters = counters
         self.members = tables.members.rows
         self.epoch = epoch
+        # The keys that the next epoch may add or remove: those changed since the last one, and
+        # the suspended. It is not stored, so the first epoch after a restart examines every key.
+        self._dirty_keys = {*self.members, *epoch.roster}
 
     def get_latest_policy(self) -> Policy:
         """Return the policy of the next epoch."""
@@ -54,12 +58,13 @@ class Membership:
 
     def add_member(self, entry: Join) -> None:
         self._tables.spent_invites[entry.invite.invite_key] = entry.public_key
-        self._tables.members[entry.public_key] = Member()
+        self._write_member(entry.public_key, Member())
         self._counters.peak_member_count = max(self._counters.peak_member_count, len(self.members))
 
     def remove_member(self, public_key: bytes, departure: Departure) -> None:
         if public_key in self.members:
             self._tables.members.pop(public_key)
+            self._dirty_keys.add(public_key)
         self._tables.departures[public_key] = departure
 
     def evict_member(self, public_key: bytes, position: int) -> None:
@@ -76,7 +81,7 @@ class Membership:
     def ban_members(self, entry: Ban, time_ms: int) -> None:
         for public_key in entry.public_keys:
             if public_key in self.members:
-                self._tables.members[public_key] = Member(time_ms + BAN_MS, is_banned=True)
+                self._write_member(public_key, Member(time_ms + BAN_MS, is_banned=True))
 
     def record_absence(self, entry: ReportAbsence, time_ms: int) -> None:
         for public_key in entry.public_keys:
@@ -94,7 +99,7 @@ class Membership:
                 member = Member(time_ms + duration_ms, count + 1)
             else:
                 member = replace(member, reporter=entry.gateway, report_time_ms=time_ms)
-            self._tables.members[public_key] = member
+            self._write_member(public_key, member)
 
     def advance_epoch(self, time_ms: int) -> None:
         """Start an epoch if one is due and the roster, reference size or policy has changed."""
@@ -107,29 +112,42 @@ class Membership:
         if (policy.signers, policy.gateways) != (previous.policy.signers, previous.policy.gateways):
             self._clear_bans()
         reference_size = max(policy.planned_size, counters.peak_member_count)
-        keys = self._select_roster(time_ms, minimum_size=-(-reference_size // 2))
+        roster = self._build_roster(time_ms, minimum_size=-(-reference_size // 2))
         if (
             reference_size != counters.reference_size
             or policy != previous.policy
-            or keys != set(previous.roster)
+            or roster != previous.roster
         ):
             counters.reference_size = reference_size
-            # Keys that are already in order sort in linear time.
-            kept_keys = [key for key in previous.roster if key in keys]
-            self.epoch = Epoch(
-                previous.number + 1, [*kept_keys, *keys.difference(kept_keys)], policy
-            )
+            self.epoch = Epoch(previous.number + 1, roster, policy)
             self._tables.epochs[self.epoch.number] = self.epoch.build_record(previous)
 
     def _clear_bans(self) -> None:
         """A ban has no proof, so none outlasts the replacement of a replica that could forge it."""
         for public_key in [key for key, member in self.members.items() if member.is_banned]:
-            self._tables.members[public_key] = Member()
+            self._write_member(public_key, Member())
 
-    def _select_roster(self, time_ms: int, *, minimum_size: int) -> set[bytes]:
+    def _write_member(self, public_key: bytes, member: Member) -> None:
+        self._tables.members[public_key] = member
+        self._dirty_keys.add(public_key)
+
+    def _build_roster(self, time_ms: int, *, minimum_size: int) -> tuple[bytes, ...]:
         """Return the unsuspended members, and below `minimum_size` those that return soonest."""
-        keys = {key for key, member in self.members.items() if member.return_time_ms <= time_ms}
-        if len(keys) >= minimum_size:
-            return keys
-        by_return = sorted(self.members, key=lambda key: (self.members[key].return_time_ms, key))
-        return set(by_return[:minimum_size])
+        members, dirty_keys = self.members, sorted(self._dirty_keys)
+        suspended_keys = [
+            key for key in dirty_keys if key in members and members[key].return_time_ms > time_ms
+        ]
+        suspended_keys.sort(key=lambda key: members[key].return_time_ms)
+        lifted_count = max(minimum_size - (len(members) - len(suspended_keys)), 0)
+        omitted_keys = set(suspended_keys[lifted_count:])
+        roster = list(self.epoch.roster)
+        for key in dirty_keys:
+            index = bisect_left(roster, key)
+            is_listed = index < len(roster) and roster[index] == key
+            is_eligible = key in members and key not in omitted_keys
+            if is_eligible and not is_listed:
+                roster.insert(index, key)
+            elif is_listed and not is_eligible:
+                del roster[index]
+        self._dirty_keys = set(suspended_keys)
+        return tuple(roster)

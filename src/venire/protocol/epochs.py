@@ -13,12 +13,34 @@ from venire.protocol.quorum import compute_dishonest_count
 # The record of an epoch whose number is a multiple of this lists the whole roster and the
 # policy, which bounds the records needed to rebuild any epoch.
 CHECKPOINT_INTERVAL: Final = 256
+_COMPARISON_CHUNK_SIZE: Final = 32
 _CACHED_EPOCH_COUNT: Final = 512
 
 
 def list_required_epochs(epoch: int) -> range:
     """Return the numbers of the records from which `epoch` is rebuilt."""
     return range(epoch - epoch % CHECKPOINT_INTERVAL, epoch + 1)
+
+
+def compare_rosters(
+    *, old: tuple[bytes, ...], new: tuple[bytes, ...]
+) -> tuple[tuple[bytes, ...], tuple[bytes, ...]]:
+    """Return the added and the removed keys. Both arguments and both results are sorted."""
+    added_keys, removed_keys = [], []
+    old_index = new_index = 0
+    while old_index < len(old) and new_index < len(new):
+        if old[old_index] < new[new_index]:
+            removed_keys.append(old[old_index])
+            old_index += 1
+        elif old[old_index] > new[new_index]:
+            added_keys.append(new[new_index])
+            new_index += 1
+        else:
+            chunk = old[old_index : old_index + _COMPARISON_CHUNK_SIZE]
+            step = len(chunk) if chunk == new[new_index : new_index + len(chunk)] else 1
+            old_index += step
+            new_index += step
+    return (*added_keys, *new[new_index:]), (*removed_keys, *old[old_index:])
 
 
 class EpochRecord(Record, frozen=True):
@@ -40,11 +62,11 @@ class Epoch:
     def build_record(self, previous: "Epoch | None") -> EpochRecord:
         if previous is None or self.number % CHECKPOINT_INTERVAL == 0:
             return EpochRecord(self.number, self.roster, (), self.policy)
-        keys, previous_keys = set(self.roster), set(previous.roster)
+        added_keys, removed_keys = compare_rosters(old=previous.roster, new=self.roster)
         return EpochRecord(
             self.number,
-            added_keys=tuple(sorted(keys - previous_keys)),
-            removed_keys=tuple(sorted(previous_keys - keys)),
+            added_keys=added_keys,
+            removed_keys=removed_keys,
             policy=None if self.policy == previous.policy else self.policy,
         )
 

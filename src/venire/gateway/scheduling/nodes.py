@@ -3,8 +3,11 @@
 from collections import deque
 from collections.abc import Collection, Container, Iterable
 from dataclasses import dataclass
+from itertools import chain
 from random import Random
 from typing import Final
+
+from venire.protocol.epochs import compare_rosters
 
 # A timely reply lowers a node's penalty by one. A single pause therefore leaves a node reliable,
 # as does the occasional lateness of a busy machine, but being late a third of the time does not.
@@ -100,7 +103,7 @@ class NodePool:
         return record
 
     def set_roster(self, roster: tuple[bytes, ...], now_ms: float) -> None:
-        for public_key in sorted(set(roster).symmetric_difference(self._roster)):
+        for public_key in chain(*compare_rosters(old=self._roster, new=roster)):
             record = self.get_record(public_key, now_ms)
             record.is_in_roster = not record.is_in_roster
             record.has_failed_in_roster = False
