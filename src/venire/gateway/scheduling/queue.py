@@ -24,20 +24,30 @@ class Request:
 
 class RequestQueue:
     def __init__(self) -> None:
+        # Removal is lazy, so the heap also holds entries that `_requests` no longer lists.
         self._heap: list[tuple[int, int, Request]] = []
+        self._requests: set[Request] = set()
         self._sequence = count()
         self.size_bytes = 0
 
     def __len__(self) -> int:
-        return len(self._heap)
+        return len(self._requests)
 
     def push(self, request: Request) -> None:
         heapq.heappush(self._heap, (request.deadline_ms, next(self._sequence), request))
+        self._requests.add(request)
         self.size_bytes += len(request.text)
 
+    def discard(self, request: Request) -> None:
+        """Remove `request` if it is queued. It must not be pushed again."""
+        if request in self._requests:
+            self._release_request(request)
+            if len(self._heap) > 2 * len(self._requests):
+                self._heap = sorted(entry for entry in self._heap if entry[2] in self._requests)
+
     def peek(self) -> Request | None:
-        while self._heap and not self._heap[0][2].is_active:
-            self._pop()
+        while self._heap and self._heap[0][2] not in self._requests:
+            heapq.heappop(self._heap)
         return self._heap[0][2] if self._heap else None
 
     def take_batch(self, max_size: int) -> list[Request]:
@@ -50,10 +60,11 @@ class RequestQueue:
                 size_bytes > MAX_BATCH_TEXT_SIZE_BYTES or request.model_id != requests[0].model_id
             ):
                 break
-            requests.append(self._pop())
+            heapq.heappop(self._heap)
+            self._release_request(request)
+            requests.append(request)
         return requests
 
-    def _pop(self) -> Request:
-        request = heapq.heappop(self._heap)[2]
+    def _release_request(self, request: Request) -> None:
+        self._requests.remove(request)
         self.size_bytes -= len(request.text)
-        return request

@@ -47,14 +47,33 @@ _TENANT_RESERVE_SIZE: Final = 128
 _BACKLOG_GROWTH_PER_SECOND: Final = 256
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class _LaneLimits:
+    # The full batches that the window holds even while tasks queue at the nodes.
+    normal_batch_count: int
+    # The rise in vote time at which a larger window shrinks.
+    max_node_queueing_ms: float
+    # Requests are shed while the queue is this long, or its head has waited this long.
+    max_queue_length: int
+    max_queue_time_ms: float
+
+
+# One batch keeps the nodes busy while the other two wait for workers, a timeout or the log.
+_INTERACTIVE_LIMITS: Final = _LaneLimits(
+    normal_batch_count=3, max_node_queueing_ms=40, max_queue_length=1024, max_queue_time_ms=1_500
+)
+# Bulk tasks share the nodes with interactive ones, so their window shrinks at the first queueing.
+_BULK_LIMITS: Final = _LaneLimits(
+    normal_batch_count=1, max_node_queueing_ms=5, max_queue_length=16_384, max_queue_time_ms=20_000
+)
+
+
 @dataclass(slots=True, kw_only=True)
 class _Lane:
     """Interactive and bulk requests have separate queues and batches, so neither waits."""
 
+    limits: _LaneLimits
     window: Window
-    # Requests are shed while the queue is this long, or its head has waited this long.
-    max_queue_length: int
-    max_queue_time_ms: float
     queue: RequestQueue = field(default_factory=RequestQueue)
     batches: list[Batch] = field(default_factory=list)
     last_start_ms: float = float("-inf")
@@ -63,16 +82,13 @@ class _Lane:
         return self.window.size - sum([batch.weight for batch in self.batches])
 
 
-def _create_lanes(config: SchedulingConfig) -> tuple[_Lane, _Lane]:
-    """Return the lanes, indexed by `Request.is_bulk`."""
-    batch_size, max_size = config.max_batch_size, config.max_window_size
-    # One batch keeps the nodes busy while the others wait for workers, a timeout or the log.
-    interactive_window = Window(normal_size=3 * batch_size, max_size=max_size, max_queueing_ms=40)
-    bulk_window = Window(normal_size=batch_size, max_size=max_size, max_queueing_ms=5)
-    return (
-        _Lane(window=interactive_window, max_queue_length=1024, max_queue_time_ms=1_500),
-        _Lane(window=bulk_window, max_queue_length=16_384, max_queue_time_ms=20_000),
+def _create_lane(config: SchedulingConfig, limits: _LaneLimits) -> _Lane:
+    window = Window(
+        normal_size=limits.normal_batch_count * config.max_batch_size,
+        max_size=config.max_window_size,
+        max_queueing_ms=limits.max_node_queueing_ms,
     )
+    return _Lane(limits=limits, window=window)
 
 
 class Scheduler:
@@ -99,10 +115,12 @@ class Scheduler:
         )
         self._context.nodes.set_roster(epoch.roster, now_ms)
         self._sanctions = Sanctions(self._context)
-        self._lanes = _create_lanes(config)
+        # Indexed by `Request.is_bulk`.
+        self._lanes = [_create_lane(config, item) for item in (_INTERACTIVE_LIMITS, _BULK_LIMITS)]
         # The number of interactive requests that may wait beyond those that fit the window.
         self._backlog_limit = TokenBucket(
-            tokens_per_second=_BACKLOG_GROWTH_PER_SECOND, capacity=self._lanes[0].max_queue_length
+            tokens_per_second=_BACKLOG_GROWTH_PER_SECOND,
+            capacity=_INTERACTIVE_LIMITS.max_queue_length,
         )
         self.requests: dict[bytes, Request] = {}
         self._tenant_request_counts: Counter[bytes] = Counter()
@@ -134,11 +152,12 @@ class Scheduler:
         if head is None or len(lane.queue) < min(self._context.config.max_batch_size, batch_limit):
             return True
         fill = max(
-            len(lane.queue) / lane.max_queue_length, lane.queue.size_bytes / _MAX_QUEUE_SIZE_BYTES
+            len(lane.queue) / lane.limits.max_queue_length,
+            lane.queue.size_bytes / _MAX_QUEUE_SIZE_BYTES,
         )
         if has_reserve:
             return fill < 2
-        return fill < 1 and now_ms - head.arrival_time_ms < lane.max_queue_time_ms
+        return fill < 1 and now_ms - head.arrival_time_ms < lane.limits.max_queue_time_ms
 
     def record_rejection(self, *, is_bulk: bool, now_ms: float) -> None:
         if not is_bulk:
@@ -158,6 +177,7 @@ class Scheduler:
         for key in request_keys:
             if request := self.requests.pop(key, None):
                 request.is_active = False
+                self._lanes[request.is_bulk].queue.discard(request)
                 self._tenant_request_counts[request.tenant_id] -= 1
 
     def set_node_models(
