@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.simulation.checks import list_reachable_objects
 from venire.gateway.scheduling.config import SchedulingConfig
-from venire.gateway.scheduling.effects import BatchReport
+from venire.gateway.scheduling.effects import BatchReport, SendTask
 from venire.protocol.messages import Claim, Decline, Vote
 
 
@@ -48,6 +48,34 @@ def test_committee_overrules_unanimous_workers(create_network):
     network.run_for(3_000)
     assert counters.commit_count == 2
     assert set(list_excluded_nodes(network)) == set(forgers)
+
+
+def test_forged_claim_of_a_discarded_stage_is_evicted(create_network):
+    """The pipeline leaves segment 0's correct root and returns to it, which restarts segment 1."""
+
+    def take_tasks():
+        return [effect for effect in scheduler.take_effects() if isinstance(effect, SendTask)]
+
+    def send_claim(effect, worker_index, behavior):
+        node = network.keys.nodes[effect.public_keys[worker_index]]
+        scheduler.handle_reply(node.public_key, *behavior(node, effect.task), now_ms=network.now_ms)
+        return node
+
+    network = create_network(1000, scheduling=SchedulingConfig(worker_count=3))
+    scheduler, request_id = network.scheduler, network.submit("text")
+    scheduler.handle_timer(now_ms=network.now_ms)
+    (first_stage,) = take_tasks()
+    send_claim(first_stage, 0, network.compute_reply)
+    (discarded_stage,) = take_tasks()
+    forgers = {
+        send_claim(discarded_stage, 0, network.forge_reply),
+        send_claim(first_stage, 1, network.forge_reply),
+        send_claim(first_stage, 2, network.forge_reply),
+    }
+    network.run_for(3_000)
+    network.assert_certified([network.get_reply(request_id)])
+    assert set(list_excluded_nodes(network)) == forgers
+    assert network.ledger.counters.eviction_count == 3
 
 
 @pytest.mark.parametrize("fill_byte", [b"\x00", b"\xff"], ids=["wrong_point", "malformed"])
