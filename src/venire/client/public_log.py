@@ -19,6 +19,7 @@ from venire.protocol.entries import PublicRound
 from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.policy import decode_genesis
+from venire.protocol.strict_json import decode_strict_json
 from venire.protocol.verifier import Verifier
 
 Value = TypeVar("Value")
@@ -118,6 +119,9 @@ def load_verifier(log_directory: Path, genesis_path: Path) -> Verifier:
 
 def _decode_json(data: bytes, value_type: type[Value], source: object) -> Value:
     try:
-        return msgspec.json.decode(data.decode("utf-8-sig"), type=value_type)
+        text = data.decode("utf-8-sig")
+        if value_type is PublicRound:  # Most of an export's bytes, and no input of a verifier.
+            return msgspec.json.decode(text, type=value_type)
+        return decode_strict_json(text, type=value_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise PublicLogError(f"malformed {value_type.__name__} in {source}: {error}") from error

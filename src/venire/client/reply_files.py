@@ -9,6 +9,7 @@ import msgspec
 
 from venire.protocol.certificate import Reply
 from venire.protocol.errors import VerificationError
+from venire.protocol.strict_json import check_unique_names
 
 # Longer than a reply whose text is all escapes, however it is indented.
 _MAX_REPLY_LENGTH: Final = 1024 * 1024
@@ -49,8 +50,5 @@ def convert_reply(document: object) -> Reply:
 
 
 def _build_object(members: list[tuple[str, object]]) -> dict[str, object]:
-    """Reject a repeated name, of which another program might read the unverified value."""
-    result = dict(members)
-    if len(result) != len(members):
-        raise ValueError("an object has two members with the same name")
-    return result
+    check_unique_names(members)
+    return dict(members)

@@ -11,6 +11,7 @@ from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
 from venire.protocol.merkle import MerklePath
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
+from venire.protocol.strict_json import decode_strict_json
 
 REFUSAL_REASON: Final = "deadline_exceeded"
 
@@ -59,11 +60,8 @@ class Reply(Record, frozen=True, kw_only=True, omit_defaults=True):
     reason: str | None = None
 
 
-_REPLY_DECODER: Final = msgspec.json.Decoder(Reply)
-
-
 def decode_reply(data: bytes | str) -> Reply:
     try:
-        return _REPLY_DECODER.decode(data)
+        return decode_strict_json(data, type=Reply)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise VerificationError(f"malformed reply: {error}") from error

@@ -15,6 +15,7 @@ from venire.protocol.limits import (
     MAX_SIGNER_COUNT,
 )
 from venire.protocol.manifest import ModelManifest
+from venire.protocol.strict_json import decode_strict_json
 
 
 class SignerSpec(Record, frozen=True):
@@ -68,6 +69,6 @@ class Genesis(Record, frozen=True, kw_only=True):
 
 def decode_genesis(data: bytes) -> Genesis:
     try:
-        return msgspec.json.decode(data.decode("utf-8-sig"), type=Genesis)
+        return decode_strict_json(data.decode("utf-8-sig"), type=Genesis)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise VerificationError(f"invalid genesis file: {error}") from error

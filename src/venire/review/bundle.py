@@ -13,6 +13,7 @@ from venire.protocol.encoding import Hash, Record, hash_fields
 from venire.protocol.epochs import EpochRecord, list_required_epochs
 from venire.protocol.errors import MissingEpochError, VerificationError
 from venire.protocol.policy import Genesis
+from venire.protocol.strict_json import decode_strict_json
 from venire.protocol.verifier import Verifier
 from venire.review.document import DocumentIdentity, hash_file, read_document
 from venire.review.errors import BundleError
@@ -80,7 +81,7 @@ def read_bundle(path: Path) -> Bundle:
     if len(content) > MAX_BUNDLE_SIZE_BYTES:
         raise BundleError("format", f"{path} is larger than {MAX_BUNDLE_SIZE_BYTES=}")
     try:
-        return msgspec.json.decode(content.decode("utf-8-sig"), type=Bundle)
+        return decode_strict_json(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # The cause can quote a member name, which must not control a terminal.
         message = f"{path} is not a version 1 review bundle: {str(error)!r:.300}"

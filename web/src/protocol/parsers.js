@@ -3,7 +3,8 @@
 
 import { VerificationError, checkStep } from "./errors.js";
 
-const STRING_OR_FRACTION_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|(\d[.eE])/g;
+// A string with the colon that makes it a name, a brace, or the start of a fraction or exponent.
+const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|\d[.eE]/g;
 const BASE64_PATTERN = /^[A-Za-z0-9+/]*={0,2}$/;
 const NAME_PATTERN = /^[a-z0-9][a-z0-9-]{0,62}$/;
 
@@ -18,11 +19,25 @@ export function parseJson(text) {
   } catch (error) {
     throw new VerificationError("format", `invalid JSON: ${error.message}`);
   }
-  // JSON.parse rounds 1.00000000000000000001 to an integer, so the check needs the source text.
-  for (const match of text.matchAll(STRING_OR_FRACTION_PATTERN)) {
-    if (match[1]) rejectValue(`the number at offset ${match.index}`, "an integer");
-  }
+  checkTokens(text);
   return value;
+}
+
+/** JSON.parse hides a repeated member name, and rounds 1.00000000000000000001 to an integer. */
+function checkTokens(text) {
+  const nameSets = [];
+  for (const match of text.matchAll(TOKEN_PATTERN)) {
+    const [token, string, colon] = match;
+    if (token === "{") nameSets.push(new Set());
+    else if (token === "}") nameSets.pop();
+    else if (!string) rejectValue(`the number at offset ${match.index}`, "an integer");
+    else if (colon) {
+      const name = JSON.parse(string);
+      const names = nameSets.at(-1);
+      if (names.has(name)) rejectValue(`the name ${string.slice(0, 40)}`, "unique in its object");
+      names.add(name);
+    }
+  }
 }
 
 export function createIntegerParser(minimum, maximum) {
