@@ -6,6 +6,7 @@ import selectors
 
 import pytest
 
+from venire.client.errors import UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 
@@ -122,3 +123,24 @@ def test_attempt_that_loses_to_its_hedge_finishes_or_times_out(latency_s, expect
 
     run_in_virtual_time(run_call())
     assert len(finished) == expected_count
+
+
+@pytest.mark.parametrize(("latency_s", "cause"), [(0, " Last error: refused"), (math.inf, "")])
+def test_long_call_logs_its_last_error_once(caplog, latency_s, cause):
+    async def call_gateway(endpoint):
+        await endpoint.handle_call()
+        raise UnavailableError("refused")
+
+    async def run_call():
+        pool = GatewayPool([FakeEndpoint(latency_s)])
+        task = asyncio.create_task(HedgedCall(pool, call_gateway).run(20))
+        await asyncio.sleep(1.9)
+        assert caplog.messages == []
+        await asyncio.sleep(0.2)
+        assert len(caplog.messages) == 1
+        await task
+
+    caplog.set_level("INFO", "venire.client")
+    with pytest.raises(UnavailableError):
+        run_in_virtual_time(run_call())
+    assert caplog.messages == [f"No reply yet; timing out after 20 s.{cause}"]

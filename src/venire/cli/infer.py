@@ -1,5 +1,6 @@
 """`venire infer`."""
 
+import logging
 import sys
 from pathlib import Path
 
@@ -31,6 +32,7 @@ def command(
 
     from venire.client import Client
 
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
     if text == "-":
         data = sys.stdin.buffer.read(2 * MAX_TEXT_SIZE_BYTES)
         text = data.decode("utf-8-sig", errors="surrogateescape")

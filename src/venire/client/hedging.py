@@ -1,6 +1,7 @@
 """Completes one idempotent call on whichever gateway answers first."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, Final, Generic, TypeVar
 
@@ -15,6 +16,10 @@ from venire.runtime import cancel_tasks
 Result = TypeVar("Result")
 
 _BUDGET_POLL_INTERVAL_S: Final = 0.2
+# A call that takes this long logs its last error, once.
+_NOTICE_DELAY_S: Final = 2.0
+
+_logger = logging.getLogger(__name__)
 
 
 class HedgedCall(Generic[Result]):
@@ -34,10 +39,14 @@ class HedgedCall(Generic[Result]):
 
     async def run(self, timeout_s: float) -> Result:
         start_time_s = self._loop.time()
-        end_time_s = start_time_s + timeout_s
+        end_time_s, notice_time_s = start_time_s + timeout_s, start_time_s + _NOTICE_DELAY_S
         try:
             while (self._attempts or self._retry_times_s) and self._loop.time() < end_time_s:
-                wake_time_s = min(self._start_due_attempt(), end_time_s)
+                if self._loop.time() >= notice_time_s:
+                    notice_time_s = float("inf")
+                    cause = f" Last error: {self._error}" if self._error else ""
+                    _logger.info("No reply yet; timing out after %g s.%s", timeout_s, cause)
+                wake_time_s = min(self._start_due_attempt(), notice_time_s, end_time_s)
                 for task in await self._wait_for_attempts(wake_time_s - self._loop.time()):
                     endpoint, _ = self._attempts.pop(task)
                     if isinstance(error := task.exception(), UnavailableError | VerificationError):
