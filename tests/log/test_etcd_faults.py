@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from tests.log.harness import LogCluster, WriteLoad, read_records
+from tests.log.harness import TIMEOUT_S, LogCluster, WriteLoad, read_records
 from tests.support.waiting import wait_until_async
 from venire.log.client import LOG_IDENTITY
 from venire.log.etcd.channel import MemberChannel, create_channel_context, messages
@@ -137,6 +137,27 @@ async def test_foreign_writes_do_not_disturb_the_log(cluster):
     records = await read_records(cluster.log)
     await cluster.log.trim(records[30].position)
     assert (await read_records(cluster.log, records[30].position))[:5] == load.received[31:36]
+
+
+async def test_database_file_shrinks_after_a_delayed_trim(cluster):
+    def measure_sizes_mib():
+        paths = [config.data_directory / "member/snap/db" for config in cluster.configs]
+        return [path.stat().st_size >> 20 for path in paths]
+
+    for _ in range(80):
+        await cluster.log.append(bytes(512 << 10))
+    await wait_until_async(lambda: min(measure_sizes_mib()) >= 40)
+    await cluster.log.append(b"last trimmed record")
+    position = await cluster.log.get_end_position()
+    await cluster.log.trim(position)
+    expected = []
+    async with asyncio.timeout(TIMEOUT_S):
+        # etcd counts the trimmed pages as free only after further writes.
+        while max(measure_sizes_mib()) >= 20:
+            expected.append(b"%d" % len(expected))
+            await cluster.log.append(expected[-1])
+            await asyncio.sleep(0.05)
+    assert [record.data for record in await read_records(cluster.log, position)] == expected
 
 
 async def test_only_log_certificates_are_accepted_on_the_peer_port(cluster):

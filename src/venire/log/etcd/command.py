@@ -44,7 +44,8 @@ def build_command(
         "quota-backend-bytes": config.quota_size_bytes,
         # Raft entries stay in memory until a snapshot.
         "snapshot-count": 1000,
-        "max-wals": 2,
+        # etcd never purges a WAL segment that its latest snapshot needs, whatever this limit is.
+        "max-wals": 1,
         "max-snapshots": 2,
         "logger": "zap",
         "log-level": "warn",

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from typing import Final
+from typing import Any, Final
 
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
@@ -17,12 +17,17 @@ _RECOVERY_TIMEOUT_S: Final = 300.0
 # Appends resume once the untrimmed data has fallen to this fraction of the quota.
 _RECOVERY_QUOTA_FRACTION: Final = 0.75
 _UNUSED_MEMBER_ID: Final = 1
+# Defragmentation blocks the member while it copies the used pages.
+_MAX_COPY_SIZE_BYTES: Final = 64 * 1024 * 1024
+# Regular trims free less than half of the database, so they never cause a defragmentation.
+_MIN_FREE_TO_USED_RATIO: Final = 3
+_MIN_FREE_SIZE_BYTES: Final = 32 * 1024 * 1024
 
 
 async def monitor_member(
     config: LogMemberConfig, detector: RollbackDetector, exit_descriptor: int
 ) -> None:
-    """Advance the rollback counter and clear space alarms until `exit_descriptor` is readable."""
+    """Advance the rollback counter and reclaim disk space until `exit_descriptor` is readable."""
     loop = asyncio.get_running_loop()
     exit_event = asyncio.Event()
     loop.add_reader(exit_descriptor, exit_event.set)
@@ -32,7 +37,7 @@ async def monitor_member(
             tasks = [
                 group.create_task(detector.run_counter()),
                 group.create_task(reload_certificates(config.tls, context)),
-                group.create_task(_poll_space_alarm(config, channel)),
+                group.create_task(_poll_database_size(config, channel)),
             ]
             await exit_event.wait()
             loop.remove_reader(exit_descriptor)
@@ -40,19 +45,29 @@ async def monitor_member(
                 task.cancel()
 
 
-async def _poll_space_alarm(config: LogMemberConfig, channel: MemberChannel) -> None:
+async def _poll_database_size(config: LogMemberConfig, channel: MemberChannel) -> None:
     while True:
         await asyncio.sleep(_POLL_INTERVAL_S)
         with contextlib.suppress(*CALL_ERRORS):
             async with asyncio.timeout(_RECOVERY_TIMEOUT_S):
-                await _clear_space_alarm(config, channel)
+                status = await channel.send_request(messages.StatusRequest())
+                if any("NOSPACE" in error for error in status.errors):
+                    await _clear_space_alarm(config, channel, status)
+                else:
+                    await _shrink_database(channel, status)
 
 
-async def _clear_space_alarm(config: LogMemberConfig, channel: MemberChannel) -> None:
+async def _shrink_database(channel: MemberChannel, status: Any) -> None:
+    """etcd reuses the pages that a trim frees, but only defragmentation shrinks the file."""
+    free_size_bytes = status.dbSize - status.dbSizeInUse
+    min_free_size_bytes = max(_MIN_FREE_SIZE_BYTES, _MIN_FREE_TO_USED_RATIO * status.dbSizeInUse)
+    if status.dbSizeInUse <= _MAX_COPY_SIZE_BYTES and free_size_bytes >= min_free_size_bytes:
+        await channel.send_request(messages.DefragmentRequest())
+        logger.info("defragmented the database", extra={"free_size_bytes": free_size_bytes})
+
+
+async def _clear_space_alarm(config: LogMemberConfig, channel: MemberChannel, status: Any) -> None:
     """Once over its quota, etcd rejects writes until it is defragmented and the alarm cleared."""
-    status = await channel.send_request(messages.StatusRequest())
-    if not any("NOSPACE" in error for error in status.errors):
-        return
     max_size_bytes = _RECOVERY_QUOTA_FRACTION * config.quota_size_bytes
     if status.dbSizeInUse > max_size_bytes:
         # The pages that a trim freed count as used until the next database write, and an alarm is
