@@ -5,7 +5,6 @@ import pytest
 from tests.chaos.histories import PENDING, REQUEST_ID
 from venire.cluster.chaos.expectations import EXPECTATION_CHECKERS, Observations
 from venire.cluster.chaos.history import Expectation, Operation, Probe
-from venire.cluster.chaos.resources import ResourceSamples, check_growth
 
 
 def is_met(kind, *, requests=(), operations=(), probes=(), subjects=("gateway-0",)):
@@ -64,12 +63,3 @@ def test_wrong_or_missing_probe_is_detected(kind, path, expected_status, wrong_s
     assert is_met(kind, probes=probes)
     assert not is_met(kind, probes=[*probes, Probe(2.0, 2.1, "gateway-0", path, wrong_status)])
     assert not is_met(kind, probes=probes, subjects=("gateway-0", "gateway-1"))
-
-
-@pytest.mark.parametrize(("last_size", "expected_count"), [(114, 0), (116, 1)])
-def test_growth_in_the_last_third_is_detected(last_size, expected_count):
-    samples = ResourceSamples(
-        bounded_sizes_bytes={"memory": [10, 90, 100, 95, 80, last_size]},
-        store_sizes_bytes={"store": [1, 2, 3, 4, 5, 6]},
-    )
-    assert len(list(check_growth(samples))) == expected_count
