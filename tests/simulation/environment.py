@@ -26,6 +26,7 @@ from venire.runtime import tune_garbage_collector
 from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import open_server_sockets
+from venire.transport.tls_stream import accept_tls, connect_tls
 
 
 class _ProcessRandom:
@@ -117,6 +118,8 @@ def simulate_environment(cluster, *, is_real):
                 (tls.create_server_context, _do_nothing),
                 (tls.create_client_context, _do_nothing),
                 (tls.create_anonymous_client_context, _do_nothing),
+                (accept_tls, cluster.loop.accept_tls),
+                (connect_tls, cluster.loop.connect_tls),
                 (tls.reload_certificates, _wait_forever),
                 (ed25519.verify_signature, lru_cache(1024)(ed25519.verify_signature)),
                 (load_shipped_engine, lambda: (engine.model.model_id, engine)),

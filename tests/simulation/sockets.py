@@ -195,8 +195,11 @@ class NetworkLoop(SimulatedLoop):
         endpoint = await backlog.get()
         return endpoint, endpoint.get_extra_info("peername")
 
-    async def connect_accepted_socket(self, protocol_factory, sock, **options):
-        return await self.create_unix_connection(protocol_factory, sock=sock)
+    async def accept_tls(self, protocol, endpoint, context):
+        endpoint.attach(protocol)
+
+    async def connect_tls(self, protocol, host, port, context, server_hostname):
+        await self.create_connection(lambda: protocol, host, port)
 
     def _add_listener(self, accept_endpoint, host, port):
         if (process := CURRENT_PROCESS.get()).is_alive:

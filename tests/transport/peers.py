@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from venire.transport.framing import FrameConnection
+from venire.transport.tls_stream import connect_tls
 
 MAX_FRAME_SIZE_BYTES = 1 << 17
 MAX_BUFFER_SIZE_BYTES = 1 << 20
@@ -37,9 +38,8 @@ async def start_server(context):
 
 @contextlib.asynccontextmanager
 async def open_connection(port, context, server_hostname="gateway.venire"):
-    _, connection = await asyncio.get_running_loop().create_connection(
-        RecordingConnection, "127.0.0.1", port, ssl=context, server_hostname=server_hostname
-    )
+    connection = RecordingConnection()
+    await connect_tls(connection, "127.0.0.1", port, context, server_hostname)
     try:
         yield connection
     finally:

@@ -12,6 +12,7 @@ from typing import Final
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.dialing import parse_address
 from venire.transport.framing import FrameConnection
+from venire.transport.tls_stream import accept_tls
 
 logger = logging.getLogger(__name__)
 
@@ -91,9 +92,7 @@ class Listener:
         connection = self._create_connection()
         try:
             async with asyncio.timeout(self._handshake_timeout_s):
-                await self._loop.connect_accepted_socket(
-                    lambda: connection, peer_socket, ssl=self._ssl_context
-                )
+                await accept_tls(connection, peer_socket, self._ssl_context)
                 await connection.handshake_end_event.wait()
         except OSError as error:
             logger.debug("handshake failed", extra={"error": error})

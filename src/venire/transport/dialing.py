@@ -13,6 +13,7 @@ from typing import Final
 
 from venire.errors import VenireError
 from venire.transport.framing import FrameConnection
+from venire.transport.tls_stream import connect_tls
 
 logger = logging.getLogger(__name__)
 
@@ -84,13 +85,7 @@ async def maintain_connection(
         connection = create_connection()
         try:
             async with asyncio.timeout(connect_timeout_s):
-                await loop.create_connection(
-                    lambda connection=connection: connection,  # type: ignore[misc]
-                    host,
-                    port,
-                    ssl=ssl_context,
-                    server_hostname=server_hostname,
-                )
+                await connect_tls(connection, host, port, ssl_context, server_hostname)
             if connection.is_open:
                 enable_keepalive(connection.transport)
             last_failure = None

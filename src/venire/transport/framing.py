@@ -156,7 +156,7 @@ class FrameConnection(asyncio.Protocol):
             offset += required_size
 
     def _set_write_limits(self) -> None:
-        # The TLS layer cannot see the socket layer's buffer, and moves all of its own there each
+        # The loop's TLS cannot see the socket layer's buffer, and moves all of its own there each
         # time that one drains. Half of the bound for each layer therefore bounds their sum, up to
         # one frame per layer and the socket layer's high-water mark of 64 KiB.
         self.transport.set_write_buffer_limits(high=max(1, self._max_buffer_size_bytes // 2))
