@@ -105,6 +105,14 @@ class Endpoint(asyncio.Transport):
         loop.schedule(arrival_s, peer.deliver, (frame,), peer.process.context)
 
 
+class Backlog(asyncio.Queue):
+    def accept(self):
+        if self.empty():
+            raise BlockingIOError
+        endpoint = self.get_nowait()
+        return endpoint, endpoint.get_extra_info("peername")
+
+
 class NetworkLoop(SimulatedLoop):
     def __init__(self, seed, *, mean_latency_s):
         super().__init__(seed)
@@ -187,7 +195,7 @@ class NetworkLoop(SimulatedLoop):
         return SimpleNamespace(close=lambda: None)
 
     def open_server_sockets(self, address):
-        backlog = asyncio.Queue()
+        backlog = Backlog()
         self._add_listener(backlog.put_nowait, *parse_address(address))
         return [nullcontext(backlog)]
 

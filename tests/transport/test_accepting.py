@@ -69,6 +69,16 @@ async def test_host_at_the_limit_is_refused_and_excludes_no_other(server_files, 
         assert not any(reader.at_eof() for reader in readers[1:-1])
 
 
+async def test_backlog_is_accepted_in_fewer_iterations_than_connections(server_files):
+    async with start_listener(server_files) as (port, _), contextlib.AsyncExitStack() as stack:
+        for _ in range(30):
+            last_socket = stack.enter_context(socket.create_connection(("127.0.0.1", port), 5))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        # The listener closes each connection beyond MAX_HANDSHAKE_COUNT as it accepts it.
+        assert last_socket.recv(1) == b""
+
+
 async def test_authenticated_and_closed_connections_do_not_count(server_files, client_files):
     context = create_client_context(client_files)
     async with start_listener(server_files) as (port, _), contextlib.AsyncExitStack() as stack:
