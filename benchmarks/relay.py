@@ -33,6 +33,7 @@ from venire.transport.tls import create_client_context
 GATEWAY_NAME = "gateway-0"
 COMMITTEE_SIZE = 35
 INPUT_SIZE_BYTES = 1600
+VOTE_SPREAD_MS = 20
 PHASE_DURATION_S = 5
 STORM_TIMEOUT_S = 30
 
@@ -48,7 +49,10 @@ class StubNode:
             signature = bls.sign_message(self._keys.secret_key, challenge)
             session.send_message(messages.Hello(self._keys.join, signature))
         else:
-            session.send_message(messages.Vote(message.task_id, bytes(32), bytes(96)))
+            delay_us = 1000 * random.randrange(VOTE_SPREAD_MS)
+            # The task ID is the send time. The reported latency excludes this delay.
+            vote = messages.Vote(message.task_id + delay_us, bytes(32), bytes(96))
+            asyncio.get_running_loop().call_later(delay_us / 1e6, session.send_message, vote)
 
     def handle_close(self, session):
         pass

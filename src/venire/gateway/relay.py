@@ -39,6 +39,8 @@ _MAX_HELLO_SIZE_BYTES: Final = 1024
 _MAX_NODE_BUFFER_SIZE_BYTES: Final = 2 * MAX_MESSAGE_SIZE_BYTES
 # While the gateway is this far behind, replies are dropped and their senders count as late.
 _MAX_BACKLOG_SIZE_BYTES: Final = 32 * 1024 * 1024
+# Each message wakes the gateway, so the events within this time after one share the next.
+_FLUSH_INTERVAL_S: Final = 0.002
 # Per connection: a download of each model of a policy.
 _MAX_MODEL_CHUNK_COUNT: Final = MAX_MODEL_COUNT * (
     MAX_MODEL_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1
@@ -145,11 +147,12 @@ class Relay(MessageConnection[RelayCommand]):
         self._shipped_model_id = shipped_model_id
         self.links: dict[int, _NodeLink] = {}
         self._events: RelayEvents = []
+        self._next_flush_time_s = 0.0
         self._claim_size_bytes = 0
 
     def handle_message(self, message: RelayCommand) -> None:
         if isinstance(message, Ping):
-            self._flush_events()
+            self._send_events()
             return
         if isinstance(message, CloseLink):
             if link := self.links.get(message.link_id):
@@ -169,9 +172,13 @@ class Relay(MessageConnection[RelayCommand]):
     def add_event(self, link_id: int, message: LinkOpened | NodeMessage | None) -> None:
         if isinstance(message, messages.Claim):
             self._claim_size_bytes += len(message.outputs)
-        if not self._events:
-            self._loop.call_soon(self._flush_events)
         self._events.append((link_id, message))
+        delay_s = self._next_flush_time_s - self._loop.time()
+        # A request waits for six claims in series, but for its votes only once.
+        if isinstance(message, messages.Claim) or (len(self._events) == 1 and delay_s <= 0):
+            self._loop.call_soon(self._flush_events)
+        elif len(self._events) == 1:
+            self._loop.call_later(delay_s, self._flush_events)
 
     def read_model_chunk(self, query: messages.FetchModel) -> bytes:
         path = DEFAULT_MODEL_PATH
@@ -188,6 +195,11 @@ class Relay(MessageConnection[RelayCommand]):
             return b""
 
     def _flush_events(self) -> None:
+        if self._events:
+            self._send_events()
+
+    def _send_events(self) -> None:
+        self._next_flush_time_s = self._loop.time() + _FLUSH_INTERVAL_S
         if not self.send_message(self._events):
             self.abort()
         self._events.clear()
