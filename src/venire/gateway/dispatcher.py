@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from statistics import median
 from typing import Final
 
 from venire.clock import read_clock_ms
@@ -75,8 +74,8 @@ class Dispatcher:
 
     async def track_round_trip(self) -> None:
         while True:
-            if links := self.registrar.links.values():
-                self.scheduler.set_round_trip(median(link.round_trip_ms for link in links))
+            if self.registrar.links:
+                self.scheduler.set_round_trip(self.registrar.get_median_round_trip_ms())
             await asyncio.sleep(_ROUND_TRIP_INTERVAL_S)
 
     def _set_node_models(self, public_key: bytes, model_ids: tuple[bytes, ...]) -> None:

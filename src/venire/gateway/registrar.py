@@ -1,7 +1,10 @@
 """Admits connected nodes, appends their joins and leaves, and tells each its membership status."""
 
 import asyncio
+from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Callable
+from itertools import islice
 from typing import Final
 
 from venire.clock import read_clock_ms
@@ -11,6 +14,7 @@ from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import Join, Leave
+from venire.protocol.epochs import CHECKPOINT_INTERVAL
 from venire.protocol.messages import MembershipUpdate
 from venire.runtime import BackgroundTasks
 
@@ -18,6 +22,9 @@ from venire.runtime import BackgroundTasks
 # if it is still missing.
 _APPEND_RETRY_MS: Final = 3_000
 _MAX_CONCURRENT_APPEND_COUNT: Final = 16
+_POLL_INTERVAL_S: Final = 0.5
+# Evicting or revoking a suspended node changes no roster, so such nodes are polled in rotation.
+_SUSPENDED_LINKS_PER_POLL: Final = 64
 _DEPARTURE_UPDATES: Final = {
     "left": MembershipUpdate("left", "it left the network; a new identity needs a new invite"),
     "revoked": MembershipUpdate("left", "the operator revoked its invite"),
@@ -36,9 +43,12 @@ class Registrar:
         self._ledger = follower.ledger
         self._tasks = tasks
         self._set_node_models = set_node_models
-        # By public key: the admitted links, and the subset that is not simply active.
+        # By public key: the admitted links, those that are joining or leaving, and the suspended.
         self.links: dict[bytes, Link] = {}
-        self._unsettled: dict[bytes, Link] = {}
+        self._pending_links: dict[bytes, Link] = {}
+        self._suspended_links: dict[bytes, Link] = {}
+        self._serving_counts: Counter[bytes] = Counter()
+        self._sorted_round_trips_ms: list[float] = []
         # By invite key: links admitted before their join. Their holder can create any number of
         # keys, so each invite keeps only its latest.
         self._joining_links: dict[bytes, Link] = {}
@@ -51,10 +61,11 @@ class Registrar:
 
     def count_serving_nodes(self, model_id: bytes) -> int:
         """Return how many roster members are connected and can run `model_id`."""
-        return sum(
-            model_id in link.model_ids and public_key in self._roster_keys
-            for public_key, link in self.links.items()
-        )
+        return self._serving_counts[model_id]
+
+    def get_median_round_trip_ms(self) -> float:
+        """`links` must not be empty."""
+        return self._sorted_round_trips_ms[len(self.links) // 2]
 
     def handle_message(
         self, link: Link, message: messages.Hello | messages.Ready | messages.Depart | None
@@ -70,12 +81,15 @@ class Registrar:
             del self.links[public_key]
             if self._joining_links.get(link.join.invite.invite_key) is link:
                 del self._joining_links[link.join.invite.invite_key]
-            self._unsettled.pop(public_key, None)
-            self._set_node_models(public_key, ())
+            self._pending_links.pop(public_key, None)
+            self._suspended_links.pop(public_key, None)
+            round_trips_ms = self._sorted_round_trips_ms
+            del round_trips_ms[bisect_left(round_trips_ms, link.round_trip_ms)]
+            self._set_link_models(link, ())
         elif isinstance(message, messages.Ready):
             # A node without a listed model gets no task, and must count as absent.
-            link.model_ids = tuple(filter(self._epoch.manifests.__contains__, message.model_ids))
-            self._set_node_models(public_key, link.model_ids)
+            model_ids = self._epoch.manifests.keys() & message.model_ids
+            self._set_link_models(link, tuple(sorted(model_ids)))
             self._schedule_append(link)
         elif link.leave is None and message.leave.public_key == public_key:
             link.leave = message.leave
@@ -83,10 +97,17 @@ class Registrar:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(0.5)
-            for link in list(self._unsettled.values()):
-                if link.leave or (link.membership and link.membership.status == "joining"):
-                    self._update_link(link)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            suspended_links = islice(self._suspended_links.values(), _SUSPENDED_LINKS_PER_POLL)
+            for link in [*self._pending_links.values(), *suspended_links]:
+                self._update_link(link)
+
+    def _set_link_models(self, link: Link, model_ids: tuple[bytes, ...]) -> None:
+        if link.join.public_key in self._roster_keys:
+            self._serving_counts.subtract(link.model_ids)
+            self._serving_counts.update(model_ids)
+        link.model_ids = model_ids
+        self._set_node_models(link.join.public_key, model_ids)
 
     async def _verify_entry(self, entry: Join | Leave) -> bool:
         ledger = self._ledger
@@ -109,6 +130,7 @@ class Registrar:
                 self._drop_link(self._joining_links.get(invite_key))
                 self._joining_links[invite_key] = link
             self.links[public_key] = link
+            insort(self._sorted_round_trips_ms, link.round_trip_ms)
             self._update_link(link)
             deliver_message(self._build_directory(), [link])
 
@@ -128,10 +150,21 @@ class Registrar:
             return
         if self._epoch.policy != previous.policy:
             deliver_message(self._build_directory(), self.links.values())
-        previous_keys, self._roster_keys = self._roster_keys, set(self._epoch.roster)
-        for public_key in sorted((previous_keys - self._roster_keys).union(self._unsettled)):
+        changed_keys = self._find_changed_keys(previous.number)
+        self._roster_keys ^= changed_keys
+        for public_key in sorted(changed_keys):
             if link := self.links.get(public_key):
+                for model_id in link.model_ids:
+                    self._serving_counts[model_id] += 1 if public_key in self._roster_keys else -1
                 self._update_link(link)
+
+    def _find_changed_keys(self, previous_number: int) -> set[bytes]:
+        """Return the keys that entered or left the roster since epoch `previous_number`."""
+        number = self._epoch.number
+        if number != previous_number + 1 or number % CHECKPOINT_INTERVAL == 0:
+            return self._roster_keys.symmetric_difference(self._epoch.roster)
+        record = self._ledger.tables.epochs[number]
+        return {*record.added_keys, *record.removed_keys}
 
     def _schedule_append(self, link: Link) -> None:
         gateways = self._epoch.policy.gateways
@@ -148,10 +181,13 @@ class Registrar:
         if membership.status in messages.FINAL_STATUSES:
             link.close()
             return
-        if membership.status == "active" and link.leave is None:
-            self._unsettled.pop(public_key, None)
+        self._suspended_links.pop(public_key, None)
+        if membership.status != "joining" and link.leave is None:
+            self._pending_links.pop(public_key, None)
+            if membership.status == "suspended":
+                self._suspended_links[public_key] = link
             return
-        self._unsettled[public_key] = link
+        self._pending_links[public_key] = link
         if self._find_missing_entry(link) and link.append_time_ms <= read_clock_ms():
             link.append_time_ms = float("inf")
             self._tasks.start(self._append_missing_entry(link))

@@ -1,0 +1,1 @@
+from tests.simulation.fixtures import clients, cluster  # noqa: F401

@@ -1,0 +1,42 @@
+"""The registrar's incremental state equals what the roster and the links imply."""
+
+import pytest
+
+from venire.gateway import registrar
+from venire.node.status import read_status
+from venire.protocol import epochs
+from venire.protocol.entries import encode_record
+
+
+def wait_for_roster_size(cluster, roster_size):
+    def check_registrars():
+        for gateway in cluster.gateways.values():
+            registrar = gateway.dispatcher.registrar
+            links = map(registrar.links.get, gateway.follower.ledger.membership.epoch.roster)
+            expected_count = sum(bool(link and link.model_ids) for link in links)
+            assert registrar.count_serving_nodes(cluster.keys.model_id) == expected_count
+        return cluster.read_header().roster_size == roster_size
+
+    assert cluster.loop.run_until(check_registrars, timeout_s=120)
+
+
+@pytest.fixture(params=[2, epochs.CHECKPOINT_INTERVAL], autouse=True)
+def checkpoint_interval(request, monkeypatch):
+    for module in (epochs, registrar):
+        monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", request.param)
+
+
+def test_registrar_follows_a_join_a_suspension_and_revocations(cluster):
+    active, suspended = cluster.add_node(), cluster.machines["node-0"]
+    wait_for_roster_size(cluster, 11)
+    suspended.process.crash()
+    wait_for_roster_size(cluster, 10)
+    cluster.start_machine(suspended)
+    cluster.loop.run_for(1)
+    assert read_status(cluster.directory / suspended.name).status == "suspended"
+    for machine in (active, suspended):
+        cluster.log.append_record(encode_record(cluster.keys.sign_revocation(machine.node_keys)))
+    wait_for_roster_size(cluster, 9)
+    cluster.loop.run_for(1)
+    wait_for_roster_size(cluster, 9)
+    assert all("revoked" in str(machine.process.exit_error) for machine in (active, suspended))
