@@ -10,6 +10,7 @@ import msgspec
 from yarl import URL
 
 from venire.client.config import create_https_context, parse_gateway_url
+from venire.client.connector import ShieldedConnector
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
 from venire.protocol.api import Problem
 
@@ -26,7 +27,7 @@ def create_session(
     context = create_https_context(ca_path) if ca_path else True
     headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, ssl=context),
+        connector=ShieldedConnector(context),
         headers=headers | ({"Authorization": f"Bearer {api_key}"} if api_key else {}),
         timeout=aiohttp.ClientTimeout(sock_connect=5.0, sock_read=read_timeout_s),
         cookie_jar=aiohttp.DummyCookieJar(),
