@@ -16,6 +16,7 @@ from venire.ledger import ledger as ledger_module
 from venire.ledger import validation
 from venire.ledger.membership import Membership
 from venire.ledger.requests import RequestRegistry
+from venire.ledger.store import Table
 from venire.protocol import bls, entries
 from venire.protocol.merkle import MerkleTree
 
@@ -195,7 +196,7 @@ def forge_policy(self):
     return replace(self.epoch.policy, max_commits_per_second=5000)
 
 
-FORGET_BINDINGS = (RequestRegistry, "get_state", lambda *_: None)
+FORGET_BINDINGS = (Table, "get_many", lambda _, keys: [None] * len(keys))
 ALLOW_ALL_COMMITS = (validation, "_can_commit", lambda *_: True)
 ALLOW_ALL_JOINS = (Membership, "can_join", lambda *_: True)
 # By the cause that the audit must name: the defect, and what triggers it.

@@ -85,7 +85,7 @@ def test_pending_summary_follows_bindings_outcomes_and_restarts(log):
     def assert_summary(model_counts, oldest_position):
         log.cut_round()
         for ledger in (log.ledger, Ledger(log.keys.genesis, log.store)):
-            assert dict(ledger.requests.model_pending_counts) == model_counts
+            assert dict(ledger.requests.count_pending_by_model()) == model_counts
             assert ledger.requests.get_oldest_pending_position() == oldest_position
 
     other_model_id, position = bytes(32), log.ledger.position + 1

@@ -31,6 +31,13 @@ def test_encoding_determines_its_fields(fields):
     assert decoded == fields
 
 
+@pytest.mark.parametrize(
+    "members", [LEAVES, range(20), [b""] * 20, [*LEAVES, b"short"], [*LEAVES, 1], ["text"] * 20]
+)
+def test_long_tuple_is_the_encoding_of_its_members(members):
+    assert encode_fields(tuple(members)) == encode_fields(encode_fields(*members))
+
+
 def test_boundaries_nesting_and_tags_change_the_hash():
     calls = [
         ("t", "ab"),

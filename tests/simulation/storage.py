@@ -31,6 +31,14 @@ class DiskStore(MemoryStore):
         self.begin_operation()
         self.undo_batches.clear()
 
+    async def sync_in_thread(self):
+        """Covers only the writes that precede the call."""
+        batches = list(self.undo_batches)
+        await asyncio.sleep(0.02)
+        self.begin_operation()
+        if batches and self.undo_batches and self.undo_batches[0] is batches[0]:
+            del self.undo_batches[: len(batches)]
+
     def close(self):
         pass
 

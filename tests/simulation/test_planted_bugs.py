@@ -15,7 +15,7 @@ from venire.gateway.scheduling.sanctions import Sanctions
 from venire.gateway.scheduling.scheduler import Scheduler
 from venire.ledger.ledger import Ledger
 from venire.ledger.requests import RequestRegistry
-from venire.ledger.schema import Outcome
+from venire.ledger.store import Table
 from venire.protocol import quorum
 from venire.protocol.certificate import Reply
 from venire.protocol.evidence import Evidence
@@ -51,15 +51,7 @@ def test_p1_detects_a_reversed_merkle_path(wrap_method):
 
 
 def test_p2_detects_a_ledger_that_binds_a_finished_key_again(wrap_method):
-    def bind_finished_keys(original, registry, *arguments, **options):
-        get_state = registry.get_state
-        registry.get_state = lambda key: (
-            None if isinstance(get_state(key), Outcome) else get_state(key)
-        )
-        original(registry, *arguments, **options)
-        del registry.get_state
-
-    wrap_method(RequestRegistry, "bind_requests", bind_finished_keys)
+    wrap_method(Table, "get_many", lambda original, table, keys: [None] * len(keys))
     assert_detected("P2", "several outcomes", "disturb_log")
 
 

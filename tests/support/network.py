@@ -184,7 +184,7 @@ class InMemoryNetwork:
 
     def run_until_idle(self):
         """Run until every scheduled request has an outcome, at its deadline at the latest."""
-        while self.scheduler.requests.keys() & self.ledger.tables.pending.rows.keys():
+        while self.scheduler.requests.keys() & self.ledger.requests.pending.keys():
             self.run_for(_TIMER_INTERVAL_MS)
         if self.ledger.requests.outcome_leaves:
             self.log.advance_time(_TICK_INTERVAL_MS)

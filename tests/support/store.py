@@ -8,6 +8,9 @@ class MemoryStore:
     def get(self, key):
         return self.items.get(key)
 
+    def get_many(self, keys):
+        return list(map(self.items.get, keys))
+
     def scan(self, start, stop):
         if len(start) == len(stop) == 9 and start[0] == stop[0]:
             # A range of integer keys, which need not visit the whole store.

@@ -205,7 +205,7 @@ class RequestService:
                 _wake_waiter(waiter)
 
     def _handle_round(self, completed: CompletedRound) -> None:
-        pending, scheduled = self._ledger.tables.pending.rows, self._scheduler.requests
+        pending, scheduled = self._ledger.requests.pending, self._scheduler.requests
         self._wake_waiters(completed.finished_keys)
         self._wake_waiters(
             key
@@ -217,7 +217,7 @@ class RequestService:
 
     def _handle_accept_failure(self, keys: list[bytes]) -> None:
         # If the entry appears in the log after all, `_handle_round` schedules its requests again.
-        unbound_keys = [key for key in keys if key not in self._ledger.tables.pending.rows]
+        unbound_keys = [key for key in keys if key not in self._ledger.requests.pending]
         self._scheduler.remove_requests(unbound_keys)
         self._wake_waiters(unbound_keys)
 

@@ -48,11 +48,11 @@ class Takeover:
         Return the requests to add to the scheduler.
         """
         is_changed, self._serving_names = names != self._serving_names, names
-        return self.reconcile_requests(self._ledger.tables.pending.rows if is_changed else ())
+        return self.reconcile_requests(self._ledger.requests.pending if is_changed else ())
 
     def reconcile_requests(self, request_keys: Iterable[bytes]) -> Iterator[Request]:
         """Drop scheduled requests that lost their binding, and yield those to add."""
-        names, pending_requests = self._serving_names, self._ledger.tables.pending.rows
+        names, pending_requests = self._serving_names, self._ledger.requests.pending
         for key in request_keys:
             state = pending_requests.get(key)
             if state is None:

@@ -1,9 +1,11 @@
 """The on-disk key-value store."""
 
+import asyncio
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Final, cast
+from typing import Any, Final, cast
 
 from rocksdict import (
     BlockBasedIndexType,
@@ -43,6 +45,8 @@ def _build_options() -> Options:
     # Hashes, signatures and ciphertexts do not compress.
     options.set_compression_type(DBCompressionType.none())
     options.set_write_buffer_size(32 * _MEBIBYTE)
+    options.set_memtable_whole_key_filtering(True)
+    options.set_memtable_prefix_bloom_ratio(0.01)
     options.set_max_write_buffer_number(4)
     options.set_max_background_jobs(2)
     # Incremental write-back keeps a flush from delaying the fsync calls of other processes.
@@ -57,6 +61,7 @@ def _build_options() -> Options:
 class RocksStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._sync_executor = ThreadPoolExecutor(1)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         options = _build_options()
         with self._translate_errors():
@@ -78,6 +83,9 @@ class RocksStore:
 
     def get(self, key: bytes) -> bytes | None:
         return cast("bytes | None", self._database.get(key))
+
+    def get_many(self, keys: list[bytes]) -> list[bytes | None]:
+        return cast("list[bytes | None]", self._database.get(cast("list[Any]", keys)))
 
     def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
         iterator = self._database.iter()
@@ -107,11 +115,16 @@ class RocksStore:
         with self._translate_errors():
             self._database.flush_wal(True)
 
+    async def sync_in_thread(self) -> None:
+        """Like `sync`, which releases the GIL, so the event loop runs meanwhile."""
+        await asyncio.get_running_loop().run_in_executor(self._sync_executor, self.sync)
+
     def create_snapshot(self, output_directory: Path) -> None:
         """Write a consistent copy, of hard links if it is on the same file system."""
         with self._translate_errors():
             Checkpoint(self._database).create_checkpoint(str(output_directory))
 
     def close(self) -> None:
+        self._sync_executor.shutdown()
         with self._translate_errors():
             self._database.close()

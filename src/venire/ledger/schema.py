@@ -17,6 +17,8 @@ class _Row(Struct, frozen=True, array_like=True, gc=False):
 
 
 class PendingRequest(_Row, frozen=True):
+    """Held in memory only. A restart derives it from `open_accepts`."""
+
     input_commitment: bytes
     accept_position: int
     accept_index: int
@@ -94,8 +96,9 @@ class Tables:
         self.entries = Table(buffer, b"e", LoggedEntry)
         self.payloads = Table(buffer, b"y", bytes)
         self.settled_commits = Table(buffer, b"t", CommitLocation)
+        # The log time of each `Accept` that has a pending request.
+        self.open_accepts = Table(buffer, b"p", int)
         # By request key.
-        self.pending = ResidentTable(Table(buffer, b"p", PendingRequest))
         self.outcomes = Table(buffer, b"o", Outcome)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))

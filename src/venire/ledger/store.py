@@ -1,6 +1,6 @@
 """Typed tables over a key-value store, with writes buffered until a round is complete."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Generic, Protocol, TypeVar
 
 import msgspec
@@ -10,6 +10,8 @@ Row = TypeVar("Row")
 
 class KeyValueStore(Protocol):
     def get(self, key: bytes) -> bytes | None: ...
+
+    def get_many(self, keys: list[bytes]) -> list[bytes | None]: ...
 
     def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
         """Yield the items with `start <= key < stop` in key order."""
@@ -45,6 +47,11 @@ class Table(Generic[Row]):
         full_key = self.encode_key(key)
         data = self._changes[full_key] if full_key in self._changes else self._store.get(full_key)
         return None if data is None else self._decode(data)
+
+    def get_many(self, keys: Iterable[bytes]) -> list[Row | None]:
+        full_keys = [self._prefix + key for key in keys]
+        values = map(self._changes.get, full_keys, self._store.get_many(full_keys))
+        return [None if data is None else self._decode(data) for data in values]
 
     def __getitem__(self, key: bytes | int) -> Row:
         row = self.get(key)

@@ -2,7 +2,7 @@
 
 from functools import cache
 from hashlib import sha256
-from typing import Annotated, Final, TypeAlias
+from typing import Annotated, Any, Final, TypeAlias
 
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
@@ -40,11 +40,24 @@ def encode_fields(*fields: Field) -> bytes:
             data = field.encode()
         elif field is None:
             data = b""
+        elif isinstance(field, tuple):
+            data = _encode_long_tuple(field) if len(field) > 8 else encode_fields(*field)
         else:
-            data = encode_fields(*(field if isinstance(field, tuple) else astuple(field)))
+            data = encode_fields(*astuple(field))
         parts.append(len(data).to_bytes(4))
         parts.append(data)
     return b"".join(parts)
+
+
+def _encode_long_tuple(members: tuple[Any, ...]) -> bytes:
+    """Equal to `encode_fields(*members)`, with one join if the members share a length prefix."""
+    types = set(map(type, members))
+    if types == {int}:
+        members = tuple([member.to_bytes(8) for member in members])
+    elif types != {bytes} or len(set(map(len, members))) > 1:
+        return encode_fields(*members)
+    prefix = len(members[0]).to_bytes(4)
+    return prefix + prefix.join(members)
 
 
 @cache

@@ -21,7 +21,7 @@ class _LedgerCollector(Collector):
             ("epoch", "Current epoch", header.epoch),
             ("roster_size", "Nodes from which committees are drawn", header.roster_size),
             ("members", "Nodes, including suspended ones", len(ledger.membership.members)),
-            ("pending_requests", "Requests without an outcome", len(ledger.tables.pending.rows)),
+            ("pending_requests", "Requests without an outcome", len(ledger.requests.pending)),
             ("live_peers", "Replicas that answer polls", len(self._replica.peers.get_live_peers())),
         ):
             yield GaugeMetricFamily(f"venire_{name}", description, value)

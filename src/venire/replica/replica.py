@@ -285,8 +285,9 @@ class Replica(ABC):
     async def _maintain_store(self) -> None:
         pruned_round, tables = 0, self.ledger.tables
         while True:
-            self.store.sync()
-            self._durable_position = self.signed_header.log_position
+            position = self.signed_header.log_position
+            await self.store.sync_in_thread()
+            self._durable_position = position
             policy = self.ledger.epochs.get_epoch(self.signed_header.epoch).policy
             if policy.pruned_round > pruned_round:
                 pruned_round = policy.pruned_round

@@ -70,7 +70,7 @@ def audit_log(
         signatures.flush_jobs()
         if ledger.header.round == 0:
             raise AuditError(1, "the public log has no rounds")
-        return AuditReport(ledger.header, ledger.counters, len(ledger.tables.pending.rows))
+        return AuditReport(ledger.header, ledger.counters, len(ledger.requests.pending))
 
 
 class _Auditor:

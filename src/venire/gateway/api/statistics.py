@@ -38,7 +38,7 @@ class Statistics:
         policy, live_peers = membership.epoch.policy, follower.peers.get_live_peers()
         names = {spec.name for spec in policy.signers} | {spec.name for spec in policy.gateways}
         capture_probability = counters.commit_count * SEGMENT_COUNT / 2**SECURITY_BITS
-        pending_counts = ledger.requests.model_pending_counts
+        pending_counts = ledger.requests.count_pending_by_model()
         return GatewayStatus(
             name=follower.name,
             is_ready=readiness_error is None,
