@@ -184,6 +184,11 @@ def commit_on_small_roster(network):
     append_commits(network, 1)
 
 
+def rebind_pending_keys(self, entry, bind=RequestRegistry.bind_requests, **options):
+    self.pending.clear()
+    bind(self, entry, **options)
+
+
 def refuse_early(self, time_ms, refuse=RequestRegistry.refuse_expired_requests):
     refuse(self, time_ms + 60_000)
 
@@ -196,16 +201,19 @@ def forge_policy(self):
     return replace(self.epoch.policy, max_commits_per_second=5000)
 
 
-FORGET_BINDINGS = (Table, "get_many", lambda _, keys: [None] * len(keys))
+FORGET_OUTCOMES = (Table, "get_many", lambda _, keys: [None] * len(keys))
 ALLOW_ALL_COMMITS = (validation, "_can_commit", lambda *_: True)
 ALLOW_ALL_JOINS = (Membership, "can_join", lambda *_: True)
 # By the cause that the audit must name: the defect, and what triggers it.
 LEDGER_DEFECTS = {
     "had one in round": (
-        FORGET_BINDINGS,
+        FORGET_OUTCOMES,
         certify_after_refusal,
     ),
-    "neither a settlement of its bound text": (FORGET_BINDINGS, certify_another_text),
+    "neither a settlement of its bound text": (
+        (RequestRegistry, "bind_requests", rebind_pending_keys),
+        certify_another_text,
+    ),
     "nor a refusal after its deadline": (
         (RequestRegistry, "refuse_expired_requests", refuse_early),
         lambda network: network.submit(TEXT),
