@@ -194,7 +194,7 @@ def refuse_early(self, time_ms, refuse=RequestRegistry.refuse_expired_requests):
 
 
 def select_all_but_one(self, *_, **__):
-    return set(sorted(self.members)[1:])
+    return tuple(sorted(self.members)[1:])
 
 
 def forge_policy(self):
@@ -232,7 +232,7 @@ LEDGER_DEFECTS = {
         lambda network: network.remove_nodes(network.nodes[:1]) or network.add_nodes(1),
     ),
     "omits the unreported member": (
-        (Membership, "_select_roster", select_all_but_one),
+        (Membership, "_build_roster", select_all_but_one),
         lambda network: network.remove_nodes(network.nodes[:1]),
     ),
     "no entry authorizes the policy": ((Membership, "get_latest_policy", forge_policy), None),
