@@ -40,6 +40,17 @@ async def test_export_completes_missing_pages_despite_a_failing_gateway(network,
     assert list(public_log.iterate_rounds(tmp_path)) == network.list_rounds()
 
 
+async def test_export_repairs_a_truncated_page_that_it_extends(network, genesis_path, tmp_path):
+    async with serve_gateways(network, 1) as [gateway]:
+        await export_public_log(gateway.url, tmp_path)
+        page_path = public_log.EPOCHS.get_page_path(tmp_path, 0)
+        page_path.write_bytes(page_path.read_bytes()[:-10])
+        network.add_nodes(1)
+        reply = network.infer("After the truncation.")
+        await export_public_log(gateway.url, tmp_path)
+    public_log.load_verifier(tmp_path, genesis_path).verify_reply(reply)
+
+
 async def test_export_never_mixes_networks(network, tmp_path):
     async with serve_gateways(network, 1) as [gateway]:
         manifest = await export_public_log(gateway.url, tmp_path)

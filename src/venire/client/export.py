@@ -104,7 +104,7 @@ async def _export_series(
             path = series.get_page_path(output_directory, numbers.start)
             if numbers[-1] <= last_exported_number and path.exists():
                 continue
-            lines = public_log.read_page(path)
+            lines = _read_valid_lines(path, series, numbers.start)
             failure_count = 0
             while len(lines) < len(numbers):
                 endpoint = endpoints[endpoint_index % len(endpoints)]
@@ -120,6 +120,17 @@ async def _export_series(
             await asyncio.to_thread(write_file_atomically, path, content, mode=_FILE_MODE)
 
     await run_together(*map(export_pages, range(_DOWNLOADS_PER_GATEWAY * len(endpoints))))
+
+
+def _read_valid_lines(path: Path, series: Series[Any], first_number: int) -> list[bytes]:
+    """Return the lines of a page up to its first damaged one."""
+    lines = public_log.read_page(path)
+    for index, line in enumerate(lines):
+        try:
+            series.decode_record(line, first_number + index, path)
+        except PublicLogError:
+            return lines[:index]
+    return lines
 
 
 async def _fetch_lines(endpoint: Endpoint, series: Series[Any], numbers: range) -> list[bytes]:
