@@ -40,3 +40,12 @@ def test_invalid_option_is_reported_with_its_cause(shared_cluster, options, caus
     result = invoke_command("infer", "Clause.", "--config", shared_cluster.config_path, *options)
     assert result.exit_code == 1
     assert cause in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("data", "cause"), [(b"caf\xe9", "not UTF-8"), (bytes(200_000), "more than 65536")], ids=len
+)
+def test_invalid_standard_input_is_reported_with_its_cause(shared_cluster, data, cause):
+    result = invoke_command("infer", "-", "--config", shared_cluster.config_path, input=data)
+    assert result.exit_code == 1
+    assert cause in result.stderr

@@ -75,6 +75,12 @@ def test_other_tenant_is_rejected(run_verify, documents):
     assert f"is for tenant {TENANT_ID.hex()}" in result.stderr
 
 
+def test_bundle_with_a_log_is_a_usage_error(run_verify, documents):
+    result = run_verify(json.dumps({"format": "venire-review", "replies": documents}))
+    assert result.exit_code == 2
+    assert "is a bundle: omit --log" in result.stderr
+
+
 def test_duplicate_member_cannot_hide_a_forged_value(run_verify, documents):
     result = run_verify('{"text": "Forged.", ' + json.dumps(documents[0])[1:])
     assert result.exit_code == 1

@@ -1,5 +1,6 @@
 """`venire infer`."""
 
+import codecs
 import logging
 import sys
 from pathlib import Path
@@ -34,11 +35,23 @@ def command(
 
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     if text == "-":
-        data = sys.stdin.buffer.read(2 * MAX_TEXT_SIZE_BYTES)
-        text = data.decode("utf-8-sig", errors="surrogateescape")
+        text = _read_standard_input()
     with Client(gateway_urls, api_key, genesis_path, ca_path=ca_path) as client:
         reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms)
     click.echo(msgspec.json.encode(reply))
     if reply.output is None:
         raise click.ClickException(f"refused: {reply.reason}; retry under a new request ID")
     click.echo(f"Certificate verified. Label: {reply.output.label}", err=True)
+
+
+def _read_standard_input() -> str:
+    max_size_bytes = len(codecs.BOM_UTF8) + MAX_TEXT_SIZE_BYTES
+    if sys.stdin is None:
+        raise click.ClickException("standard input is closed")
+    data: bytes = sys.stdin.buffer.read(max_size_bytes + 1)
+    if len(data) > max_size_bytes:
+        raise click.ClickException(f"standard input has more than {MAX_TEXT_SIZE_BYTES} bytes")
+    try:
+        return data.decode("utf-8-sig")
+    except UnicodeError as error:
+        raise click.ClickException(f"standard input is not UTF-8: {error}") from error

@@ -77,6 +77,8 @@ def _verify_answers(
     status_counts: dict[bytes, Counter[str]] = {}
     reply_count = failure_count = 0
     for line_number, document in iterate_documents(answers_file):
+        if isinstance(document, dict) and "replies" in document and reply_count == 0:
+            raise click.UsageError(f"{answers_file.name} is a bundle: omit --log.")
         reply_count += 1
         try:
             reply = convert_reply(document)
