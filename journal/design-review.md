@@ -24,6 +24,10 @@ reports were callbacks, serialized fields, and two names that only tests and ben
 | `Node` also downloaded models | `node/downloads.py` |
 | Four `wait_until` functions and several command runners in tests | `tests/support/` |
 | `Vault`, `Inquiry`, `Standing` and `NodeCensus` were metaphors, and spelling was mixed | `Keyring`, `TaskFanout`, `MembershipUpdate`, `NodeActivity`; American spelling |
+| The client and the load generator each had the hedging rule, and its budget was a second token bucket | `client/hedge_policy.py`. Each keeps its own I/O, because the generator avoids a task per request. |
+| `launcher.py` held both creation and lifecycle | `LocalCluster` derives from `ClusterDirectory`, so no caller changed |
+| The verifier repeated the scheduler's search for invalid statements | `bls.find_invalid_statements` |
+| The size of a logit stood as `4` in five places | `LOGIT_SIZE_BYTES` |
 | The manual said that any other planned size resets the peak | Only a lower one does |
 
 | Mistake | Before |
@@ -33,6 +37,29 @@ reports were callbacks, serialized fields, and two names that only tests and ben
 | A gateway URL without a scheme in `cluster join` | It waited for its timeout |
 | Invalid invites in `cluster join` | Reported only after the directory had been filled |
 | A `--ca` file that is no certificate | An OpenSSL message without the file's name |
+| `infer` without a reachable gateway | Silence for 20 s; it now prints the cause after 2 s |
+| `infer -` with input that is not UTF-8, too long or closed | "Unpaired surrogate", a wrong size, a traceback |
+| `verify --log` with a bundle | "Unknown field `format`" |
+| `export` onto a truncated last page | It appended to the damaged page and reported success |
+
+## Repeated JSON members
+
+The format let the last of two members with one name count. A bundle with
+`"label": "forged", "label": "insurance"` therefore verified, while a person or a parser that takes
+the first read another label. Only `venire verify` on answer files rejected it. Now both verifiers
+reject it in replies, bundles, genesis files and epoch records. Python accepted all 14
+repetitions among the 18 shared vectors before the change.
+
+Neither msgspec nor `JSON.parse` reports a repetition. Python makes a second pass with the standard
+library's parser, and JavaScript extends the scan that already looked for fractions. Three alternating
+runs on a loaded machine, with a 55 MB bundle of 13,001 clauses:
+
+| Step | Before | After |
+| --- | --- | --- |
+| `venire verify` | 3.0 to 3.1 s | 2.6 to 3.4 s, of which the second pass is 0.35 s of CPU |
+| `parseJson` in Node.js | 0.46 to 0.57 s | 0.73 to 1.07 s |
+
+The online client skips the pass: its caller sees only the decoded, verified value.
 
 ## Duration of the test suite
 
@@ -50,12 +77,9 @@ the quota.
 
 ## Left
 
-- The client and the load generator each implement hedging, because the generator avoids a task per
-  request. Their rule for when a hedge needs budget is written twice, and `HedgeBudget` is a second
-  token bucket.
 - `HttpsContext` and `tls.reload_certificates` both reload a certificate, from different file sets.
 - The launcher writes `cluster.json` itself, with absolute paths, and `deploy` writes relative ones.
 - `gateway/api/tenants.py` is a file format that the CLI and the launcher also use.
-- `Replica` holds both following and catch-up, and `LocalCluster` both creation and lifecycle.
+- `Replica` holds both following and catch-up.
 - `model/datasets.py` chooses a CSV delimiter from the header, which the manual promises.
-- `venire infer` prints nothing while it retries an unreachable network, by default for 20 s.
+- `venire review` prints no cause while it retries an unreachable network, by default for 10 s.
