@@ -84,3 +84,26 @@ docx2python was rejected after reading its source: it ignores label templates (2
 numbering inherited from styles. python-docx renders no numbers, so `extraction/numbering.py` does.
 It matched LibreOffice on 200 of 200 randomly nested paragraphs. Legal numbering (`w:isLgl`) was
 excluded from that comparison, because that LibreOffice version did not apply it.
+
+## Files saved by Word
+
+The first tests used only files that we generated. The corpus for a second pass was the 364 Word
+fixtures of pandoc, mammoth, python-docx and Apache POI, of which 215 name a Microsoft application
+as their writer. Every text element of a package was looked up in the extracted clauses. For the
+174 fixtures of the first three projects, so was every word that `pdftotext` finds in LibreOffice's
+PDF export.
+
+| Found | Change |
+| --- | --- |
+| Headers and footers were dropped, though one named the exhibit and one the revision date | Read once each, after the body |
+| A body line that ended most pages of a short PDF was deleted as a footer | The same, so a false positive only moves the line |
+| Equations, SmartArt, charts, embedded objects and images vanished without a trace | A notice clause, and a warning |
+| The base text of ruby annotations and the state of legacy check boxes were lost | Read, with legacy drop-down lists |
+| Strict Open XML was reported as damaged | Its URIs are mapped to the transitional ones |
+| An encrypted file was reported as "not a zip file"; a `.doc` in a directory left the exit status 0 | Specific errors |
+
+What still differs is deleted, hidden or moved text, page and note numbers, pronunciation guides,
+symbol font characters, an unreferenced footer and the content behind a notice. All 400 automatic
+numbers in 25 fixtures equal LibreOffice's. Seven PDFs with text that Word exported (fixtures of
+pdfplumber and pypdf) lose none of their 17,894 words. Three more PDF gaps were found by reading the
+code: typed annotations in a file without a form, attached files, and a scan under a heading.

@@ -37,15 +37,16 @@ def test_directory_review_verifies_and_survives_bad_file(
     for paragraph in PARAGRAPHS:
         document.add_paragraph(paragraph)
     document.save(word_path)
-    for name in ("damaged.pdf", "legacy.doc", "~$rvices.docx"):
+    for name in ("damaged.pdf", "legacy.doc", "logo.png", "~$rvices.docx"):
         contract_path.with_name(name).write_text("x")
 
     result = invoke_command("review", "contracts", "--config", config_path)
 
     assert result.exit_code == 1
     assert [line.partition(":")[0] for line in result.stderr.splitlines()] == [
-        "SKIPPED contracts/legacy.doc",
+        "SKIPPED contracts/logo.png",
         "FAILED contracts/damaged.pdf",
+        "FAILED contracts/legacy.doc",
         "Error",
     ]
     for name in ("services.txt", "signed/services.docx"):

@@ -1,9 +1,11 @@
 from html import escape
 
+import pypdfium2
 import pytest
 from PIL import Image
 from reportlab.lib.styles import getSampleStyleSheet
 from reportlab.lib.utils import ImageReader
+from reportlab.pdfbase.pdfdoc import PDFDictionary, PDFObjectReference
 from reportlab.pdfgen.canvas import Canvas
 from reportlab.platypus import Paragraph, SimpleDocTemplate
 
@@ -35,7 +37,7 @@ def test_typeset_pages_give_clauses_of_text_file(page_width, pdf_path):
         onFirstPage=draw_running_lines,
         onLaterPages=draw_running_lines,
     )
-    assert read_document(pdf_path).clauses == CLAUSES
+    assert read_document(pdf_path).clauses == [*CLAUSES, "Confidential draft"]
 
 
 def test_hyphen_at_line_end_is_kept(pdf_path):
@@ -54,16 +56,43 @@ def test_form_field_value_is_read(pdf_path):
     assert " ".join(read_document(pdf_path).clauses) == "The governing law is that of Delaware"
 
 
-def test_scanned_page_is_recorded(pdf_path):
+def test_typed_annotation_is_read(pdf_path):
+    canvas = Canvas(str(pdf_path))
+    canvas.beginForm("typed", 0, 0, 100, 20)
+    canvas.drawString(0, 5, "Delaware")
+    canvas.endForm()
+    canvas.drawString(72, 700, "The governing law is that of")
+    appearance = PDFDictionary({"N": PDFObjectReference("FormXob.typed")})
+    canvas.freeTextAnnotation("Delaware", "", Rect=(230, 695, 330, 715), AP=appearance)
+    canvas.save()
+    assert " ".join(read_document(pdf_path).clauses) == "The governing law is that of Delaware"
+
+
+@pytest.mark.parametrize(
+    ("lines", "has_notice"),
+    [([], True), (["Exhibit A"], True), (["Text recognition found this sentence."] * 6, False)],
+    ids=["image_only", "image_with_heading", "image_with_ocr"],
+)
+def test_scan_without_ocr_is_recorded(lines, has_notice, pdf_path):
     canvas = Canvas(str(pdf_path))
     canvas.drawString(72, 700, "Fees are due monthly.")
+    canvas.drawImage(ImageReader(Image.new("L", (8, 8))), 72, 750, 120, 40)
     canvas.showPage()
+    for index, line in enumerate(lines):
+        canvas.drawString(72, 600 - 14 * index, line)
     draw_scanned_page(canvas)
     canvas.save()
-    assert read_document(pdf_path).clauses == [
-        "Fees are due monthly.",
-        "[Page 2 is an image and was not reviewed.]",
-    ]
+    notices = ["[Not reviewed: an image on page 2.]"] * has_notice
+    assert read_document(pdf_path).clauses == ["Fees are due monthly.", *lines, *notices]
+
+
+def test_attached_file_is_recorded(pdf_path):
+    canvas = Canvas(None)
+    canvas.drawString(72, 700, "The prices are attached.")
+    with pypdfium2.PdfDocument(canvas.getpdfdata()) as document:
+        document.new_attachment("prices.csv").set_data(b"pears,9")
+        document.save(pdf_path)
+    assert read_document(pdf_path).clauses[1:] == ["[Not reviewed: an attached file.]"]
 
 
 @pytest.mark.parametrize(("password", "message"), [(None, "run OCR"), ("secret", "password")])

@@ -20,7 +20,7 @@ CLAUSES = [
     "This Agreement shall be governed by the laws of the State of New York.",
     "4. Headings are for reference only.",
     '=HYPERLINK("x") </td><script>alert(1)</script> &lt; {{ 7 * 7 }}, and so on',
-    "[Page 7 is an image and was not reviewed.]",
+    "[Not reviewed: an image on page 7.]",
 ]
 
 
@@ -67,7 +67,7 @@ def test_report_states_limits_and_links_resolve(bundle, findings):
     page = lxml.html.fromstring(render_report(bundle, findings, min_confidence=0.9))
     text = page.text_content()
     assert "proves execution, not legal accuracy" in text
-    assert "images without text: 7." in text
+    assert "in the original: an image on page 7 (clause 5)." in text
     assert bundle.compute_review_id().hex() in text
     assert {link[1:] for link in page.xpath("//@href")} <= set(page.xpath("//@id"))
 

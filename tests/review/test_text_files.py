@@ -27,22 +27,25 @@ def test_wrap_width_does_not_change_clauses(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "page_template",
+    ("page_template", "running_lines"),
     [
-        "{body}\n\f",
-        "Services Agreement (Confidential)\n\n{body}\n\nInitials: ____   Page {number} of 9\n\f",
-        "{body}\n\n      - {number} -\n<PAGE>\n",
-        "{body}\n\n        {number}\n\n",
+        ("{body}\n\f", []),
+        (
+            "Confidential Draft\n\n{body}\n\nInitials: ____   Page {number} of 9\n\f",
+            ["Confidential Draft", "Initials: ____ Page 1 of 9"],
+        ),
+        ("{body}\n\n      - {number} -\n<PAGE>\n", []),
+        ("{body}\n\n        {number}\n\n", []),
     ],
 )
-def test_pagination_does_not_change_clauses(page_template, tmp_path):
+def test_pagination_does_not_change_body_clauses(page_template, running_lines, tmp_path):
     lines = wrap_text(50).split("\n")
     for page_length in range(14, 30):
         text = "".join(
             page_template.format(body="\n".join(lines[start : start + page_length]), number=number)
             for number, start in enumerate(range(0, len(lines), page_length), start=1)
         )
-        assert read_clauses(tmp_path / "a.txt", text) == CLAUSES, f"{page_length=}"
+        assert read_clauses(tmp_path / "a.txt", text) == CLAUSES + running_lines, f"{page_length=}"
 
 
 @pytest.mark.parametrize(
@@ -78,6 +81,8 @@ def test_named_encoding_is_used(tmp_path):
         ("a.txt", "x" * (MAX_CHARACTER_COUNT + 1), "MAX_CHARACTER_COUNT"),
         ("a.doc", TEXT, "'.doc' is unsupported"),
         ("a.docx", TEXT, "not a .docx"),
+        ("a.docx", bytes.fromhex("d0cf11e0a1b11ae1") + bytes(504), "password-protected"),
+        ("~$a.docx", TEXT, "lock file"),
         ("a.pdf", TEXT, "not a PDF"),
     ],
     ids=lambda value: value if len(value) < 30 else "content",

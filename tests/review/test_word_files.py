@@ -1,6 +1,8 @@
 import zipfile
 
+import docx
 import pytest
+from docx.oxml.ns import nsdecls
 
 from tests.review.documents import read_word_clauses
 from venire.review.document import read_document
@@ -130,6 +132,69 @@ def test_printed_text_is_read_once(tmp_path):
         "Boxed text.",
         "A footnote.",
     ]
+
+
+def test_form_fields_and_ruby_base_are_read(tmp_path):
+    fields = [
+        '<w:checkBox><w:default w:val="0"/><w:checked/></w:checkBox>',
+        '<w:checkBox><w:default w:val="1"/><w:checked w:val="0"/></w:checkBox>',
+        '<w:ddList><w:result w:val="1"/><w:listEntry w:val="Ohio"/><w:listEntry w:val="Utah"/>'
+        "</w:ddList>",
+        "<w:textInput/>",
+    ]
+    runs = "".join(
+        f"<w:r><w:fldChar><w:ffData>{field}</w:ffData></w:fldChar><w:tab/></w:r>"
+        for field in fields
+    )
+    ruby = f"<w:rt>{build_run('guide')}</w:rt><w:rubyBase>{build_run('law')}</w:rubyBase>"
+    body = f"<w:p>{runs}<w:r><w:ruby>{ruby}</w:ruby></w:r></w:p>"
+    assert read_word_clauses(tmp_path, body) == ["☒ ☐ Utah law"]
+
+
+def test_unreadable_content_is_recorded(tmp_path):
+    image = f"<w:r><w:drawing><pic:pic {nsdecls('pic')}/></w:drawing></w:r>"
+    body = f"""
+    <w:p>{build_run("The fee is ")}<m:oMath {nsdecls("m")}/>{build_run(".")}</w:p>
+    <w:p><w:r><w:object/><w:drawing><dgm:relIds {nsdecls("dgm")}/></w:drawing></w:r></w:p>
+    <w:p>{image}<w:del>{image}</w:del></w:p>
+    """
+    assert read_word_clauses(tmp_path, body) == [
+        "The fee is [equation].",
+        "[Not reviewed: an equation.]",
+        "[Not reviewed: an embedded object.]",
+        "[Not reviewed: a diagram.]",
+        "[Not reviewed: an image.]",
+    ]
+    with pytest.raises(DocumentError, match="run OCR"):
+        read_word_clauses(tmp_path, f"<w:p>{image}</w:p>")
+
+
+def test_headers_and_footers_are_read_once_without_page_numbers(tmp_path):
+    document = docx.Document()
+    document.add_paragraph("Fees apply.")
+    section = document.sections[0]
+    section.header.add_paragraph("Page 1 of 3")
+    for footer in (section.footer, section.first_page_footer):
+        footer.add_paragraph("All sales are final.")
+    document.save(tmp_path / "order.docx")
+    assert read_document(tmp_path / "order.docx").clauses == ["Fees apply.", "All sales are final."]
+
+
+def test_strict_open_xml_is_read(tmp_path):
+    body = build_paragraph("Fees apply.", build_list_reference(1, 1))
+    read_word_clauses(tmp_path, body, numbering=NUMBERING)
+    with (
+        zipfile.ZipFile(tmp_path / "contract.docx") as source,
+        zipfile.ZipFile(tmp_path / "strict.docx", "w") as target,
+    ):
+        for name in source.namelist():
+            content = source.read(name)
+            for schema in (b"wordprocessingml", b"officeDocument"):
+                content = content.replace(
+                    b"schemas.openxmlformats.org/%s/2006" % schema, b"purl.oclc.org/ooxml/" + schema
+                )
+            target.writestr(name, content)
+    assert read_document(tmp_path / "strict.docx").clauses == ["1.1 Fees apply."]
 
 
 def test_unconverted_content_is_rejected(tmp_path):

@@ -83,9 +83,9 @@ def _print_results(batch: ReviewBatch) -> None:
             f"{report_name}: {result.clause_count} clauses, "
             f"{result.categorized_count} with a category"
         )
-        if result.unread_pages:
-            pages = ", ".join(result.unread_pages)
-            click.echo(f"WARNING {report_name}: scanned pages not reviewed: {pages}", err=True)
+        if result.omissions:
+            omissions = ", ".join(result.omissions)
+            click.echo(f"WARNING {report_name}: not reviewed: {omissions}", err=True)
     for path in batch.skipped_paths:
         click.echo(f"SKIPPED {click.format_filename(path)}: not .txt, .docx or .pdf", err=True)
     for path, cause in sorted(batch.failures.items()):

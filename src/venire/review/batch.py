@@ -12,18 +12,20 @@ from venire.review.discovery import list_files
 from venire.review.document import DOCUMENT_SUFFIXES, Document, read_document
 from venire.review.errors import DocumentError, IncompleteReviewError
 from venire.review.outputs import OutputPaths, get_output_paths, write_reports
-from venire.review.structure import find_unread_pages
+from venire.review.structure import list_omissions
 from venire.runtime import run_together
 
 # Enough short contracts to fill the network's batches. It bounds the replies held in memory.
 _CONCURRENT_DOCUMENT_COUNT: Final = 16
+# Such a file is probably a contract, so it fails the command instead of being skipped.
+_UNSUPPORTED_SUFFIXES: Final = (".doc", ".docm", ".odt", ".pages", ".rtf", ".wpd")
 
 
 class ReviewResult(NamedTuple):
     report_path: Path
     clause_count: int
     categorized_count: int
-    unread_pages: list[str]
+    omissions: list[str]
 
 
 class ReviewBatch:
@@ -43,8 +45,8 @@ class ReviewBatch:
         if source_path.is_dir():
             root, paths = source_path, []
             for path in list_files(root):
-                is_supported = path.suffix.lower() in DOCUMENT_SUFFIXES
-                (paths if is_supported else self.skipped_paths).append(path)
+                is_document = path.suffix.lower() in DOCUMENT_SUFFIXES + _UNSUPPORTED_SUFFIXES
+                (paths if is_document else self.skipped_paths).append(path)
         if not paths:
             raise DocumentError(f"{source_path} holds no .txt, .docx or .pdf file")
         for path in paths:
@@ -89,6 +91,6 @@ class ReviewBatch:
                     report_path=output_paths.report,
                     clause_count=len(findings),
                     categorized_count=sum(finding.category is not None for finding in findings),
-                    unread_pages=find_unread_pages(document.clauses),
+                    omissions=list_omissions(document.clauses),
                 )
             )

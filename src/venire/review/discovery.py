@@ -2,10 +2,9 @@
 
 import os
 from pathlib import Path
-from typing import Final, NoReturn
+from typing import NoReturn
 
-# Hidden files, and the lock files that Word keeps beside open documents.
-_IGNORED_PREFIXES: Final = (".", "~$")
+from venire.review.document import LOCK_FILE_PREFIX
 
 
 def list_files(directory: Path) -> list[Path]:
@@ -18,7 +17,7 @@ def list_files(directory: Path) -> list[Path]:
 
 
 def _is_visible(name: str) -> bool:
-    return not name.startswith(_IGNORED_PREFIXES)
+    return not name.startswith((".", LOCK_FILE_PREFIX))
 
 
 def _raise_error(error: OSError) -> NoReturn:

@@ -10,8 +10,11 @@ from venire.protocol.encoding import Hash, Record
 from venire.review.errors import DocumentError
 from venire.review.limits import MAX_CLAUSE_COUNT, MAX_FILE_SIZE_BYTES
 from venire.review.splitting import split_clauses
+from venire.review.structure import is_omission_notice
 
 DOCUMENT_SUFFIXES: Final = (".txt", ".docx", ".pdf")
+# Word keeps a file with this prefix beside each open document.
+LOCK_FILE_PREFIX: Final = "~$"
 
 
 class DocumentIdentity(Record, frozen=True):
@@ -35,13 +38,15 @@ def read_document(path: Path, *, encoding: str = "utf-8") -> Document:
     suffix = path.suffix.lower()
     if suffix not in DOCUMENT_SUFFIXES:
         raise DocumentError(f"the file type {suffix!r} is unsupported: save as .docx, .pdf or .txt")
+    if path.name.startswith(LOCK_FILE_PREFIX):
+        raise DocumentError("the file is Word's lock file for an open document, not the document")
     if path.stat().st_size > MAX_FILE_SIZE_BYTES:
         raise DocumentError(f"the file is larger than {MAX_FILE_SIZE_BYTES=}")
     content = path.read_bytes()
     paragraphs = _extract_paragraphs(content, suffix=suffix, encoding=encoding)
     clauses = list(islice(split_clauses(paragraphs), MAX_CLAUSE_COUNT + 1))
-    if not clauses:
-        raise DocumentError("the file has no text")
+    if all(map(is_omission_notice, clauses)):
+        raise DocumentError("the file has no text: run OCR first if it is a scan")
     if len(clauses) > MAX_CLAUSE_COUNT:
         raise DocumentError(f"the file has more clauses than {MAX_CLAUSE_COUNT=}")
     identity = DocumentIdentity(

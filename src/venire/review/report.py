@@ -10,7 +10,7 @@ import jinja2
 from venire.protocol.epochs import EpochHistory
 from venire.review.bundle import Bundle
 from venire.review.findings import Finding
-from venire.review.structure import find_unread_pages
+from venire.review.structure import list_omissions
 
 # The shipped model's labels that do not read well with spaces for underscores.
 _CATEGORY_TITLES: Final = {
@@ -48,7 +48,7 @@ def render_report(bundle: Bundle, findings: Sequence[Finding], *, min_confidence
         findings=findings,
         found_categories={label: items for label, items in categories.items() if items},
         other_labels=[label for label, items in categories.items() if not items],
-        unread_pages=find_unread_pages(bundle.list_clauses()),
+        omissions=list_omissions(bundle.list_clauses()),
         min_confidence=min_confidence,
     )
     return page.encode()

@@ -19,7 +19,7 @@ _SECTION_NUMBER: Final = re.compile(
     rf"({_DIVISION_PATTERN}|{_DECIMAL_PATTERN})[.:]?"
     r"(?:$| (?:[-\u2013\u2014|] |\(\w\) )?[\"\u201c\u2018'\[]?[A-Z])"
 )
-_UNREAD_PAGE_NOTICE: Final = re.compile(r"\[Page (\d+) is an image and was not reviewed\.\]")
+_OMISSION_NOTICE: Final = re.compile(r"\[Not reviewed: ([a-z\d ]{1,60})\.\]")
 MAX_HEADING_WORD_COUNT: Final = 12
 # Distinguishes a short sentence in capitals from a heading.
 _VERB: Final = re.compile(r"\b(?:shall|will|may|must|is|are|waives?|disclaims?)\b", re.IGNORECASE)
@@ -42,10 +42,19 @@ def is_heading(text: str) -> bool:
     )
 
 
-def format_unread_page_notice(page_number: int) -> str:
-    """Return the clause that stands for a scanned page, so that the bundle records the gap."""
-    return f"[Page {page_number} is an image and was not reviewed.]"
+def format_omission_notice(description: str) -> str:
+    """Return the clause that stands for unreadable content, so that the bundle records the gap."""
+    return f"[Not reviewed: {description}.]"
 
 
-def find_unread_pages(clauses: list[str]) -> list[str]:
-    return _UNREAD_PAGE_NOTICE.findall(" ".join(clauses))
+def is_omission_notice(text: str) -> bool:
+    return _OMISSION_NOTICE.fullmatch(text) is not None
+
+
+def list_omissions(clauses: list[str]) -> list[str]:
+    """Return the description in each notice, with its clause number."""
+    return [
+        f"{description} (clause {clause_number})"
+        for clause_number, clause in enumerate(clauses, start=1)
+        for description in _OMISSION_NOTICE.findall(clause)
+    ]

@@ -1,4 +1,4 @@
-"""Detection of page breaks, and removal of page numbers and running headers and footers."""
+"""Detection of page breaks, page numbers and running headers and footers."""
 
 import re
 from collections import Counter
@@ -40,12 +40,18 @@ def split_pages(text: str) -> list[Page]:
     return [page.splitlines() for page in _PAGE_BREAK.split(text) if page.strip()]
 
 
-def remove_running_lines(pages: list[Page]) -> list[Page]:
-    """Strip blank lines, and lines that most pages repeat, from each page's top and bottom."""
-    # The first pass strips footers and the second headers. Each reverses the lines.
-    for _ in range(2):
-        pages = _strip_leading_lines([page[::-1] for page in pages])
-    return pages
+def separate_running_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
+    """Strip blank lines, and lines that most pages repeat, from each page's top and bottom.
+
+    Also return one copy of each stripped line that is more than a page number: it may be a term.
+    """
+    reversed_pages, footers = _strip_leading_lines([page[::-1] for page in pages])
+    pages, headers = _strip_leading_lines([page[::-1] for page in reversed_pages])
+    return pages, headers + footers[::-1]
+
+
+def is_page_number(line: str) -> bool:
+    return _PAGE_NUMBER.fullmatch(" ".join(line.split())) is not None
 
 
 def _find_page_numbers(text: str) -> set[int]:
@@ -66,7 +72,7 @@ def _find_page_numbers(text: str) -> set[int]:
     return offsets
 
 
-def _strip_leading_lines(pages: list[Page]) -> list[Page]:
+def _strip_leading_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
     page_counts: Counter[_LineKey] = Counter()
     for page_index, page in enumerate(pages):
         lines = [line for line in page if line.strip()][:_MAX_RUNNING_LINE_COUNT]
@@ -80,11 +86,18 @@ def _strip_leading_lines(pages: list[Page]) -> list[Page]:
         min_page_count = max(repeat_count, len(pages) // 2 + 1)
         return all(page_counts[key] < min_page_count for key in _list_line_keys(line, page_index))
 
-    stripped_pages = []
+    stripped_pages, running_lines = [], []
+    seen_keys: set[_LineKey] = set()
     for page_index, page in enumerate(pages):
         indices = (index for index, line in enumerate(page) if is_body_line(line, page_index))
-        stripped_pages.append(page[next(indices, len(page)) :])
-    return stripped_pages
+        body_index = next(indices, len(page))
+        stripped_pages.append(page[body_index:])
+        for line in filter(str.strip, page[:body_index]):
+            keys = _list_line_keys(line, page_index)
+            if seen_keys.isdisjoint(keys) and not is_page_number(line):
+                running_lines.append(line)
+            seen_keys.update(keys)
+    return stripped_pages, running_lines
 
 
 def _list_line_keys(line: str, page_index: int) -> list[_LineKey]:

@@ -3,7 +3,7 @@
 import webencodings
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pagination import remove_running_lines, split_pages
+from venire.review.extraction.pagination import separate_running_lines, split_pages
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count
 
@@ -21,4 +21,5 @@ def extract_text_paragraphs(content: bytes, encoding: str) -> list[str]:
     if "\0" in text:
         raise DocumentError("the file has NUL characters: it is binary, or needs --encoding utf-16")
     check_character_count(len(text))
-    return unwrap_lines(remove_running_lines(split_pages(text)))
+    pages, running_lines = separate_running_lines(split_pages(text))
+    return unwrap_lines(pages) + running_lines
