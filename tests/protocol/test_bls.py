@@ -86,6 +86,17 @@ def test_batch_verification_rejects_errors_that_cancel_in_the_sum():
     assert not bls.verify_each_signature(KEYS[0], [(MESSAGE, other), (b"other", SIGNATURES[0])])
 
 
+def test_independent_signatures_must_each_be_valid():
+    def verify(keys, signatures):
+        triples = list(zip(keys, 3 * [MESSAGE], signatures, strict=True))
+        return bls.verify_independent_signatures(triples)
+
+    assert verify(KEYS, SIGNATURES)
+    assert not verify(KEYS, SIGNATURES[::-1])
+    assert not verify(KEYS, 3 * [INFINITY_SIGNATURE])
+    assert not verify([*KEYS[:2], b"\xc0" + bytes(95)], [*SIGNATURES[:2], INFINITY_SIGNATURE])
+
+
 @pytest.mark.parametrize("share_count", [1, 2, 3, 4, 5])
 def test_any_three_shares_and_no_two_give_the_beacon_signature(share_count):
     expected = bls.sign_message(BEACON_SECRET, MESSAGE)

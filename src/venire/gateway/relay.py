@@ -8,15 +8,17 @@ import asyncio
 import logging
 import secrets
 import socket
+from functools import partial
 from itertools import count
 from typing import Final, TypeAlias
 
 import msgspec
 
 from venire.clock import read_clock_ms
+from venire.gateway.batch_verifier import BatchVerifier
 from venire.gateway.config import GatewayConfig
 from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES, get_model_path
-from venire.protocol import bls, messages
+from venire.protocol import messages
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.limits import (
     MAX_MODEL_COUNT,
@@ -83,7 +85,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self._relay = relay
         self._link_id = link_id
         self._chunk_count = 0
-        self._is_authenticated = False
+        self._has_sent_hello = False
         self.is_admitted = False
         # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
         self.credit_count = 16
@@ -100,7 +102,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
             if not isinstance(message, messages.TaskReply):
                 raise PeerError("the gateway is too far behind to take this message")
         elif isinstance(message, messages.Hello):
-            self._authenticate_node(message)
+            self._handle_hello(message)
         elif not self.is_admitted or self.credit_count == 0:
             raise PeerError(f"the node sent an unsolicited {type(message).__name__}")
         elif isinstance(message, messages.FetchModel):
@@ -117,14 +119,23 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         if self._relay.links.pop(self._link_id, None):
             self._relay.add_event(self._link_id, None)
 
-    def _authenticate_node(self, hello: messages.Hello) -> None:
+    def _handle_hello(self, hello: messages.Hello) -> None:
+        if self._has_sent_hello:
+            raise PeerError("the node sent a second Hello")
+        self._has_sent_hello = True
         relay = self._relay
         message = self._challenge.compute_message(relay.network_id, relay.config.name)
-        if self._is_authenticated or not bls.verify_signature(
-            hello.join.public_key, message, hello.signature
-        ):
-            raise PeerError("the node's Hello is repeated or has an invalid signature")
-        self._is_authenticated = True
+        relay.hello_verifier.add_signature(
+            (hello.join.public_key, message, hello.signature), partial(self._handle_verdict, hello)
+        )
+
+    def _handle_verdict(self, hello: messages.Hello, is_valid: bool) -> None:
+        if self.transport.is_closing():
+            return
+        if not is_valid:
+            self._reject_peer(PeerError("the node's Hello has an invalid signature"))
+            return
+        relay = self._relay
         self.handshake_end_event.set()
         relay.links[self._link_id] = self
         relay.add_event(self._link_id, LinkOpened(hello, read_round_trip_ms(self.transport)))
@@ -146,6 +157,7 @@ class Relay(MessageConnection[RelayCommand]):
         self.network_id = network_id
         self._shipped_model_id = shipped_model_id
         self.links: dict[int, _NodeLink] = {}
+        self.hello_verifier = BatchVerifier()
         self._events: RelayEvents = []
         self._next_flush_time_s = 0.0
         self._claim_size_bytes = 0

@@ -142,6 +142,23 @@ def verify_each_signature(public_key: bytes, pairs: Sequence[tuple[bytes, bytes]
     return bool(final_verify(miller_loop(signature_total, _GENERATOR), message_loop))
 
 
+def verify_independent_signatures(triples: Sequence[tuple[bytes, bytes, bytes]]) -> bool:
+    """Return whether each (public key, message, signature) is valid, using one pairing for each.
+
+    The keys need no proof of possession, and are not cached.
+    """
+    loops, signature_total = [], _G1_INFINITY
+    try:
+        for public_key, message, signature in triples:
+            weight = secrets.randbits(128)
+            point = BlstP1Element.hash_to_group(message, SIGNATURE_DOMAIN).scalar_mul(weight)
+            loops.append(miller_loop(point, _decode_uncached_key(public_key)))
+            signature_total += _decode_signature(signature).scalar_mul(weight)
+    except InvalidPointError:
+        return False
+    return bool(final_verify(miller_loop(signature_total, _GENERATOR), reduce(mul, loops)))
+
+
 def prove_possession(secret_key: int) -> bytes:
     return sign_message(secret_key, derive_public_key(secret_key), POSSESSION_DOMAIN)
 
