@@ -73,7 +73,7 @@ async def test_backlog_is_accepted_in_fewer_iterations_than_connections(server_f
     async with start_listener(server_files) as (port, _), contextlib.AsyncExitStack() as stack:
         for _ in range(30):
             last_socket = stack.enter_context(socket.create_connection(("127.0.0.1", port), 5))
-        for _ in range(10):
+        for _ in range(25):
             await asyncio.sleep(0)
         # The listener closes each connection beyond MAX_HANDSHAKE_COUNT as it accepts it.
         assert last_socket.recv(1) == b""

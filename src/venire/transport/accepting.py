@@ -12,18 +12,14 @@ from typing import Final
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.dialing import parse_address
 from venire.transport.framing import FrameConnection
-from venire.transport.rates import TokenBucket
 from venire.transport.tls_stream import accept_tls
 
 logger = logging.getLogger(__name__)
 
 _BACKLOG_SIZE: Final = 4096
 _ACCEPT_RETRY_S: Final = 0.1
-# One accept per loop iteration keeps handshakes from delaying established connections. When
-# iterations are long, more are accepted to reach this rate, which empties a full backlog within a
-# node's connect timeout of 20 s.
-_MIN_ACCEPTS_PER_SECOND: Final = 250
-_MAX_ACCEPTS_PER_ITERATION: Final = 32
+# More would lengthen loop iterations, and so delay the established connections, for little gain.
+_MAX_ACCEPTS_PER_ITERATION: Final = 4
 
 
 class AnonymousConnection(FrameConnection):
@@ -62,9 +58,6 @@ class Listener:
         self._loop = asyncio.get_running_loop()
         self._tasks = BackgroundTasks()
         self._hosts: dict[asyncio.Task[None], str] = {}
-        self._accept_budget = TokenBucket(
-            tokens_per_second=_MIN_ACCEPTS_PER_SECOND, capacity=_MAX_ACCEPTS_PER_ITERATION
-        )
 
     async def run(self, address: str) -> None:
         """Listen until cancelled. Several processes may share `address`."""
@@ -76,7 +69,7 @@ class Listener:
         while True:
             try:
                 self._start_handshake(*await self._loop.sock_accept(server_socket))
-                while self._accept_budget.count_tokens(self._loop.time()) >= 1:
+                for _ in range(_MAX_ACCEPTS_PER_ITERATION - 1):
                     self._start_handshake(*server_socket.accept())
             except BlockingIOError:
                 continue
@@ -85,7 +78,6 @@ class Listener:
                 await asyncio.sleep(_ACCEPT_RETRY_S)
 
     def _start_handshake(self, peer_socket: socket.socket, peer_address: tuple[str, int]) -> None:
-        self._accept_budget.take_token(self._loop.time())
         host = peer_address[0]
         if len(self._hosts) < self._max_handshake_count or self._evict_handshake(host):
             task = self._tasks.start(self._run_handshake(peer_socket))
