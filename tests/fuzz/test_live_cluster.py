@@ -148,7 +148,9 @@ async def test_peer_port_survives_mutated_queries(cluster, tmp_path, role, seed)
     )
     address = list_operator_addresses(cluster)[role]
     open_connection = partial(connect, address, role, tls.create_client_context(files))
-    await send_mutants(open_connection, [Poll(1), FetchRounds(1), TakeSnapshot()], Random(seed))
+    await send_mutants(
+        open_connection, [Poll(1), FetchRounds(1, 100), TakeSnapshot()], Random(seed)
+    )
     connection = await open_connection()
     connection.send_message(Poll(0))
     await wait_until_async(lambda: connection.messages)

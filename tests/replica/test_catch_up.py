@@ -1,21 +1,30 @@
+from unittest.mock import patch
+
 import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tests.simulation.checks import check_agreement, check_answers, check_termination
+from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import DiskStore
+from venire.ledger.ledger import Ledger
 from venire.protocol import bls
-from venire.protocol.entries import encode_record
+from venire.protocol.entries import Sync, encode_record
+from venire.replica import catch_up
 from venire.replica.messages import Response, Share, Status, TakeSnapshot, Transfer
 
 CORRUPT_NAMES = ("signer-0", "signer-1")
 LIES = {
     "silence": lambda rounds: None,
     "gap": lambda rounds: rounds[1:],
-    "payloads": lambda rounds: [(signed, [b""] * len(payloads)) for signed, payloads in rounds],
-    "entries": lambda rounds: [(replace(signed, entries=()), []) for signed, _ in rounds],
+    "payloads": lambda rounds: [
+        replace(stored, entries=[(logged, b"other") for logged, _ in stored.entries])
+        for stored in rounds
+    ],
+    "entries": lambda rounds: [replace(stored, entries=[]) for stored in rounds],
+    "state": lambda rounds: [replace(stored, state_changes=encode({})) for stored in rounds],
     "signatures": lambda rounds: [
-        (replace(signed, signature=other.signature), payloads)
-        for (signed, payloads), (other, _) in zip(rounds, rounds[::-1], strict=True)
+        replace(stored, signature=bls.sign_message(1, b"")) for stored in rounds
     ],
 }
 
@@ -26,6 +35,82 @@ def restart_without_disk(cluster, name):
     machine.store = DiskStore()
     cluster.log.trimmed_position = cluster.read_header("gateway-1").log_position - 1
     cluster.start_machine(machine)
+
+
+def append_rounds(cluster, round_count):
+    for _ in range(round_count):
+        cluster.log.append_record(encode_record(Sync(bytes(32))))
+    cluster.loop.run_for(1)
+
+
+def assert_recovered(cluster, clients):
+    assert clients.wait_for_service(timeout_s=30)
+    clients.read_outcomes(timeout_s=10)
+    for check in (check_agreement, check_answers, check_termination):
+        assert list(check(cluster, clients.history)) == []
+
+
+@pytest.fixture
+def install_rounds(monkeypatch):
+    """Records the calls of `Ledger.install_rounds`, with fetches small enough to need several."""
+    monkeypatch.setattr(catch_up, "_FIRST_FETCH_ROUND_COUNT", 20)
+    monkeypatch.setattr(catch_up, "_MAX_FETCH_ROUND_COUNT", 20)
+    with patch.object(
+        Ledger, "install_rounds", autospec=True, side_effect=Ledger.install_rounds
+    ) as mock:
+        yield mock
+
+
+@pytest.mark.parametrize("name", ["gateway-0", "signer-4"])
+def test_catch_up_resumes_after_power_losses(cluster, clients, install_rounds, name):
+    def cut_power_after_write(ledger, rounds):
+        completed = install(ledger, rounds)
+        machine.process.crash()
+        return completed
+
+    machine, install = cluster.machines[name], install_rounds.side_effect
+    append_rounds(cluster, 100)
+    install_rounds.side_effect = cut_power_after_write
+    restart_without_disk(cluster, name)
+    for lost_write_count in (0, 1, 0, 1, 0):
+        assert cluster.loop.run_until(lambda: not machine.process.is_alive, timeout_s=5)
+        machine.store = machine.store.copy(lost_write_count=lost_write_count)
+        cluster.start_machine(machine)
+    assert cluster.read_signed_round(name) == 60
+    install_rounds.side_effect = install
+    assert_recovered(cluster, clients)
+    assert cluster.read_signed_round(name) > 100
+
+
+def test_slow_peers_delay_catch_up_only_once(cluster, install_rounds):
+    def delay_transfer(source, destination, frame):
+        is_slow = source.name != "signer-4" and read_message_type(frame) == "Transfer"
+        return [(frame, 4.0 * is_slow)]
+
+    append_rounds(cluster, 200)
+    target_round = cluster.read_signed_round("signer-4")
+    cluster.loop.frame_filters.append(delay_transfer)
+    restart_without_disk(cluster, "gateway-0")
+    assert cluster.loop.run_until(
+        lambda: cluster.read_signed_round("gateway-0") > target_round, timeout_s=3.9
+    )
+
+
+def test_paused_gateway_installs_rounds_and_answers_its_clients(cluster, clients, install_rounds):
+    machine = cluster.machines["gateway-0"]
+    operation = clients.start_operation(machine, "paused", "text")
+    ledger = cluster.gateways[cluster.machines["gateway-1"].process].follower.ledger
+    while not ledger.requests.pending:
+        cluster.loop.run_for(0.001)
+    machine.process.is_paused = True
+    cluster.loop.run_for(4)
+    append_rounds(cluster, 100)
+    assert not ledger.requests.pending and not operation.has_outcome()
+    cluster.log.trimmed_position = ledger.position - 1
+    machine.process.resume()
+    assert_recovered(cluster, clients)
+    assert install_rounds.called and operation.get_status() == "certified"
+    assert not cluster.gateways[machine.process].dispatcher.scheduler.requests
 
 
 @pytest.mark.parametrize("lie_name", LIES)
@@ -44,10 +129,7 @@ def test_empty_replica_stores_nothing_false_from_lying_peers(cluster, clients, n
     assert cluster.loop.run_until(
         lambda: cluster.read_signed_round(name) > target_round, timeout_s=30
     )
-    assert clients.wait_for_service(timeout_s=30)
-    clients.read_outcomes(timeout_s=10)
-    for check in (check_agreement, check_answers, check_termination):
-        assert list(check(cluster, clients.history)) == []
+    assert_recovered(cluster, clients)
 
 
 def test_peers_that_overstate_their_round_do_not_prevent_catch_up(cluster, clients):

@@ -1,10 +1,23 @@
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tests.support.batches import PAYLOAD, ManualBatch
+from tests.support.fakes import use_fake_curve
+from tests.support.histories import generate_log
 from tests.support.signed_log import create_log
-from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, Transfer
-from venire.replica.transfer import build_transfer, is_consistent_transfer
+from tests.support.store import MemoryStore
+from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, read_stored_rounds
+from venire.ledger.ledger import Ledger
+from venire.protocol import bls
+from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT
+from venire.replica.transfer import ChainChecker, build_transfer, list_uncovered_signatures
+
+
+@pytest.fixture(autouse=True)
+def fake_curve():
+    with use_fake_curve():
+        yield
 
 
 @pytest.fixture
@@ -16,44 +29,96 @@ def log():
     return log
 
 
+def read_rounds(log):
+    return list(read_stored_rounds(log.ledger.tables, range(1, log.ledger.header.round + 1)))
+
+
 def is_accepted(log, rounds, policy_change=None):
-    previous = log.ledger.tables.rounds[log.ledger.header.round - 1].header
-    return is_consistent_transfer(Transfer(rounds, policy_change), previous, log.keys.genesis)
+    previous = log.ledger.tables.rounds[rounds[0].header.round - 1].header
+    checker = ChainChecker(log.ledger, previous, policy_change)
+    return all(map(checker.check_next_round, rounds)) and bls.verify_each_signature(
+        log.keys.genesis.beacon_key, list_uncovered_signatures(rounds)
+    )
 
 
-def test_transfer_is_consistent_and_bounded(log):
+def test_transfer_is_accepted_and_bounded(log):
     for _ in range(MAX_TRANSFER_ROUND_COUNT):
         header = log.cut_round()
-    transfer = build_transfer(log.ledger, range(1, header.round + 1))
-    assert 1 < len(transfer.rounds) <= MAX_TRANSFER_ROUND_COUNT
-    assert is_consistent_transfer(transfer, log.ledger.tables.rounds[0].header, log.keys.genesis)
+    transfer = build_transfer(log.ledger.tables, range(1, header.round + 1))
+    assert len(transfer.rounds) == MAX_TRANSFER_ROUND_COUNT
+    assert is_accepted(log, transfer.rounds)
 
 
 def test_altered_entries_verdicts_and_payloads_are_detected(log):
-    signed = log.ledger.tables.read_public_round(log.ledger.header.round)
-    (accept, commit), payloads = signed.entries, [PAYLOAD, b""]
-    assert is_accepted(log, [(signed, payloads)])
-    assert not is_accepted(log, [(signed, payloads)] * 2)
-    for altered_entries, altered_payloads in [
-        ((commit,), [b""]),
-        ((commit, accept), payloads[::-1]),
-        ((accept, replace(commit, is_valid=False)), payloads),
-        ((accept, replace(commit, position=commit.position + 1)), payloads),
-        ((accept, commit), [b"other", b""]),
-        ((accept, commit), [b"", b""]),
-        ((accept, commit), [PAYLOAD, PAYLOAD]),
-        ((accept, commit), [PAYLOAD]),
+    stored = read_rounds(log)[-1]
+    (accept, _), (commit, _) = stored.entries
+    assert is_accepted(log, [replace(stored, entries=[(accept, PAYLOAD), (commit, b"")])])
+    assert not is_accepted(log, [stored] * 2)
+    for entries in [
+        [(commit, b"")],
+        [(commit, b""), (accept, PAYLOAD)],
+        [(accept, PAYLOAD), (replace(commit, is_valid=False), b"")],
+        [(accept, PAYLOAD), (replace(commit, position=commit.position + 1), b"")],
+        [(accept, b"other"), (commit, b"")],
+        [(accept, b""), (commit, b"")],
+        [(accept, PAYLOAD), (commit, PAYLOAD)],
     ]:
-        assert not is_accepted(log, [(replace(signed, entries=altered_entries), altered_payloads)])
+        assert not is_accepted(log, [replace(stored, entries=entries)])
+
+
+def test_every_omitted_or_altered_state_row_is_detected():
+    log = generate_log(0, cycle_count=2)
+    assert log.ledger.counters.certified_count
+    for stored in read_rounds(log):
+        rows = msgspec.msgpack.decode(stored.state_changes)
+        assert is_accepted(log, [replace(stored, state_changes=msgspec.msgpack.encode(rows))])
+        for key in rows:
+            others = {other_key: row for other_key, row in rows.items() if other_key != key}
+            for forged in map(msgspec.msgpack.encode, (others, rows | {key: b"other"})):
+                assert not is_accepted(log, [replace(stored, state_changes=forged)])
+        for name in ("commitments", "outcome_leaves"):
+            assert not is_accepted(log, [replace(stored, **{name: (bytes(32),)})])
+
+
+def test_wrong_signature_of_any_round_is_detected(log):
+    for _ in range(SIGNATURE_LAG_ROUND_COUNT):
+        log.cut_round()
+    rounds = read_rounds(log)
+    assert len(rounds) > SIGNATURE_LAG_ROUND_COUNT + 1
+    for index, stored in enumerate(rounds):
+        forged = replace(stored, signature=rounds[index - 1].signature)
+        assert is_accepted(log, rounds[index:])
+        assert not is_accepted(log, [*rounds[:index], forged, *rounds[index + 1 :]])
 
 
 def test_omitting_a_payload_needs_the_operator_signature(log):
-    number = log.ledger.header.round
-    rounds = [(log.ledger.tables.read_public_round(number), [b"", b""])]
+    stored = read_rounds(log)[-1]
+    rounds = [replace(stored, entries=[(logged, b"") for logged, _ in stored.entries])]
     earlier, change = (
         log.keys.sign_policy(replace(log.keys.genesis.policy, sequence=1, pruned_round=value))
-        for value in (number - 1, number)
+        for value in (stored.header.round - 1, stored.header.round)
     )
     assert is_accepted(log, rounds, change)
     assert not is_accepted(log, rounds, earlier)
     assert not is_accepted(log, rounds, replace(change, signature=earlier.signature))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_any_mix_of_installing_and_replaying_gives_the_same_store(seed):
+    log, store, finished_keys = generate_log(seed, cycle_count=15), MemoryStore(), []
+    ledger, rounds, random = Ledger(log.keys.genesis, store), read_rounds(log), log.keys.random
+    while remaining := rounds[ledger.header.round :]:
+        # A partly replayed round is open when the installation begins.
+        entries, completed = remaining[0].entries, None
+        for logged, payload in entries[: random.randint(0, len(entries))]:
+            completed = ledger.apply_entry(logged, payload)
+        if completed:
+            ledger.tables.write_signature(
+                completed.header.round, remaining[0].signature, with_round=True
+            )
+        else:
+            completed = ledger.install_rounds(remaining[: random.randint(1, 5)])
+        finished_keys += completed.finished_keys
+    assert store.items == log.store.items
+    assert ledger.requests.pending == log.ledger.requests.pending
+    assert sorted(finished_keys) == [key for key, _ in log.ledger.tables.outcomes.scan()]

@@ -3,6 +3,8 @@ from msgspec.structs import replace
 
 from tests.simulation.checks import ShareMonitor
 from tests.simulation.storage import LOG_NAME, DiskStore
+from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
+from venire.protocol.entries import Sync, encode_record
 from venire.replica.messages import Share
 
 
@@ -38,6 +40,20 @@ def test_signer_with_an_empty_disk_signs_only_after_it_is_current(cluster, peer_
     assert shares == []
     cluster.loop.unblock_links(links)
     assert cluster.loop.run_until(lambda: shares, timeout_s=5)
+
+
+def test_three_signers_alone_sign_a_backlog_longer_than_the_signature_lag(cluster):
+    round_count = 2 * SIGNATURE_LAG_ROUND_COUNT
+    target_round = cluster.read_signed_round("signer-0") + round_count
+    for machine in cluster.list_machines("gateway", "signer"):
+        machine.process.crash()
+    for _ in range(round_count):
+        cluster.log.append_record(encode_record(Sync(bytes(32))))
+    for machine in cluster.list_machines("signer")[:3]:
+        cluster.start_machine(machine)
+    assert cluster.loop.run_until(
+        lambda: cluster.read_signed_round("signer-0") >= target_round, timeout_s=5
+    )
 
 
 def test_power_loss_at_each_operation_never_yields_two_headers(cluster, clients):

@@ -17,6 +17,7 @@ from venire.gateway.scheduling.queue import Request
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Tables
 from venire.ledger.validation import is_valid_entry
+from venire.protocol import bls
 from venire.protocol.entries import Ban, Evict, LoggedEntry, decode_record
 from venire.protocol.errors import VerificationError
 from venire.protocol.messages import Message
@@ -163,7 +164,8 @@ def check_agreement(cluster, history):
         entry, payload = decode_record(record.data)
         logged = LoggedEntry(record.position, entry, is_valid_entry(ledger, entry))
         if ledger.apply_entry(logged, payload):
-            ledger.tables.buffer.flush()
+            signature = bls.sign_message(cluster.keys.beacon_secret, ledger.header.compute_hash())
+            ledger.tables.write_signature(ledger.header.round, signature, with_round=True)
             for machine in machines_by_round.pop(ledger.header.round, ()):
                 if select_rows(machine.store) != select_rows(store):
                     yield f"{machine.name} differs from the replay at round {ledger.header.round}"

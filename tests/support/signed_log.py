@@ -46,7 +46,9 @@ class SignedLog:
         """Return every row that an invalid entry must leave unchanged, flushed or not."""
         tables = self.ledger.tables
         history = (tables.entries, tables.rounds, tables.signatures, tables.signed_round)
-        prefixes = tuple(table.encode_key(b"") for table in (*history, tables.counters))
+        prefixes = tuple(
+            table.encode_key(b"") for table in (*history, tables.state_changes, tables.counters)
+        )
         rows = self.store.items | tables.buffer.changes
         return (
             {key: row for key, row in rows.items() if row and not key.startswith(prefixes)},

@@ -115,6 +115,7 @@ def sign_inclusion(leaf, root_name, epoch, header_fields):
         policy_hash=epoch.policy_hash,
         commitments_root=bytes(32),
         outcomes_root=bytes(32),
+        changes_hash=derive_bytes("changes", root_name),
     )
     header = replace(header, **{root_name: tree.root, **header_fields})
     signature = bls.sign_message(BEACON_SECRET, header.compute_hash())

@@ -10,7 +10,8 @@ from typing import Final
 
 from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
-from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, MAX_ROUND_ENTRY_COUNT, CompletedRound
+from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
+from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record

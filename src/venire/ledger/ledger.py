@@ -1,9 +1,16 @@
 """Applies log entries in order and cuts rounds. Every header is a pure function of the log."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Final
 
 from venire.errors import VenireError
+from venire.ledger.history import (
+    MAX_ROUND_ENTRY_COUNT,
+    StoredRound,
+    compute_changes_hash,
+    read_lagged_signature,
+)
 from venire.ledger.membership import Membership
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.schema import CommitLocation, Counters, Departure, Round, Tables
@@ -25,8 +32,6 @@ from venire.protocol.threshold import compute_threshold
 ROUND_INTERVAL_MS: Final = 2
 MAX_ROUND_TOKENS: Final = 250
 HEARTBEAT_INTERVAL_MS: Final = 400
-# A round of this size is cut without a token, so that it fits one peer message.
-MAX_ROUND_ENTRY_COUNT: Final = 64
 
 
 class ForeignStoreError(VenireError):
@@ -50,7 +55,12 @@ class Ledger:
     def __init__(self, genesis: Genesis, store: KeyValueStore) -> None:
         self.genesis = genesis
         self.network_id = genesis.compute_network_id()
-        self.tables = Tables(store)
+        self._store = store
+        self.epochs = EpochHistory(lambda number: self.tables.epochs.get(number))
+        self._load_state()
+
+    def _load_state(self) -> None:
+        self.tables: Tables = Tables(self._store)
         self.counters = self.tables.counters.get(0) or self._initialize_store()
         self.header = self.tables.rounds[self.counters.round].header
         if self.header.network_id != self.network_id:
@@ -58,7 +68,6 @@ class Ledger:
                 f"the data directory belongs to network {self.header.network_id.hex()}, "
                 f"but the genesis file is for network {self.network_id.hex()}"
             )
-        self.epochs = EpochHistory(self.tables.epochs.get)
         epoch = self.epochs.get_epoch(self.header.epoch)
         self.membership = Membership(self.tables, self.counters, epoch)
         self.requests = RequestRegistry(self.tables, self.counters)
@@ -83,6 +92,7 @@ class Ledger:
             policy_hash=epoch.policy_hash,
             commitments_root=ZERO_HASH,
             outcomes_root=ZERO_HASH,
+            changes_hash=ZERO_HASH,
         )
         self.tables.epochs[0] = epoch.build_record(None)
         self.tables.rounds[0] = Round(header, (), ())
@@ -103,22 +113,51 @@ class Ledger:
         `logged.is_valid` must come from `venire.ledger.validation` in the present state, or from
         a signed round. `payload` is empty if the entry has none or if it has been pruned.
         The caller flushes `tables.buffer` after each completed round and at no other time, so
-        that a restart resumes from a round boundary.
+        that a restart resumes from a round boundary. Fewer than SIGNATURE_LAG_ROUND_COUNT
+        completed rounds may lack their signature.
         """
         assert logged.position > self.position, (logged.position, self.position)
         self.position = logged.position
         self._log_hash = logged.extend_log_hash(self._log_hash)
         self._entries.append(logged)
-        self.tables.entries[logged.position] = logged
+        self._store_entry(logged, payload)
         if logged.is_valid:
-            if payload:
-                self.tables.payloads[logged.position] = payload
             self._apply_valid_entry(logged.entry)
         if self._is_round_requested and self.counters.round_tokens > 0:
             self.counters.round_tokens -= 1
         elif len(self._entries) < MAX_ROUND_ENTRY_COUNT:
             return None
         return self._cut_round()
+
+    def install_rounds(self, rounds: Sequence[StoredRound]) -> CompletedRound:
+        """Store verified `rounds` in one atomic write, without applying their entries.
+
+        They follow `header`, which must be signed, and supersede the open round. The result
+        summarizes them as one round that has no commitments and binds every pending request.
+        """
+        assert rounds[0].header.round == self.header.round + 1
+        tables = self.tables
+        tables.buffer.changes.clear()
+        for stored in rounds:
+            number = stored.header.round
+            for logged, payload in stored.entries:
+                self._store_entry(logged, payload)
+            tables.apply_state_changes(stored.state_changes)
+            tables.state_changes[number] = stored.state_changes
+            tables.rounds[number] = Round(stored.header, stored.commitments, stored.outcome_leaves)
+            tables.signatures[number] = stored.signature
+        finished_keys = tables.outcomes.list_buffered_keys()
+        tables.write_signature(rounds[-1].header.round, rounds[-1].signature, with_round=True)
+        self._load_state()
+        logged_entries = [logged for stored in rounds for logged, _ in stored.entries]
+        return CompletedRound(
+            self.header, logged_entries, (), list(self.requests.pending), finished_keys
+        )
+
+    def _store_entry(self, logged: LoggedEntry, payload: bytes) -> None:
+        self.tables.entries[logged.position] = logged
+        if logged.is_valid and payload:
+            self.tables.payloads[logged.position] = payload
 
     def _apply_valid_entry(self, entry: entries.Entry) -> None:
         match entry:
@@ -146,7 +185,7 @@ class Ledger:
             case entries.Evict():
                 self.membership.evict_member(entry.public_key, self.position)
             case entries.ChangePolicy():
-                self.counters.policy_change = entry
+                self.tables.policy_change[b""] = entry
         if isinstance(entry, entries.Commit | entries.Settle | entries.Sync | entries.Ban):
             self._is_round_requested = True
 
@@ -193,6 +232,8 @@ class Ledger:
         epoch, requests = self.membership.epoch, self.requests
         commitments, leaves = tuple(self._commitments), tuple(requests.outcome_leaves.values())
         self.counters.round += 1
+        self.tables.counters[0] = self.counters
+        state_changes = self.tables.encode_state_changes()
         self.header = header = Header(
             network_id=self.network_id,
             round=self.counters.round,
@@ -207,9 +248,15 @@ class Ledger:
             policy_hash=epoch.policy_hash,
             commitments_root=build_commitment_tree(commitments).root,
             outcomes_root=MerkleTree(leaves).root,
+            changes_hash=compute_changes_hash(
+                commitments=commitments,
+                outcome_leaves=leaves,
+                state_changes=state_changes,
+                lagged_signature=read_lagged_signature(self.tables, self.counters.round),
+            ),
         )
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
-        self.tables.counters[0] = self.counters
+        self.tables.state_changes[header.round] = state_changes
         completed = CompletedRound(
             header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)
         )

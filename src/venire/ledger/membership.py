@@ -31,7 +31,7 @@ class Membership:
 
     def get_latest_policy(self) -> Policy:
         """Return the policy of the next epoch."""
-        change = self._counters.policy_change
+        change = self._tables.get_policy_change()
         return change.policy if change else self.epoch.policy
 
     def can_draw(self) -> bool:

@@ -15,6 +15,7 @@ from rocksdict import (
     DBCompressionType,
     Options,
     Rdict,
+    ReadOptions,
     WriteBatch,
 )
 
@@ -63,6 +64,9 @@ class RocksStore:
         self._directory = directory
         self._sync_executor = ThreadPoolExecutor(1)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # Serving history to a peer must not evict the filters that new requests need.
+        self._scan_options = ReadOptions()
+        self._scan_options.fill_cache(False)  # type: ignore[call-arg]
         options = _build_options()
         with self._translate_errors():
             # Unless the column family is named, rocksdict reopens it with an 8 MiB cache and
@@ -88,7 +92,7 @@ class RocksStore:
         return cast("list[bytes | None]", self._database.get(cast("list[Any]", keys)))
 
     def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
-        iterator = self._database.iter()
+        iterator = self._database.iter(self._scan_options)
         iterator.seek(start)
         while iterator.valid() and (key := iterator.key()) < stop:
             yield key, iterator.value()

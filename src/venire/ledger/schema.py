@@ -1,7 +1,11 @@
-"""Everything that a replica stores. A change to a row or a prefix needs a new STORE_VERSION."""
+"""Everything that a replica stores. A change to a row or a prefix needs a new STORE_VERSION.
+
+Headers cover the encoded state rows, so a change to those is also a change of the protocol.
+"""
 
 from typing import Final, Literal
 
+import msgspec
 from msgspec import Struct
 
 from venire.ledger.store import KeyValueStore, ResidentTable, Table, WriteBuffer
@@ -10,6 +14,9 @@ from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header
 
 STORE_VERSION: Final = 1
+
+_ENTRY_PREFIX: Final = b"e"
+_PAYLOAD_PREFIX: Final = b"y"
 
 
 class _Row(Struct, frozen=True, array_like=True, gc=False):
@@ -63,7 +70,7 @@ class Departure(_Row, frozen=True):
     position: int
 
 
-class Counters(Struct, kw_only=True):
+class Counters(Struct, kw_only=True, array_like=True):
     """The state that is neither in the latest header nor in a table."""
 
     round: int = 0
@@ -77,8 +84,6 @@ class Counters(Struct, kw_only=True):
     next_epoch_time_ms: int = 0
     peak_member_count: int = 0
     reference_size: int
-    # The latest valid change, which is in force from the next epoch.
-    policy_change: ChangePolicy | None = None
 
 
 class Tables:
@@ -89,12 +94,15 @@ class Tables:
         # Single rows under key 0.
         self.counters = Table(buffer, b"c", Counters)
         self.signed_round = Table(self._signature_buffer, b"z", int)
+        # Under the empty key: the latest valid change, which is in force from the next epoch.
+        self.policy_change = ResidentTable(Table(buffer, b"l", ChangePolicy))
         # By round number. Round 0 is derived from the genesis file and has no signature.
         self.rounds = Table(buffer, b"r", Round)
         self.signatures = Table(self._signature_buffer, b"s", bytes)
+        self.state_changes = Table(buffer, b"u", bytes)
         # By log position.
-        self.entries = Table(buffer, b"e", LoggedEntry)
-        self.payloads = Table(buffer, b"y", bytes)
+        self.entries = Table(buffer, _ENTRY_PREFIX, LoggedEntry)
+        self.payloads = Table(buffer, _PAYLOAD_PREFIX, bytes)
         self.settled_commits = Table(buffer, b"t", CommitLocation)
         # The log time of each `Accept` that has a pending request.
         self.open_accepts = Table(buffer, b"p", int)
@@ -113,6 +121,19 @@ class Tables:
         self.epochs = Table(buffer, b"h", EpochRecord)
         # By eviction index: the log position of the proof.
         self.evictions = Table(buffer, b"v", int)
+
+    def get_policy_change(self) -> ChangePolicy | None:
+        return self.policy_change.rows.get(b"")
+
+    def encode_state_changes(self) -> bytes:
+        """Return the open round's writes other than its entries and payloads, in key order."""
+        changes, prefixes = self.buffer.changes, _ENTRY_PREFIX + _PAYLOAD_PREFIX
+        return msgspec.msgpack.encode(
+            {key: changes[key] for key in sorted(changes) if key[0] not in prefixes}
+        )
+
+    def apply_state_changes(self, state_changes: bytes) -> None:
+        self.buffer.changes.update(msgspec.msgpack.decode(state_changes))
 
     def write_signature(self, round_number: int, signature: bytes, *, with_round: bool) -> None:
         """Store the signature of the round that follows the signed round.

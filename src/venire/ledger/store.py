@@ -65,6 +65,9 @@ class Table(Generic[Row]):
     def __delitem__(self, key: bytes | int) -> None:
         self._changes[self.encode_key(key)] = None
 
+    def list_buffered_keys(self) -> list[bytes]:
+        return [key[1:] for key in self._changes if key[0] == self._prefix[0]]
+
     def scan(self, numbers: range | None = None) -> Iterator[tuple[bytes, Row]]:
         """Yield flushed rows in key order: those with a key in `numbers`, or all of them."""
         start, stop = self._prefix, bytes([self._prefix[0] + 1])

@@ -19,6 +19,8 @@ class Header(Record, frozen=True, kw_only=True):
     policy_hash: Hash
     commitments_root: Hash
     outcomes_root: Hash
+    # Covers the round's changes to the ledger's state, so that catch-up need not recompute them.
+    changes_hash: Hash
 
     def compute_hash(self) -> bytes:
         return hash_fields("header", self)

@@ -5,16 +5,16 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 from msgspec import Meta
 
-from venire.ledger.ledger import MAX_ROUND_ENTRY_COUNT
+from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, StoredRound
 from venire.log.interface import MAX_RECORD_SIZE_BYTES
 from venire.protocol import bls
 from venire.protocol.encoding import Uint
-from venire.protocol.entries import ChangePolicy, PublicRound
+from venire.protocol.entries import ChangePolicy
 from venire.protocol.header import Header
 from venire.protocol.messages import Message
 
 # A transfer ends with the round that passes either limit.
-MAX_TRANSFER_ROUND_COUNT: Final = 96
+MAX_TRANSFER_ROUND_COUNT: Final = 128
 TRANSFER_SIZE_BYTES: Final = 1024 * 1024
 MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
     MAX_ROUND_ENTRY_COUNT * MAX_RECORD_SIZE_BYTES
@@ -49,13 +49,11 @@ class Share(Message, frozen=True):
 
 class FetchRounds(Message, frozen=True):
     first_round: Annotated[int, Meta(ge=1, lt=2**53)]
+    last_round: Uint
 
 
 class Transfer(Message, frozen=True):
-    # Each round with one payload per entry.
-    rounds: Annotated[
-        list[tuple[PublicRound, list[bytes]]], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)
-    ]
+    rounds: Annotated[list[StoredRound], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
     # The operator's consent to the omission of pruned payloads.
     policy_change: ChangePolicy | None
 

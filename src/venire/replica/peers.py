@@ -21,7 +21,7 @@ POLL_INTERVAL_S: Final = 0.1
 STATUS_TIMEOUT_S: Final = 0.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
 RECONNECT_TIMEOUT_S: Final = 3.0
-# An honest peer sends 10 polls and at most 20 fetches a second.
+# An honest peer sends 10 polls and at most 40 fetches a second.
 MAX_QUERIES_PER_SECOND: Final = 100
 # An honest signer sends one share per round, and the ledger allows 500 rounds a second.
 MAX_RESPONSES_PER_SECOND: Final = 1_000
@@ -88,6 +88,8 @@ class OutboundPeer(MessageConnection[Response]):
         self._response: asyncio.Future[Response | None] | None = None
         self.status: Status | None = None
         self._unanswered_poll_count = 0
+        self._frame_size_bytes = 0
+        self.response_size_bytes = 0  # Of the latest response to a query.
 
     def get_silence_s(self) -> float:
         """Exclude the time in which this replica's own loop was too slow to poll or to read."""
@@ -120,6 +122,7 @@ class OutboundPeer(MessageConnection[Response]):
         if len(payload) > _MAX_UNSOLICITED_SIZE_BYTES:
             # Each query permits one large frame.
             self.max_frame_size_bytes = _MAX_UNSOLICITED_SIZE_BYTES
+        self._frame_size_bytes = len(payload)
         super().handle_frame(payload)
 
     def handle_message(self, message: Response) -> None:
@@ -135,6 +138,7 @@ class OutboundPeer(MessageConnection[Response]):
 
     def _deliver_response(self, response: Response | None) -> None:
         if self._response is not None and not self._response.done():
+            self.response_size_bytes = self._frame_size_bytes
             self._response.set_result(response)
 
 

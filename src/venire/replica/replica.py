@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import random
 import shutil
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Iterable
@@ -11,6 +10,7 @@ from contextlib import aclosing, suppress
 from typing import Any, Final
 
 from venire.errors import VenireError
+from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.connect import open_log
@@ -21,26 +21,23 @@ from venire.protocol.header import Header, SignedHeader
 from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signature
 from venire.replica import messages
+from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.messages import Proposal, Status
-from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, OutboundPeer, PeerMesh
+from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import ShareCollector
-from venire.replica.transfer import build_transfer, is_consistent_transfer
+from venire.replica.transfer import build_transfer
 from venire.runtime import run_together, split_chunks
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
 
-# A round that a peer has held for this long is fetched instead of awaited.
-_FETCH_DELAY_S: Final = 0.2
-_FETCH_TIMEOUT_S: Final = 5.0
-_SLOW_FETCH_S: Final = 0.5
 # Building a transfer blocks the sender's loop, so each peer gets a bounded rate of them.
-_TRANSFER_INTERVAL_S: Final = 0.05
-_SIGNATURES_PER_JOB: Final = 32
-# Signers resend the shares of this many signed rounds, so catch-up can stop this near the end.
-RESENT_ROUND_COUNT: Final = 32
+_TRANSFER_INTERVAL_S: Final = 0.025
+# Replaying fewer rounds costs less than reloading the ledger.
+_MIN_INSTALLED_ROUND_COUNT: Final = 16
+_REPLAYED_ROUNDS_PER_LOOP_ITERATION: Final = 32
 # Longer than the idle heartbeat plus an election of the log's leader.
 _STALL_TIMEOUT_S: Final = 2.5
 _SYNC_INTERVAL_S: Final = 2.0
@@ -80,9 +77,16 @@ class Replica(ABC):
         self.peers = PeerMesh(config, self._handle_query, self._handle_share)
         self._loop = asyncio.get_running_loop()
         self._shares = ShareCollector(self.signed_header.round)
+        self._catch_up = CatchUp(
+            self.ledger, self.peers, pools.general, lambda: self.signed_header, self._store_rounds
+        )
         self._progress_event = asyncio.Event()
         self._durable_position = 0
         self._last_round_s = -math.inf
+
+    @abstractmethod
+    def is_current(self) -> bool:
+        """Return whether the replica has caught up with the log and follows the beacon."""
 
     @abstractmethod
     def _get_subscription_position(self) -> int:
@@ -97,7 +101,7 @@ class Replica(ABC):
 
     @abstractmethod
     def _handle_new_round(self, completed: CompletedRound) -> None:
-        """Called when a signed round that the ledger had not cut yet has been stored."""
+        """Called after storing a signed round that the ledger had not cut, or installing many."""
 
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         """Run the replica beside `coroutines`, and close it when all of them have ended."""
@@ -110,7 +114,7 @@ class Replica(ABC):
                 self._poll_peers(),
                 self._follow_log(),
                 self._follow_beacon(),
-                self._catch_up(),
+                self._catch_up.run(),
                 self._maintain_store(),
                 self._preload_roster_keys(),
                 *coroutines,
@@ -157,9 +161,31 @@ class Replica(ABC):
         if own_round is None or own_round.header != header:
             raise LogContradictionError(header)
         tables.write_signature(header.round, signed.signature, with_round=completed is not None)
+        self._advance_signed_header(header, completed)
+
+    async def _store_rounds(self, rounds: list[StoredRound]) -> None:
+        """A current replica replays each round, because its batches in flight need every draw.
+
+        A signer also compares each round that it has already cut.
+        """
+        for index, stored in enumerate(rounds):
+            if (
+                stored.header.round - 1 == self.signed_header.round == self.ledger.header.round
+                and len(rounds) - index >= _MIN_INSTALLED_ROUND_COUNT
+                and not self.is_current()
+            ):
+                completed = self.ledger.install_rounds(rounds[index:])
+                self._advance_signed_header(completed.header, completed)
+                return
+            self._apply_signed_round(SignedHeader(stored.header, stored.signature), stored.entries)
+            if self.is_current() and (index + 1) % _REPLAYED_ROUNDS_PER_LOOP_ITERATION == 0:
+                await asyncio.sleep(0)
+
+    def _advance_signed_header(self, header: Header, completed: CompletedRound | None) -> None:
+        for _ in range(self.signed_header.round, header.round):
+            self._shares.advance_round()
         self.signed_header = header
         self._last_round_s = self._loop.time()
-        self._shares.advance_round()
         self._progress_event.set()
         if completed is not None:
             self._handle_new_round(completed)
@@ -186,8 +212,9 @@ class Replica(ABC):
     def _send_transfer(self, peer: InboundPeer, query: messages.FetchRounds) -> None:
         if peer.is_open:
             start_s = self._loop.time()
-            round_numbers = range(query.first_round, self.signed_header.round + 1)
-            peer.send_message(build_transfer(self.ledger, round_numbers))
+            last_round = min(query.last_round, self.signed_header.round)
+            round_numbers = range(query.first_round, last_round + 1)
+            peer.send_message(build_transfer(self.ledger.tables, round_numbers))
             peer.is_transfer_pending = False
             peer.budget.next_transfer_s = start_s + _TRANSFER_INTERVAL_S
 
@@ -211,7 +238,7 @@ class Replica(ABC):
                 ) as batches:
                     async for records in batches:
                         await self._handle_records(records)
-            await asyncio.sleep(_FETCH_DELAY_S)
+            await asyncio.sleep(FETCH_DELAY_S)
 
     async def _follow_beacon(self) -> None:
         while True:
@@ -237,60 +264,15 @@ class Replica(ABC):
                 self._shares.exclude_signers(names, now_s=self._loop.time())
                 self._progress_event.set()
 
-    async def _catch_up(self) -> None:
-        while True:
-            peers = list(self.peers.get_live_peers().values())
-            await asyncio.sleep(_FETCH_DELAY_S)
-            ahead = [
-                peer for peer, status in peers if status.signed_round > self.signed_header.round
-            ]
-            # Successive transfers come from different peers, which spreads their cost.
-            while ahead:
-                peer = random.choice(ahead)
-                start_s = self._loop.time()
-                is_valid = await self._fetch_rounds(peer)
-                is_slow = self._loop.time() - start_s > _SLOW_FETCH_S and len(ahead) > 1
-                if is_slow or not is_valid:
-                    ahead.remove(peer)
-                nearby_round = self.signed_header.round + RESENT_ROUND_COUNT // 4
-                ahead = [p for p in ahead if p.status and p.status.signed_round > nearby_round]
-
-    async def _fetch_rounds(self, peer: OutboundPeer) -> bool:
-        """Apply one transfer from `peer`, and return whether it held valid rounds."""
-        previous, genesis = self.signed_header, self.ledger.genesis
-        query = messages.FetchRounds(previous.round + 1)
-        transfer = await peer.send_query(query, timeout_s=_FETCH_TIMEOUT_S)
-        if not isinstance(transfer, messages.Transfer) or not transfer.rounds:
-            return False
-        chunks = list(split_chunks(transfer.rounds, _SIGNATURES_PER_JOB))
-        verdicts = [
-            self.pools.general.submit(
-                bls.verify_each_signature,
-                genesis.beacon_key,
-                [(signed.header.compute_hash(), signed.signature) for signed, _ in chunk],
-            )
-            for chunk in chunks
-        ]
-        is_consistent = is_consistent_transfer(transfer, previous, genesis)
-        # Each chunk is applied while other processes verify the following ones.
-        for chunk, verdict in zip(chunks, verdicts, strict=True):
-            if not (await verdict and is_consistent):
-                logger.warning("invalid transfer", extra={"first_round": query.first_round})
-                peer.abort()
-                return False
-            for signed, payloads in chunk:
-                self._apply_signed_round(signed, zip(signed.entries, payloads, strict=True))
-        return True
-
     async def _maintain_store(self) -> None:
-        pruned_round, tables = 0, self.ledger.tables
+        pruned_round = 0
         while True:
             position = self.signed_header.log_position
             await self.store.sync_in_thread()
             self._durable_position = position
             policy = self.ledger.epochs.get_epoch(self.signed_header.epoch).policy
             if policy.pruned_round > pruned_round:
-                pruned_round = policy.pruned_round
+                pruned_round, tables = policy.pruned_round, self.ledger.tables
                 stop = tables.rounds[pruned_round].header.log_position + 1
                 self.store.delete_range(
                     tables.payloads.encode_key(0), tables.payloads.encode_key(stop)

@@ -1,47 +1,71 @@
 """Signed rounds for a replica that is behind. The sender is not trusted."""
 
+from collections import deque
+from collections.abc import Sequence
+
 import msgspec
 
+from venire.ledger import history
+from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredRound
 from venire.ledger.ledger import Ledger
+from venire.ledger.schema import Tables
 from venire.protocol.authorization import verify_entry_signatures
-from venire.protocol.entries import is_matching_payload
+from venire.protocol.entries import ChangePolicy, is_matching_payload
 from venire.protocol.header import Header
-from venire.protocol.policy import Genesis
 from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, TRANSFER_SIZE_BYTES, Transfer
 
 
-def build_transfer(ledger: Ledger, round_numbers: range) -> Transfer:
+def build_transfer(tables: Tables, round_numbers: range) -> Transfer:
     rounds, size_bytes = [], 0
-    for round_number in round_numbers[:MAX_TRANSFER_ROUND_COUNT]:
-        public_round = ledger.tables.read_public_round(round_number)
-        payloads = [
-            ledger.tables.payloads.get(logged.position) or b"" for logged in public_round.entries
-        ]
-        rounds.append((public_round, payloads))
-        size_bytes += len(msgspec.msgpack.encode(rounds[-1]))
+    for stored in history.read_stored_rounds(tables, round_numbers[:MAX_TRANSFER_ROUND_COUNT]):
+        rounds.append(stored)
+        size_bytes += len(msgspec.msgpack.encode(stored))
         if size_bytes >= TRANSFER_SIZE_BYTES:
             break
-    return Transfer(rounds, ledger.counters.policy_change)
+    return Transfer(rounds, tables.get_policy_change())
 
 
-def is_consistent_transfer(transfer: Transfer, previous: Header, genesis: Genesis) -> bool:
-    """Return whether the headers extend `previous` and cover every entry, verdict and payload.
+def list_uncovered_signatures(rounds: Sequence[StoredRound]) -> list[tuple[bytes, bytes]]:
+    """Return the message and signature of each round that no later one in `rounds` covers."""
+    return [
+        (stored.header.compute_hash(), stored.signature)
+        for stored in rounds[-SIGNATURE_LAG_ROUND_COUNT:]
+    ]
 
-    The caller verifies the headers' signatures.
+
+class ChainChecker:
+    """Checks that rounds extend the signed header `previous`, and that headers cover every row.
+
+    The rounds are authentic once `list_uncovered_signatures` verifies too.
     """
-    change, pruned_round = transfer.policy_change, 0
-    if change and verify_entry_signatures(change, previous.network_id, genesis.operator_key):
-        pruned_round = change.policy.pruned_round
-    for public_round, payloads in transfer.rounds:
-        header, log_hash = public_round.header, previous.log_hash
-        if len(payloads) != len(public_round.entries):
-            return False
-        for logged, payload in zip(public_round.entries, payloads, strict=True):
+
+    def __init__(self, ledger: Ledger, previous: Header, change: ChangePolicy | None) -> None:
+        self._previous = previous
+        self._pruned_round = 0
+        if change and verify_entry_signatures(
+            change, ledger.network_id, ledger.genesis.operator_key
+        ):
+            self._pruned_round = change.policy.pruned_round
+        self._lagged_signatures = deque(
+            history.read_lagged_signature(ledger.tables, previous.round + 1 + offset)
+            for offset in range(SIGNATURE_LAG_ROUND_COUNT)
+        )
+
+    def check_next_round(self, stored: StoredRound) -> bool:
+        header, previous = stored.header, self._previous
+        self._previous = header
+        self._lagged_signatures.append(stored.signature)
+        log_hash = previous.log_hash
+        for logged, payload in stored.entries:
             log_hash = logged.extend_log_hash(log_hash)
-            is_required = logged.is_valid and header.round > pruned_round
+            is_required = logged.is_valid and header.round > self._pruned_round
             if (payload or is_required) and not is_matching_payload(logged.entry, payload):
                 return False
-        if (header.previous_hash, header.log_hash) != (previous.compute_hash(), log_hash):
-            return False
-        previous = header
-    return True
+        changes_hash = history.compute_changes_hash(
+            commitments=stored.commitments,
+            outcome_leaves=stored.outcome_leaves,
+            state_changes=stored.state_changes,
+            lagged_signature=self._lagged_signatures.popleft(),
+        )
+        expected_hashes = (header.previous_hash, header.log_hash, header.changes_hash)
+        return (previous.compute_hash(), log_hash, changes_hash) == expected_hashes

@@ -16,9 +16,9 @@ async def serve_monitoring(signer: Signer, address: str) -> None:
         return web.json_response({"status": "live"})
 
     async def get_readiness(request: web.Request) -> web.Response:
-        if signer.is_signing and signer.is_beacon_advancing():
+        if signer.is_current():
             return web.json_response({"status": "ready"})
-        status = "the beacon is stalled" if signer.is_signing else "catching up"
+        status = "catching up" if signer.is_beacon_advancing() else "the beacon is stalled"
         return web.json_response({"status": status}, status=503)
 
     registry = CollectorRegistry()

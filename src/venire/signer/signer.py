@@ -11,17 +11,20 @@ from typing import Any, Final, NamedTuple
 
 from venire.config import ConfigError
 from venire.files import InvalidFileError
+from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.authorization import sign_tick
 from venire.protocol.entries import ClockReading, Entry, LoggedEntry, decode_record
+from venire.protocol.header import Header
 from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Poll, Proposal, Query, Share
 from venire.replica.peers import InboundPeer
-from venire.replica.replica import RESENT_ROUND_COUNT, LogContradictionError, Replica, VerifierPools
+from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import SHARE_WINDOW_ROUND_COUNT
+from venire.runtime import run_together
 from venire.signer.config import SignerConfig, load_signer_keys
 from venire.transport.messaging import encode_message
 
@@ -30,6 +33,8 @@ logger = logging.getLogger(__name__)
 # Log time lags real time by about half of this, and so do refusals.
 TICK_INTERVAL_S: Final = 0.2
 _MAX_QUEUED_ENTRY_COUNT: Final = 64
+# Shares of this many signed rounds are resent, so catch-up can stop this near the end.
+_RESENT_ROUND_COUNT: Final = 32
 
 
 class _QueuedEntry(NamedTuple):
@@ -37,6 +42,11 @@ class _QueuedEntry(NamedTuple):
     entry: Entry
     payload: bytes
     verdicts: dict[SignatureCheck, asyncio.Future[bool]]
+
+
+class _EncodedShare(NamedTuple):
+    message: Share
+    frame: bytes
 
 
 class Signer(Replica):
@@ -47,14 +57,18 @@ class Signer(Replica):
         self._clock_secret = keys.clock_secret
         self._secret_shares = keys.index_shares()
         self._queue: asyncio.Queue[_QueuedEntry] = asyncio.Queue(_MAX_QUEUED_ENTRY_COUNT)
-        self._get_share_frame = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._encode_share)
+        self._get_share = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._sign_round)
         self._synced_round = 0
         self._round_event = asyncio.Event()
-        self.is_signing = False
+        self._signature_event = asyncio.Event()
+        self._has_caught_up = False
+
+    def is_current(self) -> bool:
+        return self._has_caught_up and self.is_beacon_advancing()
 
     async def serve(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         await self.run(
-            self._apply_entries(), self._sign_rounds(), self._append_ticks(), *coroutines
+            self._apply_entries(), self._start_signing(), self._append_ticks(), *coroutines
         )
 
     def _get_subscription_position(self) -> int:
@@ -82,6 +96,9 @@ class Signer(Replica):
     async def _apply_entries(self) -> None:
         while True:
             position, entry, payload, verdicts = await self._queue.get()
+            while position > self.ledger.position and not self._can_cut_round():
+                self._signature_event.clear()
+                await self._signature_event.wait()
             is_valid = False
             if position > self.ledger.position:
                 checks = self._start_checks(entry, verdicts)
@@ -96,6 +113,13 @@ class Signer(Replica):
                 self.ledger.tables.buffer.flush()
                 self._handle_new_round(completed)
 
+    def _can_cut_round(self) -> bool:
+        return self.ledger.header.round - self.signed_header.round < SIGNATURE_LAG_ROUND_COUNT
+
+    def _advance_signed_header(self, header: Header, completed: CompletedRound | None) -> None:
+        super()._advance_signed_header(header, completed)
+        self._signature_event.set()
+
     def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
         return [] if self.ledger.position >= proposal.header.log_position else None
 
@@ -103,22 +127,47 @@ class Signer(Replica):
         self._round_event.set()
         self._progress_event.set()
 
-    async def _sign_rounds(self) -> None:
-        await self._wait_until_current()
-        self.is_signing = True
+    async def _start_signing(self) -> None:
+        """Catch up with a threshold of signers and with the log, whatever the disk held."""
+        await self._wait_for_peers()
+        end_position = await self._read_end_position()
+        # After an outage, the rest of the log may wait for this signer's own shares.
+        await self.wait_until(
+            lambda: self.ledger.position >= end_position or not self._can_cut_round()
+        )
         logger.info("signing", extra={"round": self.ledger.header.round})
+        await run_together(self._sign_rounds(), self._monitor_catch_up(end_position))
+
+    async def _monitor_catch_up(self, end_position: int) -> None:
+        def has_reached_end() -> bool:
+            return self.ledger.position >= end_position and self.is_beacon_advancing()
+
+        while True:
+            await self.wait_until(has_reached_end)
+            self._has_caught_up = True
+            await self.wait_until(lambda: not self.is_beacon_advancing())
+            self._has_caught_up = False
+            await self.wait_until(self.is_beacon_advancing)
+            end_position = await self._read_end_position()
+
+    async def _sign_rounds(self) -> None:
         while True:
             # One fsync covers all the rounds that were cut without yielding to the loop.
             self.store.sync()
+            shared_round = max(self._synced_round, self.signed_header.round)
             self._synced_round = self.ledger.header.round
             # Requests wait for the gateways, whose role sorts first.
             for peer in sorted(self.peers.inbound.values(), key=lambda peer: peer.role):
                 self._send_shares(peer)
+            # With its own shares, a bare threshold of signers needs no gateway to advance.
+            with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
+                for round_number in range(shared_round + 1, self._synced_round + 1):
+                    if share := self._get_share(round_number):
+                        self._handle_share(self.name, share.message)
             await self._round_event.wait()
             self._round_event.clear()
 
-    async def _wait_until_current(self) -> None:
-        """Catch up with a threshold of signers and with the log, whatever the disk held."""
+    async def _wait_for_peers(self) -> None:
         targets: dict[str, int] = {}
 
         def has_reached_peers() -> bool:
@@ -131,13 +180,15 @@ class Signer(Replica):
             return len((reached | {self.name}) & names) >= compute_threshold(len(names))
 
         await self.wait_until(has_reached_peers)
+
+    async def _read_end_position(self) -> int:
         header, end_position = self.ledger.header, None
         while end_position is None:
             with suppress(LogUnavailableError):
                 end_position = await self.log.get_end_position()
         if end_position < header.log_position:
             raise LogContradictionError(header)
-        await self.wait_until(lambda: self.ledger.position >= end_position)
+        return end_position
 
     def _handle_query(self, peer: InboundPeer, query: Query) -> None:
         super()._handle_query(peer, query)
@@ -147,20 +198,20 @@ class Signer(Replica):
     def _send_shares(self, peer: InboundPeer) -> None:
         if peer.signed_round is None:
             return
-        oldest_round = self.signed_header.round - RESENT_ROUND_COUNT
+        oldest_round = self.signed_header.round - _RESENT_ROUND_COUNT
         start = max(peer.last_shared_round, peer.signed_round, oldest_round)
         stop = min(self._synced_round, peer.signed_round + SHARE_WINDOW_ROUND_COUNT)
         for round_number in range(start + 1, stop + 1):
             try:
-                frame = self._get_share_frame(round_number)
+                share = self._get_share(round_number)
             except (ConfigError, InvalidFileError) as error:
                 logger.error("cannot sign", extra={"error": error})
                 return
-            if frame is not None and not peer.send_frame(frame):
+            if share is not None and not peer.send_frame(share.frame):
                 return
             peer.last_shared_round = round_number
 
-    def _encode_share(self, round_number: int) -> bytes | None:
+    def _sign_round(self, round_number: int) -> _EncodedShare | None:
         """Return None if the policy does not list this signer for `round_number`."""
         tables = self.ledger.tables
         previous = tables.rounds[round_number - 1].header
@@ -171,9 +222,8 @@ class Signer(Replica):
         rows = tables.entries.scan(range(previous.log_position + 1, header.log_position + 1))
         proposal = Proposal(header, tuple(row.position for _, row in rows if not row.is_valid))
         secret_share = self._get_secret_share(signers[self.name].share_key)
-        return encode_message(
-            Share(proposal, bls.sign_message(secret_share, header.compute_hash()))
-        )
+        share = Share(proposal, bls.sign_message(secret_share, header.compute_hash()))
+        return _EncodedShare(share, encode_message(share))
 
     def _get_secret_share(self, share_key: bytes) -> int:
         if share_key not in self._secret_shares:

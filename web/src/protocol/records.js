@@ -93,6 +93,7 @@ const parseHeader = createRecordParser({
   policy_hash: parseHash,
   commitments_root: parseHash,
   outcomes_root: parseHash,
+  changes_hash: parseHash,
 });
 
 const parseInclusion = createRecordParser({

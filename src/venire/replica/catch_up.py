@@ -1,0 +1,197 @@
+"""Fetches missing signed rounds from all peers in parallel, and verifies them in order."""
+
+import asyncio
+import logging
+import random
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import Final
+
+from venire.ledger.history import StoredRound
+from venire.ledger.ledger import Ledger
+from venire.protocol import bls
+from venire.protocol.entries import ChangePolicy
+from venire.protocol.header import Header
+from venire.replica.messages import FetchRounds, Transfer
+from venire.replica.peers import OutboundPeer, PeerMesh
+from venire.replica.processes import ProcessPool
+from venire.replica.transfer import ChainChecker, list_uncovered_signatures
+from venire.runtime import BackgroundTasks, run_together, split_chunks
+
+logger = logging.getLogger(__name__)
+
+# A round that a peer has held for this long is fetched instead of awaited.
+FETCH_DELAY_S: Final = 0.2
+_QUERY_TIMEOUT_S: Final = 5.0
+# Each fetch costs about 20 ms of signature checks and a reload of the ledger, which these
+# amortize. Fetches wait in memory for their turn, so their number is bounded too.
+_FETCH_SIZE_BYTES: Final = 8 * 1024 * 1024
+_MAX_FETCH_ROUND_COUNT: Final = 2048
+_FIRST_FETCH_ROUND_COUNT: Final = 256
+_MAX_FETCH_COUNT: Final = 8
+# A fetch ends early after this time. If its last query is unanswered, another peer repeats it.
+_MAX_FETCH_DURATION_S: Final = 2.0
+# After a late, failed or invalid fetch, a peer is asked only for what no other is fetching.
+_DEMOTION_S: Final = 30.0
+_ROUNDS_PER_LOOP_ITERATION: Final = 64
+
+
+@dataclass(slots=True)
+class _Source:
+    """What is known of a peer across its connections."""
+
+    round_count: int  # Of its next fetch.
+    demoted_until_s: float = 0.0
+    is_busy: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Fetch:
+    """Consecutive rounds from one peer, which is therefore to blame for any inconsistency."""
+
+    peer_name: str
+    round_numbers: range
+    deadline_s: float
+    rounds: list[StoredRound] = field(default_factory=list)
+    policy_change: ChangePolicy | None = None
+    is_complete: bool = False
+
+
+class CatchUp:
+    def __init__(
+        self,
+        ledger: Ledger,
+        peers: PeerMesh,
+        pool: ProcessPool,
+        get_signed_header: Callable[[], Header],
+        store_rounds: Callable[[list[StoredRound]], Awaitable[None]],
+    ) -> None:
+        """`store_rounds` receives authentic rounds that leave no gap after the signed header."""
+        self._ledger = ledger
+        self._peers = peers
+        self._pool = pool
+        self._get_signed_header = get_signed_header
+        self._store_rounds = store_rounds
+        self._loop = asyncio.get_running_loop()
+        self._tasks = BackgroundTasks()
+        self._sources: defaultdict[str, _Source] = defaultdict(
+            lambda: _Source(_FIRST_FETCH_ROUND_COUNT)
+        )
+        self._fetches: list[_Fetch] = []
+        self._completion_event = asyncio.Event()
+        # By peer name: the signed round that it reported at least FETCH_DELAY_S ago.
+        self._due_rounds: dict[str, int] = {}
+
+    async def run(self) -> None:
+        await run_together(self._tasks.run(), self._watch_peers(), self._apply_fetches())
+
+    async def _watch_peers(self) -> None:
+        while True:
+            peers = self._peers.get_live_peers()
+            await asyncio.sleep(FETCH_DELAY_S)
+            self._due_rounds = {name: status.signed_round for name, (_, status) in peers.items()}
+            self._start_fetches()
+            self._completion_event.set()  # Shares may have closed the gap before a fetch.
+
+    def _is_demoted(self, peer_name: str) -> bool:
+        return self._sources[peer_name].demoted_until_s > self._loop.time()
+
+    def _demote_peer(self, fetch: _Fetch, reason: str) -> None:
+        if not self._is_demoted(fetch.peer_name):
+            logger.warning("demoting a peer", extra={"peer": fetch.peer_name, "reason": reason})
+        self._sources[fetch.peer_name].demoted_until_s = self._loop.time() + _DEMOTION_S
+        self._due_rounds.pop(fetch.peer_name, None)
+
+    def _start_fetches(self) -> None:
+        peers, signed_round = self._peers.get_live_peers(), self._get_signed_header().round
+        names = [name for name in peers if self._due_rounds.get(name, 0) > signed_round]
+        random.shuffle(names)
+        for name in sorted(names, key=self._is_demoted):
+            source, (peer, status) = self._sources[name], peers[name]
+            numbers = self._find_missing_rounds(name, status.signed_round)[: source.round_count]
+            if numbers and numbers.start <= self._due_rounds[name] and not source.is_busy:
+                fetch = _Fetch(name, numbers, self._loop.time() + _MAX_FETCH_DURATION_S)
+                source.is_busy = True
+                self._fetches.append(fetch)
+                self._tasks.start(self._run_fetch(fetch, peer))
+
+    def _find_missing_rounds(self, peer_name: str, last_round: int) -> range:
+        """Return the first rounds through `last_round` that no reliable fetch will deliver."""
+        is_demoted, now_s = self._is_demoted(peer_name), self._loop.time()
+        expected_ranges = [
+            fetch.round_numbers
+            for fetch in self._fetches
+            if fetch.is_complete
+            or (now_s < fetch.deadline_s and (is_demoted or not self._is_demoted(fetch.peer_name)))
+        ]
+        next_round = start = self._get_signed_header().round + 1
+        stop = last_round + 1
+        for numbers in sorted(expected_ranges, key=lambda numbers: numbers.start):
+            if start < numbers.start:
+                stop = min(stop, numbers.start)
+                break
+            start = max(start, numbers.stop)
+        # The next round is exempt from the limit, because every other fetch waits for it.
+        is_allowed = start == next_round or len(self._fetches) < _MAX_FETCH_COUNT
+        return range(start, stop if is_allowed else start)
+
+    async def _run_fetch(self, fetch: _Fetch, peer: OutboundPeer) -> None:
+        await self._download_rounds(fetch, peer)
+        if self._loop.time() > fetch.deadline_s:
+            self._demote_peer(fetch, "its transfer is slow")
+        is_signed = await self._pool.submit(
+            bls.verify_each_signature,
+            self._ledger.genesis.beacon_key,
+            list_uncovered_signatures(fetch.rounds),
+        )
+        if fetch.rounds and is_signed:
+            fetch.round_numbers = fetch.round_numbers[: len(fetch.rounds)]
+            fetch.is_complete = True
+            self._completion_event.set()
+        else:
+            self._demote_peer(fetch, "it sent no validly signed rounds")
+            self._fetches.remove(fetch)
+        self._sources[fetch.peer_name].is_busy = False
+        self._start_fetches()
+
+    async def _download_rounds(self, fetch: _Fetch, peer: OutboundPeer) -> None:
+        size_bytes = 0
+        while (
+            (numbers := fetch.round_numbers[len(fetch.rounds) :])
+            and size_bytes < 2 * _FETCH_SIZE_BYTES
+            and self._loop.time() <= fetch.deadline_s
+        ):
+            query = FetchRounds(numbers[0], numbers[-1])
+            transfer = await peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
+            if not isinstance(transfer, Transfer) or not transfer.rounds:
+                self._demote_peer(fetch, "it did not send the rounds that it reported")
+                return
+            fetch.rounds += transfer.rounds[: len(numbers)]
+            fetch.policy_change = transfer.policy_change
+            size_bytes += peer.response_size_bytes
+            round_count = len(fetch.rounds) * _FETCH_SIZE_BYTES // size_bytes + 1
+            self._sources[fetch.peer_name].round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
+
+    async def _apply_fetches(self) -> None:
+        while True:
+            await self._completion_event.wait()
+            self._completion_event.clear()
+            for fetch in sorted(self._fetches, key=lambda fetch: fetch.round_numbers.start):
+                previous = self._get_signed_header()
+                known_count = previous.round + 1 - fetch.round_numbers.start
+                if fetch.is_complete and known_count >= 0:
+                    await self._apply_rounds(fetch, previous, fetch.rounds[known_count:])
+                    self._fetches.remove(fetch)
+                    self._start_fetches()
+
+    async def _apply_rounds(
+        self, fetch: _Fetch, previous: Header, rounds: list[StoredRound]
+    ) -> None:
+        checker = ChainChecker(self._ledger, previous, fetch.policy_change)
+        for chunk in split_chunks(rounds, _ROUNDS_PER_LOOP_ITERATION):
+            if not all(map(checker.check_next_round, chunk)):
+                self._demote_peer(fetch, "its rounds do not match their headers")
+                return
+            await asyncio.sleep(0)
+        await self._store_rounds(rounds)
