@@ -24,7 +24,7 @@ import psutil
 import uvloop
 
 from tests.log.harness import LogCluster
-from venire.log.connect import open_log
+from venire.log.client import LogClient
 from venire.log.etcd.channel import messages
 from venire.log.interface import LogUnavailableError
 
@@ -35,7 +35,7 @@ FAULTS = ["none", "kill-leader", "pause-leader", "kill-follower", "pause-followe
 
 
 async def run_client(config, tls, options, start_s, seed):
-    log = options.open_log(config, tls)
+    log = LogClient(config, tls)
     generator = random.Random(seed)
     latencies_s = []
     digest = hashlib.sha256()
@@ -117,6 +117,11 @@ async def describe_members(cluster, duration_s):
     paths = cluster.configs[0].data_directory.rglob("*")
     report = {
         "member_cores": [round(sum(member.cpu_times()[:2]) / duration_s, 2) for member in members],
+        "monitor_cores": [
+            round(sum(child.cpu_times()[:2]) / duration_s, 2)
+            for member in members
+            for child in member.children()
+        ],
         "member_rss_mib": [member.memory_info().rss >> 20 for member in members],
         "disk_mib": sum(path.stat().st_size for path in paths) >> 20,
     }
@@ -172,10 +177,9 @@ async def run_benchmark(directory, options):
 @click.option("--writes", default=2, help="Concurrent etcd writes per client.")
 @click.option("--election-ms", type=int, help="etcd's election timeout.")
 @click.option("--fault", type=click.Choice(FAULTS), default="none", help="Injected at half time.")
-@click.pass_obj
-def main(client_factory, **arguments):
+def main(**arguments):
     """Print one JSON line. An append that fails counts as infinite latency."""
-    options = SimpleNamespace(open_log=client_factory, **arguments)
+    options = SimpleNamespace(**arguments)
     if options.backend == "embedded" and options.fault not in ("none", "catch-up"):
         raise click.UsageError(f"--fault {options.fault} requires --backend etcd")
     with tempfile.TemporaryDirectory() as directory:
@@ -183,4 +187,4 @@ def main(client_factory, **arguments):
 
 
 if __name__ == "__main__":
-    main(obj=open_log)
+    main()

@@ -26,7 +26,6 @@ from venire.gateway.keyring import Keyring
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.config import LogMemberConfig
-from venire.log.embedded.messages import Append
 from venire.log.embedded.store import LogStore
 from venire.protocol import bls, requests
 from venire.protocol.api import parse_tenant_id
@@ -114,7 +113,7 @@ def write_trimmed_log(cluster, ledger):
     with closing(LogStore(path, quota_size_bytes=config.quota_size_bytes)) as store:
         store.end_position = ledger.position - 1
         record = encode_record(ledger.tables.entries[ledger.position].entry)
-        store.append_records([Append(0, b"history", 1, record)])
+        store.append_records([(None, [record])])
         store.trim_records(ledger.position - 1)
 
 

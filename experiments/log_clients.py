@@ -1,5 +1,7 @@
 """Losing etcd client designs, run through the log benchmark. See journal/log.md.
 
+They run at commit 84b95ba, in which each replica was an etcd client.
+
 python -m experiments.log_clients grpc-aio|follower|watch-only [benchmark options]
 """
 

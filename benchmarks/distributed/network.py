@@ -14,9 +14,7 @@ from venire.files import write_json
 from venire.gateway.api.tenants import create_api_key
 from venire.gateway.config import GatewayConfig
 from venire.log.config import LogMemberConfig
-from venire.transport.authority import issue_tls_files
 from venire.transport.dialing import parse_address
-from venire.transport.tls import TlsFiles
 
 _FIRST_PORT = 7040
 _EPOCH_DURATION_MS = 2_000
@@ -100,8 +98,5 @@ class DistributedProvisioner(Provisioner):
         """Return the default of a deployed gateway or signer, whatever this machine's size."""
         return 3
 
-    def _issue_tls_files(self, role: str, name: str) -> TlsFiles:
-        hosts = [machine.host for machine in self._machines if name in machine.process_names]
-        authority = self._operator.read_keys().authority
-        directory = self._layout.get_key_directory(name)
-        return issue_tls_files(authority, directory, role=role, name=name, hosts=hosts)
+    def _list_hosts(self, name: str) -> list[str]:
+        return [machine.host for machine in self._machines if name in machine.process_names]

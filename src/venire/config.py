@@ -24,7 +24,7 @@ class ConfigError(VenireError):
 def load_config(config_type: type[ConfigT], path: Path, overrides: Iterable[str] = ()) -> ConfigT:
     """Read `path`, then apply environment variables, then `overrides`.
 
-    The field `log.backend` is overridden by `VENIRE_LOG_BACKEND` or by "log.backend=etcd". Strings
+    The field `tls.ca_path` is overridden by `VENIRE_TLS_CA_PATH` or by "tls.ca_path=PATH". Strings
     and paths are taken literally; other values use TOML syntax. A relative path is resolved
     against the file's directory, or against the working directory if it comes from an override.
     """

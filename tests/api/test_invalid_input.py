@@ -15,6 +15,7 @@ VALID_BODIES = {
         "id": "fuzz",
         "inputs": [{"name": "text", "datatype": "BYTES", "shape": [1], "data": ["a"]}],
     },
+    "/v1/operator/revocations": {"pem": ""},
     "/v1/operator/entries": {
         "type": "revoke",
         "invite_key": "A" * 43 + "=",

@@ -12,12 +12,14 @@ import psutil
 
 from tests.support.waiting import wait_until_async
 from venire.config import write_config
-from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
-from venire.log.connect import open_log
+from venire.log.client import LogClient
+from venire.log.config import LOG_IDENTITY, LogClientConfig, LogMemberConfig, LogPeer
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.interface import LogUnavailableError
 from venire.transport.authority import create_authority, issue_tls_files
+from venire.transport.dialing import parse_address
+from venire.transport.tls import create_client_context
 
 TIMEOUT_S = 40
 # Below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
@@ -51,6 +53,17 @@ async def read_records(log, after_position=0):
     return records
 
 
+async def is_admitted_by_etcd(address, tls):
+    with contextlib.suppress(OSError):
+        reader, writer = await asyncio.open_connection(
+            *parse_address(address), ssl=create_client_context(tls), server_hostname=LOG_IDENTITY
+        )
+        with contextlib.closing(writer):
+            writer.write(b"GET /version HTTP/1.0\r\n\r\n")
+            return b"200 OK" in await reader.readline()
+    return False
+
+
 class LogCluster:
     def __init__(self, directory, backend, *, member_count=3, **member_options):
         self.directory = directory
@@ -75,7 +88,7 @@ class LogCluster:
         return LogMemberConfig(
             backend=self.backend,
             name=peer.name,
-            listen_address=peer.client_address,
+            listen_address=allocate_address(),
             data_directory=directory / "data",
             state_directory=directory / "state",
             tls=issue_tls_files(
@@ -103,12 +116,12 @@ class LogCluster:
         self.kill_members(*self.processes)
 
     def get_client_config(self, **options):
-        options.setdefault("addresses", tuple(peer.client_address for peer in self.peers))
-        return LogClientConfig(self.backend, **options)
+        options.setdefault("addresses", tuple(config.listen_address for config in self.configs))
+        return LogClientConfig(**options)
 
     def open_client(self, tls=None, operation_timeout_s=TIMEOUT_S, **options):
         config = self.get_client_config(operation_timeout_s=operation_timeout_s, **options)
-        self._clients.append(open_log(config, tls or self.client_tls))
+        self._clients.append(LogClient(config, tls or self.client_tls))
         return self._clients[-1]
 
     def start_members(self, *indices, arguments=()):
@@ -145,8 +158,8 @@ class LogCluster:
         return psutil.Process(self.processes[index].pid).name() == "etcd"
 
     async def call_member(self, index, request):
-        context = create_channel_context(self.client_tls)
-        channel = MemberChannel(self.peers[index].client_address, context)
+        context = create_channel_context(self.configs[index].tls)
+        channel = MemberChannel(self.peers[index].etcd_address, context)
         async with asyncio.timeout(TIMEOUT_S):
             while True:
                 with contextlib.closing(channel), contextlib.suppress(*CALL_ERRORS):

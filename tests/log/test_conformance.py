@@ -17,6 +17,7 @@ from venire.log.interface import (
     LogUnavailableError,
     RecordTooLargeError,
 )
+from venire.log.messages import WriteId
 from venire.transport.authority import create_authority, issue_tls_files
 
 
@@ -120,21 +121,23 @@ async def test_pause_and_crash_of_all_members_lose_and_repeat_nothing(cluster):
         cluster.signal_members(signal.SIGCONT, *cluster.indices)
         await load.wait_for_progress()
         cluster.kill_members(*cluster.indices)
-        with pytest.raises(LogUnavailableError, match=cluster.peers[0].client_address):
+        with pytest.raises(LogUnavailableError, match=cluster.configs[0].listen_address):
             await cluster.open_client(operation_timeout_s=0.2).append(b"unavailable")
         cluster.start_members(*cluster.indices)
     assert not any("fenced" in cluster.read_output(index) for index in cluster.indices)
 
 
 async def test_repeated_attempt_is_ignored_even_after_a_trim(cluster):
-    log = cluster.log
-    await log._send_write(b"writer", 0, b"first")
-    await log._send_write(b"writer", 1, b"second")
-    end_position = await log.get_end_position()
-    await log.trim(end_position)
-    await log._send_write(b"writer", 0, b"first")
-    await log._send_write(b"writer", 1, b"second")
-    assert await log.get_end_position() == end_position
+    async def send_writes(log):
+        await log._send_write(WriteId(b"writer", 0), [b"first"])
+        await log._send_write(WriteId(b"writer", 1), [b"second", b"third"])
+
+    await send_writes(cluster.log)
+    end_position = await cluster.log.get_end_position()
+    await cluster.log.trim(end_position)
+    for config in cluster.configs:
+        await send_writes(cluster.open_client(addresses=(config.listen_address,)))
+    assert await cluster.log.get_end_position() == end_position
 
 
 async def test_exceeded_quota_stops_appends_until_a_trim(backend, tmp_path):

@@ -1,22 +1,22 @@
 """Failover and fencing, with real etcd members."""
 
 import asyncio
-import contextlib
 import shutil
 import signal
+import sys
 
+import psutil
 import pytest
 
 from tests.log.harness import TIMEOUT_S, LogCluster, WriteLoad, read_records
 from tests.support.waiting import wait_until_async
-from venire.log.client import LOG_IDENTITY
+from venire.log.etcd.backend import EtcdBackend
 from venire.log.etcd.channel import MemberChannel, create_channel_context, messages
 from venire.log.etcd.command import build_command, build_environment
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogUnavailableError
-from venire.transport.dialing import parse_address
-from venire.transport.tls import create_client_context
+from venire.runtime import cancel_tasks
 
 PAYLOADS = [b"%d" % index for index in range(100)]
 
@@ -54,13 +54,16 @@ async def test_read_through_raft_adds_no_revision(cluster):
     await cluster.log.append(b"first")
     read = messages.RangeRequest(key=RECORD_KEY)
     expected = await cluster.call_member(0, read)
-    assert (await cluster.log._read_through_raft(read)).kvs == expected.kvs
+    backend = EtcdBackend(cluster.configs[0], create_channel_context(cluster.configs[0].tls))
+    probe_task = asyncio.create_task(backend.run())
+    assert (await backend._read_through_raft(read)).kvs == expected.kvs
+    await cancel_tasks(probe_task)
     assert (await cluster.call_member(0, read)).header.revision == expected.header.revision
 
 
 async def test_cancellation_survives_a_simultaneous_connection_loss(cluster):
-    context = create_channel_context(cluster.client_tls)
-    channel = MemberChannel(cluster.peers[0].client_address, context)
+    context = create_channel_context(cluster.configs[0].tls)
+    channel = MemberChannel(cluster.peers[0].etcd_address, context)
     await channel.send_request(messages.StatusRequest())
     cluster.signal_members(signal.SIGSTOP, 0)
     await asyncio.sleep(0.1)
@@ -160,18 +163,13 @@ async def test_database_file_shrinks_after_a_delayed_trim(cluster):
     assert [record.data for record in await read_records(cluster.log, position)] == expected
 
 
-async def test_only_log_certificates_are_accepted_on_the_peer_port(cluster):
-    async def request_version(tls):
-        with contextlib.suppress(OSError):
-            reader, writer = await asyncio.open_connection(
-                *parse_address(cluster.peers[0].peer_address),
-                ssl=create_client_context(tls),
-                server_hostname=LOG_IDENTITY,
-            )
-            with contextlib.closing(writer):
-                writer.write(b"GET /version HTTP/1.0\r\n\r\n")
-                return await reader.readline()
-        return b""
-
-    assert b"200 OK" in await request_version(cluster.configs[1].tls)
-    assert await request_version(cluster.client_tls) == b""
+@pytest.mark.skipif(sys.platform != "linux", reason="requires F_SETSIG")
+async def test_pause_or_crash_of_a_monitor_loses_and_repeats_nothing(cluster):
+    async with WriteLoad(cluster) as load:
+        for process in cluster.processes.values():
+            [monitor] = psutil.Process(process.pid).children()
+            monitor.suspend()
+            await load.wait_for_progress()
+            monitor.resume()
+        monitor.kill()
+        await wait_until_async(lambda: process.poll() is not None)

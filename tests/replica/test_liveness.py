@@ -35,7 +35,7 @@ def test_pool_is_unresponsive_only_if_the_child_stalls():
 
 
 async def test_peer_is_silent_only_for_the_time_in_which_it_was_polled():
-    peer = peers.OutboundPeer(print, peers.PeerBudget())
+    peer = peers.OutboundPeer(print, peers.PeerBudget(), revocations=None)
     peer.last_received_s -= 10
     with patch.object(peer, "send_message", return_value=True):
         peer.send_poll(0)

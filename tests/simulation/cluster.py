@@ -172,7 +172,7 @@ class SimulatedCluster:
             "genesis_path": self._write_file("genesis.json", msgspec.json.encode(keys.genesis)),
             "data_directory": unused_path,
             "tls": TlsFiles(unused_path, unused_path, unused_path),
-            "log": LogClientConfig("embedded", ("log.invalid:1",)),
+            "log": LogClientConfig(("log.invalid:1",)),
         }
         for index, spec in enumerate(keys.genesis.policy.signers):
             signer_keys = SignerKeys(

@@ -17,7 +17,7 @@ from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
 from venire.gateway.api.server import serve_api
 from venire.ledger.rocks import RocksStore
-from venire.log.connect import open_log
+from venire.log.client import LogClient
 from venire.model.weights import decode_model
 from venire.node.engines import load_shipped_engine
 from venire.protocol import ed25519
@@ -113,7 +113,7 @@ def simulate_environment(cluster, *, is_real):
                 (ProcessPool, _Pool),
                 (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
                 (open_server_sockets, cluster.loop.open_server_sockets),
-                (open_log, connect_log),
+                (LogClient, connect_log),
                 (serve_api, publish_gateway),
                 (tls.create_server_context, _do_nothing),
                 (tls.create_client_context, _do_nothing),

@@ -1,6 +1,7 @@
 """A network set up with `venire admin` alone, with one directory per machine."""
 
 import contextlib
+import socket
 
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
@@ -11,6 +12,11 @@ from tests.system.helpers import (
 )
 from venire.cluster import ports
 from venire.cluster.launcher import LocalCluster
+from venire.log.messages import GetEndPosition
+from venire.replica.messages import Poll
+from venire.transport.dialing import parse_address
+from venire.transport.messaging import encode_message
+from venire.transport.tls import TlsFiles, create_client_context, format_identity
 
 NODE_COUNT = 6
 TLS_SECTION = """
@@ -136,6 +142,26 @@ class Deployment:
         )
         self.run_admin(f"certificate install {chain_path} --tls {tls}")
 
+    def is_admitted(self, purpose, index, tls_directory):
+        """Return whether a listener answers the holder of the certificate in `tls_directory`."""
+        names = ("ca.pem", "certificate.pem", "key.pem")
+        context = create_client_context(TlsFiles(*(tls_directory / name for name in names)))
+        role = purpose.split("-")[0]
+        with (
+            socket.create_connection(parse_address(self.get_address(purpose, index))) as plain,
+            context.wrap_socket(plain, server_hostname=format_identity(role)) as connection,
+            contextlib.suppress(OSError),
+        ):
+            connection.sendall(encode_message(GetEndPosition(0) if role == "log" else Poll(0)))
+            return bool(connection.recv(1))
+        return False
+
+    def wait_for_access(self, tls_directory, *, is_expected):
+        listeners = [("log-client", 0), ("gateway-peer", 1), ("signer-peer", 2)]
+        wait_until(
+            lambda: {self.is_admitted(*item, tls_directory) for item in listeners} == {is_expected}
+        )
+
     def start_process(self, name):
         with (self.directory / f"{name}.log").open("a") as log_file:
             arguments = f"{name.split('-')[0]} --config {self.directory / name}/config.toml"
@@ -150,7 +176,7 @@ class Deployment:
             genesis_path = "{self.genesis_path}"
             peer_listen_address = "{self.get_address(f"{role}-peer", index)}"
             verifier_count = 1
-            log = {{ backend = "embedded", addresses = ["{self.get_address("log-client", 0)}"] }}
+            log = {{ addresses = ["{self.get_address("log-client", 0)}"] }}
         """
         self._deploy_process(f"{role}-{index}", replica_fields + fields)
 

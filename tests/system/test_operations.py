@@ -1,5 +1,6 @@
 import contextlib
 import re
+import shutil
 import signal
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -59,10 +60,13 @@ def test_api_key_rotation_keeps_the_tenant_and_its_answers(network):
     assert find_error_type(network, reply) is None
 
 
-def test_gateway_serves_a_rotated_certificate_without_a_restart(network):
+def test_rotation_replaces_and_revokes_a_certificate_without_a_restart(network, tmp_path):
     tls_directory = network.directory / "gateway-0" / "tls"
     old_key = (tls_directory / "key.pem").read_text()
+    old_directory = shutil.copytree(tls_directory, tmp_path / "tls")
+    network.wait_for_access(old_directory, is_expected=True)
     network.renew_certificate("gateway-0")
+    network.wait_for_access(old_directory, is_expected=False)
     assert (tls_directory / "key.pem").read_text() != old_key
     addresses = [
         parse_address(network.get_address(f"gateway-{kind}", 0)) for kind in ("api", "node")
@@ -70,6 +74,16 @@ def test_gateway_serves_a_rotated_certificate_without_a_restart(network):
     expected = {(tls_directory / "certificate.pem").read_text()}
     wait_until(lambda: set(map(ssl.get_server_certificate, addresses)) == expected)
     certify_clause(network.config_path, url=network.get_url(0))
+
+
+def test_revoked_signer_returns_with_a_new_certificate(network):
+    network.run_admin("certificate revoke --role log --name signer-0", expected_error="no cert")
+    network.run_admin("certificate revoke --role signer --name signer-0")
+    network.wait_for_access(network.directory / "signer-0/tls", is_expected=False)
+    wait_until(lambda: "signer-0" not in fetch_status(network.config_path).live_peers)
+    certify_clause(network.config_path)
+    network.renew_certificate("signer-0")
+    wait_until(lambda: "signer-0" in fetch_status(network.config_path).live_peers)
 
 
 def test_gateway_is_added_and_retired(network):
@@ -87,6 +101,7 @@ def test_gateway_is_added_and_retired(network):
 
     network.run_admin("policy retire-gateway gateway-2")
     wait_until(lambda: list_connected_gateways() == ["gateway-0", "gateway-1"])
+    network.wait_for_access(network.directory / "gateway-2/tls", is_expected=False)
     network.stop_process("gateway-2")
     assert fetch_reply(network.config_path, reply.request_id) == reply
 
@@ -104,6 +119,7 @@ def test_signer_is_replaced_under_the_same_beacon_key(network, tmp_path):
         f"policy replace-signers --ceremony {network.directory}/first",
         expected_error="does not reshare the shares that are in force",
     )
+    network.wait_for_access(network.directory / "signer-0/tls", is_expected=False)
     network.stop_process("signer-0")
     # The threshold is 2 of 3, so the next answer needs the new signer.
     network.stop_process("signer-1")

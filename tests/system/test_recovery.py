@@ -15,8 +15,8 @@ from tests.system.helpers import (
 )
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
+from venire.log.client import LogClient
 from venire.log.config import LogMemberConfig
-from venire.log.connect import open_log
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.interface import LogTrimmedError
 
@@ -48,7 +48,7 @@ def early_reply(cluster):
 
 async def is_trimmed(cluster, position):
     config = load_config(GatewayConfig, cluster.layout.get_config_path("gateway-0"))
-    log = open_log(config.log, config.tls)
+    log = LogClient(config.log, config.tls)
     try:
         async with contextlib.aclosing(log.subscribe(position)) as batches:
             await anext(batches)
@@ -61,7 +61,7 @@ async def is_trimmed(cluster, position):
 
 async def is_voting(cluster, name):
     member = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
-    channel = MemberChannel(member.listen_address, create_channel_context(member.tls))
+    channel = MemberChannel(member.get_etcd_listen_address(), create_channel_context(member.tls))
     with contextlib.closing(channel), contextlib.suppress(TimeoutError, *CALL_ERRORS):
         # A learner rejects linearizable reads.
         await asyncio.wait_for(channel.send_request(messages.RangeRequest(key=b"absent")), 1)

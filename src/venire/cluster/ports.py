@@ -19,8 +19,9 @@ _BLOCK_COUNT: Final = 100
 _OFFSETS: Final = {
     "log-client": range(1, 6),
     "log-peer": range(6, 11),
-    "signer-peer": range(11, 31),
-    "signer-monitoring": range(31, 51),
+    "log-etcd": range(11, 16),
+    "signer-peer": range(17, 34),
+    "signer-monitoring": range(34, 51),
     "gateway-api": range(51, 76),
     "gateway-peer": range(76, 101),
     "gateway-node": range(101, 126),

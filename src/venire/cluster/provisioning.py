@@ -45,7 +45,7 @@ class Provisioner:
     def configure_roles(self) -> list[ProcessSpec]:
         settings = self._settings
         return [
-            *map(self._configure_log_member, self._list_log_peers()),
+            *map(self._configure_log_member, range(settings.log_member_count)),
             *map(self.configure_signer, range(settings.signer_count)),
             *map(self.configure_gateway, range(settings.gateway_count)),
         ]
@@ -87,11 +87,12 @@ class Provisioner:
         self._write_config(config, self._settings.signer_overrides)
         return ProcessSpec(name=config.name, role="signer")
 
-    def _configure_log_member(self, peer: LogPeer) -> ProcessSpec:
+    def _configure_log_member(self, index: int) -> ProcessSpec:
+        peer = self._list_log_peers()[index]
         config = LogMemberConfig(
             backend=self._settings.log_backend,
             name=peer.name,
-            listen_address=peer.client_address,
+            listen_address=self.get_address("log-client", index),
             data_directory=self._layout.get_data_directory(peer.name),
             state_directory=self._layout.get_key_directory(peer.name) / "state",
             tls=self._issue_tls_files("log", peer.name),
@@ -110,7 +111,7 @@ class Provisioner:
         return tuple(
             LogPeer(
                 f"log-{index}",
-                client_address=self.get_address("log-client", index),
+                etcd_address=self.get_address("log-etcd", index),
                 peer_address=self.get_address("log-peer", index),
             )
             for index in range(self._settings.log_member_count)
@@ -118,13 +119,14 @@ class Provisioner:
 
     def _build_replica_fields(self, role: str, index: int) -> dict[str, Any]:
         name = f"{role}-{index}"
-        addresses = tuple(peer.client_address for peer in self._list_log_peers())
+        member_indices = range(self._settings.log_member_count)
+        addresses = tuple(self.get_address("log-client", member) for member in member_indices)
         return {
             "name": name,
             "genesis_path": self._layout.genesis_path,
             "data_directory": self._layout.get_data_directory(name),
             "tls": self._issue_tls_files(role, name),
-            "log": LogClientConfig(self._settings.log_backend, addresses),
+            "log": LogClientConfig(addresses),
             "peer_listen_address": self.get_address(f"{role}-peer", index),
             "verifier_count": self._compute_child_count(),
         }
@@ -137,7 +139,13 @@ class Provisioner:
     def _issue_tls_files(self, role: str, name: str) -> TlsFiles:
         authority = self._operator.read_keys().authority
         directory = self._layout.get_key_directory(name)
-        return issue_tls_files(authority, directory, role=role, name=name, hosts=[HOST])
+        hosts = self._list_hosts(name)
+        files = issue_tls_files(authority, directory, role=role, name=name, hosts=hosts)
+        self._operator.record_certificate(files.certificate_path.read_text(), role=role, name=name)
+        return files
+
+    def _list_hosts(self, name: str) -> list[str]:
+        return [HOST]
 
     def _run_ceremony(self) -> Transcript:
         indices = range(self._settings.signer_count)

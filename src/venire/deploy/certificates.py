@@ -1,5 +1,6 @@
 """A process's TLS directory. Its private key is generated there and never leaves it."""
 
+import time
 from pathlib import Path
 
 from cryptography import x509
@@ -9,6 +10,8 @@ from cryptography.hazmat.primitives import serialization
 from venire.deploy.errors import DeploymentError
 from venire.files import write_file_atomically
 from venire.transport.authority import generate_key_and_request
+from venire.transport.revocation import RevocationSet
+from venire.transport.tls import RELOAD_INTERVAL_S
 
 
 class TlsDirectory:
@@ -27,7 +30,10 @@ class TlsDirectory:
             write_file_atomically(self.request_path, request_pem.encode(), mode=0o644)
 
     def install_chain(self, chain_path: Path) -> x509.Certificate:
-        """Switch to the next key and its certificate. A running process reloads both."""
+        """Switch to the next key and its certificate, and revoke the earlier certificates.
+
+        A running process reloads all three, and forwards the revocations to the other processes.
+        """
         certificate, authority = _read_chain(chain_path)
         if not self._next_key_path.exists():
             raise DeploymentError(f"{self._key_path.parent} has no pending certificate request")
@@ -48,6 +54,12 @@ class TlsDirectory:
             _write_certificate(self._ca_path, authority)
         write_file_atomically(self._key_path, key_pem)
         _write_certificate(self._certificate_path, certificate)
+        if crl_pem := "".join(chain_path.read_text().partition("-----BEGIN X509 CRL")[1:]):
+            # The process must have the new certificate when its connections are aborted.
+            time.sleep(2 * RELOAD_INTERVAL_S)
+            revocations = RevocationSet(self._ca_path)
+            revocations.merge_pem(crl_pem)
+            revocations.synchronize_file()
         self.request_path.unlink(missing_ok=True)
         self._next_key_path.unlink()
         return certificate

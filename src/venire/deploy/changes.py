@@ -41,6 +41,17 @@ class Administrator:
         )
         self.network.submit_entry(entry)
 
+    def revoke_certificates(self, *, role: str, name: str) -> None:
+        crl_pem = self.operator.issue_revocations(role=role, name=name)
+        if not crl_pem:
+            raise DeploymentError(f"the operator's directory has no certificate of {role} {name}")
+        # A gateway cannot be relied on to forward its own revocation.
+        if not self.network.submit_revocations(crl_pem) - {name}:
+            raise DeploymentError(
+                f"no other gateway stored the revocation; repeat it with "
+                f"`venire admin certificate revoke --role {role} --name {name}`"
+            )
+
     def set_planned_size(self, planned_size: int) -> Policy:
         policy = self.network.fetch_policy()
         member_count = min(status.member_count for status in self.network.fetch_statuses())
@@ -70,12 +81,14 @@ class Administrator:
             for status in statuses
         ):
             raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
-        return self._change_policy(policy, gateways=tuple(gateways.values()))
+        policy = self._change_policy(policy, gateways=tuple(gateways.values()))
+        self.revoke_certificates(role="gateway", name=name)
+        return policy
 
     def replace_signers(self, ceremony: Ceremony, *, is_forced: bool = False) -> Policy:
         policy, transcript = self.network.fetch_policy(), ceremony.read_confirmed_transcript()
         if transcript.signers == policy.signers:
-            return policy
+            return self._revoke_removed_signers(ceremony)
         resharing = ceremony.read_plan().resharing
         # The shares of an earlier ceremony may have been deleted.
         if resharing is None or resharing.signers != policy.signers:
@@ -91,7 +104,15 @@ class Administrator:
                 f"only {live_count} of the new signers are known to be running, and the beacon "
                 f"needs {threshold}. Start the others, then pass --force."
             )
-        return self._change_policy(policy, signers=transcript.signers)
+        self._change_policy(policy, signers=transcript.signers)
+        return self._revoke_removed_signers(ceremony)
+
+    def _revoke_removed_signers(self, ceremony: Ceremony) -> Policy:
+        policy, resharing = self.network.fetch_durable_policy(), ceremony.read_plan().resharing
+        for spec in resharing.signers if resharing else ():
+            if all(spec.name != signer.name for signer in policy.signers):
+                self.revoke_certificates(role="signer", name=spec.name)
+        return policy
 
     def add_model(self, manifest: ModelManifest) -> Policy:
         policy, model_id = self.network.fetch_policy(), manifest.compute_model_id().hex()

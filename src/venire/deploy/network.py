@@ -7,6 +7,7 @@ signed or deleted because of it.
 import asyncio
 import time
 from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Final, TypeVar
@@ -14,7 +15,7 @@ from typing import Any, Final, TypeVar
 import msgspec
 
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import UnavailableError
+from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
@@ -25,10 +26,12 @@ from venire.protocol.entries import ChangePolicy, PublicRound, Revoke
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis, Policy
+from venire.runtime import run_together
 
 Result = TypeVar("Result")
 
 _CALL_TIMEOUT_S: Final = 30.0
+_REVOCATION_TIMEOUT_S: Final = 5.0
 # Replicas sync beacon signatures to disk every 2 s.
 _DURABILITY_DELAY_S: Final = 3.0
 # Longer than the longest epoch that a policy allows.
@@ -95,6 +98,20 @@ class RemoteNetwork:
     def submit_entry(self, entry: ChangePolicy | Revoke) -> None:
         path, body = "/v1/operator/entries", msgspec.json.encode(entry)
         self._call_gateways(lambda endpoint: endpoint.fetch_value(path, dict, body))
+
+    def submit_revocations(self, crl_pem: str) -> set[str]:
+        """Send CRLs to every gateway, and return the names of those that stored them."""
+        path, body = "/v1/operator/revocations", msgspec.json.encode({"pem": crl_pem})
+        names: set[str] = set()
+
+        async def submit_to_gateway(url: str) -> None:
+            async with create_session(ca_path=self._ca_path) as session:
+                with suppress(GatewayError, TimeoutError):
+                    call = Endpoint(session, url).fetch_value(path, dict[str, str], body)
+                    names.update((await asyncio.wait_for(call, _REVOCATION_TIMEOUT_S)).values())
+
+        asyncio.run(run_together(*map(submit_to_gateway, self._gateway_urls)))
+        return names
 
     def _call_gateways(self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]) -> Result:
         async def run_call() -> Result:

@@ -2,9 +2,10 @@
 
 import secrets
 from pathlib import Path
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
+from cryptography import x509
 
 from venire.deploy.errors import DeploymentError
 from venire.files import read_json, write_file_atomically, write_json
@@ -12,7 +13,10 @@ from venire.gateway.keyring import SECRET_SIZE_BYTES
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record
 from venire.protocol.policy import Genesis, Policy
-from venire.transport.authority import Authority, create_authority
+from venire.transport.authority import Authority, create_authority, issue_crl
+
+# The revocations of this many certificates fit one message of the log.
+MAX_CERTIFICATE_COUNT: Final = 2_000
 
 
 class OperatorKeys(Record, frozen=True, kw_only=True):
@@ -32,6 +36,7 @@ def build_policy(**fields: object) -> Policy:
 class OperatorDirectory:
     def __init__(self, directory: Path) -> None:
         self._keys_path = directory / "operator-keys.json"
+        self._issued_directory = directory / "issued"
         self.ca_path = directory / "ca.pem"
         self.gateway_secret_path = directory / "gateway.secret"
         self.genesis_path = directory / "genesis.json"
@@ -50,6 +55,21 @@ class OperatorDirectory:
 
     def read_keys(self) -> OperatorKeys:
         return read_json(self._keys_path, OperatorKeys)
+
+    def record_certificate(self, certificate_pem: str, *, role: str, name: str) -> None:
+        """Keep a copy of a certificate before it is released, so that it can be revoked."""
+        if len(list(self._issued_directory.glob("*/*/*.pem"))) >= MAX_CERTIFICATE_COUNT:
+            raise DeploymentError(f"this CA has issued {MAX_CERTIFICATE_COUNT=} certificates")
+        serial_number = x509.load_pem_x509_certificate(certificate_pem.encode()).serial_number
+        path = self._issued_directory / role / name / f"{serial_number:x}.pem"
+        write_file_atomically(path, certificate_pem.encode())
+
+    def issue_revocations(self, *, role: str, name: str) -> str:
+        """Return a PEM CRL for each certificate that has been issued to a process."""
+        authority = self.read_keys().authority
+        paths = (self._issued_directory / role / name).glob("*.pem")
+        certificates = (x509.load_pem_x509_certificate(path.read_bytes()) for path in paths)
+        return "".join(issue_crl(authority, [item.serial_number]) for item in certificates)
 
     def create_genesis(self, beacon_key: bytes, policy: Policy) -> Genesis:
         operator_key = ed25519.derive_public_key(self.read_keys().operator_secret)

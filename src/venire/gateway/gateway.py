@@ -11,6 +11,7 @@ from venire.gateway.follower import Follower
 from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
 from venire.gateway.links import RelayConnection
 from venire.gateway.requests import RequestService
+from venire.gateway.trimming import trim_log
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 
@@ -41,6 +42,7 @@ class Gateway:
             self._tasks.run(),
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
+            trim_log(self.follower),
             self.dispatcher.run(),
             self.dispatcher.track_round_trip(),
             self.dispatcher.registrar.run(),

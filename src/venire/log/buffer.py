@@ -1,6 +1,7 @@
 """The queue between a subscription's connection and its consumer."""
 
 import asyncio
+from collections.abc import AsyncGenerator, Callable
 from typing import Final
 
 from venire.log.interface import LogError, LogRecord
@@ -59,3 +60,24 @@ class RecordBuffer:
         self._size_bytes = 0
         self._writable_event.set()
         return records
+
+
+async def iterate_batches(
+    after_position: int, start_filling: Callable[[RecordBuffer], asyncio.Task[None]]
+) -> AsyncGenerator[list[LogRecord], None]:
+    """Yield the records that the task of `start_filling` adds, and then raise its exception."""
+    if after_position < 0:
+        raise ValueError(f"{after_position=} must not be negative")
+    buffer = RecordBuffer(after_position)
+
+    def forward_error(task: asyncio.Task[None]) -> None:
+        error = None if task.cancelled() else task.exception()
+        buffer.set_error(error or LogError("the log client was closed"))
+
+    task = start_filling(buffer)
+    task.add_done_callback(forward_error)
+    try:
+        while True:
+            yield await buffer.take_records()
+    finally:
+        task.cancel()

@@ -1,85 +1,94 @@
-"""The client logic that both back ends share: deadlines and subscriptions."""
+"""The log's client: batching and deadlines."""
 
 import asyncio
-import ssl
-from abc import abstractmethod
+import itertools
+import secrets
+from collections import OrderedDict
 from collections.abc import AsyncGenerator, Awaitable, Coroutine
-from typing import Any, Final, TypeVar
+from typing import Any, TypeVar
 
-from venire.log.buffer import RecordBuffer
+from venire.log import messages
+from venire.log.buffer import iterate_batches
 from venire.log.config import LogClientConfig
+from venire.log.failover import MemberPool
 from venire.log.interface import (
     MAX_RECORD_SIZE_BYTES,
-    LogError,
     LogRecord,
     LogUnavailableError,
     OrderedLog,
     RecordTooLargeError,
 )
 from venire.runtime import cancel_tasks
-from venire.transport.tls import TlsFiles, format_identity, reload_certificates
-
-LOG_IDENTITY: Final = format_identity("log")
-WRITER_ID_SIZE_BYTES: Final = 16
+from venire.transport.tls import TlsFiles
 
 ResultT = TypeVar("ResultT")
 
 
 class LogClient(OrderedLog):
-    def __init__(self, config: LogClientConfig, tls: TlsFiles, context: ssl.SSLContext) -> None:
+    """Connects in the background. Requires a running event loop."""
+
+    def __init__(self, config: LogClientConfig, tls: TlsFiles) -> None:
         self._config = config
+        self._members = MemberPool(config, tls)
+        self._call_ids = itertools.count()
+        self._queued_appends: OrderedDict[asyncio.Event, bytes] = OrderedDict()
+        self._queued_event = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._start_task(reload_certificates(tls, context))
-
-    @abstractmethod
-    async def _append_record(self, data: bytes) -> None:
-        """Retry until the record is durable. The other hooks also retry until cancelled."""
-
-    @abstractmethod
-    async def _read_end_position(self) -> int: ...
-
-    @abstractmethod
-    async def _trim_records(self, through_position: int) -> None: ...
-
-    @abstractmethod
-    async def _fill_buffer(self, buffer: RecordBuffer) -> None: ...
-
-    @abstractmethod
-    def _describe_failure(self) -> str:
-        """Return the most likely cause of a timeout."""
+        self._start_task(self._members.run())
+        for _ in range(config.max_concurrent_writes):
+            self._start_task(self._run_writer())
 
     async def append(self, data: bytes) -> None:
         if len(data) > MAX_RECORD_SIZE_BYTES:
             raise RecordTooLargeError(size_bytes=len(data))
-        await self._run_operation("append", self._append_record(data))
-
-    async def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
-        if after_position < 0:
-            raise ValueError(f"{after_position=} must not be negative")
-        buffer = RecordBuffer(after_position)
-
-        def forward_error(task: asyncio.Task[None]) -> None:
-            error = None if task.cancelled() else task.exception()
-            buffer.set_error(error or LogError("the log client was closed"))
-
-        task = self._start_task(self._fill_buffer(buffer))
-        task.add_done_callback(forward_error)
+        durable_event = asyncio.Event()
+        self._queued_appends[durable_event] = data
+        self._queued_event.set()
         try:
-            while True:
-                yield await buffer.take_records()
+            await self._run_operation("append", durable_event.wait())
         finally:
-            task.cancel()
+            self._queued_appends.pop(durable_event, None)
+
+    def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
+        return iterate_batches(
+            after_position, lambda buffer: self._start_task(self._members.fill_buffer(buffer))
+        )
 
     async def get_end_position(self) -> int:
-        return await self._run_operation("read", self._read_end_position())
+        request = messages.GetEndPosition(next(self._call_ids))
+        return (await self._run_operation("read", self._members.send_request(request))).end_position
 
     async def trim(self, through_position: int) -> None:
-        through_position = min(through_position, await self.get_end_position())
-        if through_position > 0:
-            await self._run_operation("trim", self._trim_records(through_position))
+        request = messages.Trim(next(self._call_ids), through_position)
+        await self._run_operation("trim", self._members.send_request(request))
 
     async def close(self) -> None:
         await cancel_tasks(*self._tasks)
+
+    async def _run_writer(self) -> None:
+        """The cost is mostly per write, so batches grow and the load falls when the log is slow."""
+        writer_id = secrets.token_bytes(messages.WRITER_ID_SIZE_BYTES)
+        for sequence_number in itertools.count():
+            while not self._queued_appends:
+                self._queued_event.clear()
+                await self._queued_event.wait()
+            batch = self._take_batch()
+            await self._send_write(messages.WriteId(writer_id, sequence_number), [*batch.values()])
+            for durable_event in batch:
+                durable_event.set()
+
+    def _take_batch(self) -> dict[asyncio.Event, bytes]:
+        batch = {}
+        size_bytes = 0
+        for event in list(itertools.islice(self._queued_appends, messages.MAX_WRITE_RECORD_COUNT)):
+            size_bytes += len(self._queued_appends[event])
+            if size_bytes > MAX_RECORD_SIZE_BYTES:
+                break
+            batch[event] = self._queued_appends.pop(event)
+        return batch
+
+    async def _send_write(self, write_id: messages.WriteId, records: list[bytes]) -> None:
+        await self._members.send_request(messages.Append(next(self._call_ids), write_id, records))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
@@ -93,6 +102,7 @@ class LogClient(OrderedLog):
             async with asyncio.timeout(timeout_s):
                 return await operation
         except TimeoutError:
+            cause = self._members.describe_failure()
             raise LogUnavailableError(
-                f"log {name} was not confirmed within {timeout_s} s: {self._describe_failure()}"
+                f"log {name} was not confirmed within {timeout_s} s: {cause}"
             ) from None

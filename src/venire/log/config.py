@@ -1,35 +1,32 @@
 """Configuration of the log's clients and members."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 
 from venire.transport.dialing import parse_address
-from venire.transport.tls import TlsFiles
+from venire.transport.tls import TlsFiles, format_identity
 
+LOG_IDENTITY: Final = format_identity("log")
 LogBackend = Literal["etcd", "embedded"]
-_Duration = Annotated[float, msgspec.Meta(gt=0)]
 
 
 class LogClientConfig(msgspec.Struct, frozen=True):
-    backend: LogBackend
-    # The client address (host:port) of every member.
+    # The host and port at which each member accepts clients.
     addresses: tuple[str, ...]
     # An operation raises LogUnavailableError after this time.
-    operation_timeout_s: _Duration = 2.0
-    # etcd only: a call that is unanswered for this long makes the client look for a new leader.
+    operation_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 2.0
+    # The unit of the failover timeouts: a member that is silent for twice as long is avoided.
     # It should exceed two round trips to the farthest member.
-    attempt_timeout_s: _Duration = 0.1
-    # etcd only: appends that arrive while this many writes are in flight share the next write.
+    attempt_timeout_s: Annotated[float, msgspec.Meta(ge=0.05)] = 0.1
+    # Appends that arrive while this many writes are in flight share the next write.
     # Raise it where the latency is distance and not load.
     max_concurrent_writes: Annotated[int, msgspec.Meta(ge=1, le=64)] = 2
 
     def __post_init__(self) -> None:
         if not self.addresses:
             raise ValueError("addresses must list at least one log member")
-        if self.backend == "embedded" and len(self.addresses) > 1:
-            raise ValueError(f"the embedded log has one member, got addresses={self.addresses}")
         for address in self.addresses:
             parse_address(address)
 
@@ -38,18 +35,19 @@ class LogPeer(msgspec.Struct, frozen=True):
     """How the other members reach an etcd member. Its certificate must list the peer host."""
 
     name: str
-    client_address: str
+    # etcd's client and peer ports. Both admit only log members.
+    etcd_address: str
     peer_address: str
 
     def __post_init__(self) -> None:
-        parse_address(self.client_address)
+        parse_address(self.etcd_address)
         parse_address(self.peer_address)
 
 
 class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
     backend: LogBackend
     name: str
-    # The IP address and port on which clients are accepted.
+    # The IP address and port on which gateways and signers are accepted.
     listen_address: str
     data_directory: Path
     # Holds the fencing state. It must be outside `data_directory` and never restored from a copy.
@@ -60,7 +58,8 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
 
     # The remaining fields apply to etcd only. `members` includes this member.
     members: tuple[LogPeer, ...] = ()
-    # The IP address and port on which peers are accepted. Default: this member's `peer_address`.
+    # The IP addresses and ports that etcd binds. Default: this member's addresses in `members`.
+    etcd_listen_address: str | None = None
     peer_listen_address: str | None = None
     # At least ten round trips between members, and equal on all of them.
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 200
@@ -81,6 +80,12 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_other_peers(self) -> list[LogPeer]:
         return [member for member in self.members if member.name != self.name]
+
+    def get_etcd_listen_address(self) -> str:
+        return self.etcd_listen_address or self.get_own_peer().etcd_address
+
+    def get_etcd_crl_path(self) -> Path:
+        return self.state_directory / "etcd-crl.pem"
 
     def get_peer_listen_address(self) -> str:
         return self.peer_listen_address or self.get_own_peer().peer_address

@@ -1,9 +1,14 @@
 """The entry point of a log member of either back end."""
 
+from contextlib import closing
+
 from venire.log.config import LogMemberConfig
-from venire.log.embedded.server import serve_log
+from venire.log.embedded.backend import EmbeddedBackend
+from venire.log.embedded.store import LogStore
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
+from venire.log.server import LogServer
+from venire.runtime import run_together
 from venire.service import run_service
 
 
@@ -22,4 +27,11 @@ def run_member(config: LogMemberConfig, *, trust_data: bool = False) -> None:
             f"data_directory {config.data_directory} {state.value}, and the embedded log has no "
             "replica. Restore the current directory, or accept the loss with --trust-data."
         )
-    run_service(serve_log(config, detector), name=config.name)
+    store = LogStore(detector.database_path, quota_size_bytes=config.quota_size_bytes)
+
+    async def serve_clients() -> None:
+        await run_together(LogServer(config, EmbeddedBackend(store)).run(), detector.run_counter())
+
+    with closing(store):
+        detector.mark_current()
+        run_service(serve_clients(), name=config.name)

@@ -11,6 +11,7 @@ from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME,
 from venire.replica.messages import SnapshotTaken, TakeSnapshot
 from venire.replica.peers import OutboundPeer, PeerBudget
 from venire.transport.dialing import parse_address
+from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_client_context, format_identity
 
 _SNAPSHOT_TIMEOUT_S: Final = 120.0
@@ -25,7 +26,7 @@ async def back_up_replica(config: ReplicaConfig, role: str, output_directory: Pa
     if output_directory.exists():
         raise BackupError(f"output directory {output_directory} already exists")
     _, peer = await asyncio.get_running_loop().create_connection(
-        lambda: OutboundPeer(lambda share: None, PeerBudget()),
+        lambda: OutboundPeer(lambda share: None, PeerBudget(), RevocationSet(config.tls.ca_path)),
         *parse_address(config.peer_listen_address),
         ssl=create_client_context(config.tls),
         server_hostname=format_identity(role, config.name),

@@ -11,10 +11,12 @@ from venire.protocol.policy import Policy
 from venire.replica import messages
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import Query, Response, Share, Status
+from venire.runtime import run_together
 from venire.transport import tls
 from venire.transport.dialing import enable_keepalive, maintain_connection, parse_address
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.rates import TokenBucket
+from venire.transport.revocation import RevocationSet
 
 POLL_INTERVAL_S: Final = 0.1
 # A peer that has answered no poll for this long counts as down.
@@ -56,6 +58,7 @@ class InboundPeer(MessageConnection[Query]):
         self.is_transfer_pending = False
 
     def handle_open(self) -> None:
+        self._mesh.revocations.admit_connection(self)
         self.role, self.name = tls.get_peer_identity(self.transport)
         if self.role not in ("gateway", "signer"):
             raise PeerError(f"a peer with role={self.role!r} is not a replica")
@@ -78,18 +81,24 @@ class InboundPeer(MessageConnection[Query]):
 class OutboundPeer(MessageConnection[Response]):
     decoder = msgspec.msgpack.Decoder(Response)
 
-    def __init__(self, handle_share: Callable[[Share], None], budget: PeerBudget) -> None:
+    def __init__(
+        self, handle_share: Callable[[Share], None], budget: PeerBudget, revocations: RevocationSet
+    ) -> None:
         super().__init__(
             max_frame_size_bytes=_MAX_UNSOLICITED_SIZE_BYTES,
             max_buffer_size_bytes=64 * messages.MAX_QUERY_SIZE_BYTES,
         )
         self._handle_share = handle_share
         self._budget = budget
+        self._revocations = revocations
         self._response: asyncio.Future[Response | None] | None = None
         self.status: Status | None = None
         self._unanswered_poll_count = 0
         self._frame_size_bytes = 0
         self.response_size_bytes = 0  # Of the latest response to a query.
+
+    def handle_open(self) -> None:
+        self._revocations.admit_connection(self)
 
     def get_silence_s(self) -> float:
         """Exclude the time in which this replica's own loop was too slow to poll or to read."""
@@ -155,6 +164,7 @@ class PeerMesh:
         self._client_context = tls.create_client_context(config.tls)
         self._dialers: dict[tuple[str, str, str], asyncio.Task[None]] = {}
         self._outbound: dict[str, OutboundPeer] = {}
+        self.revocations = RevocationSet(config.tls.ca_path)
         self.inbound: dict[str, InboundPeer] = {}
         self.budgets: defaultdict[str, PeerBudget] = defaultdict(PeerBudget)
 
@@ -164,7 +174,10 @@ class PeerMesh:
         loop = asyncio.get_running_loop()
         server = await loop.create_server(lambda: InboundPeer(self), host, port, ssl=context)
         try:
-            await tls.reload_certificates(self._config.tls, context, self._client_context)
+            await run_together(
+                tls.reload_certificates(self._config.tls, context, self._client_context),
+                self.revocations.follow_file(),
+            )
         finally:
             server.close()
             for dialer in self._dialers.values():
@@ -205,7 +218,7 @@ class PeerMesh:
     async def _dial_peer(self, role: str, name: str, address: str) -> None:
         def create_connection() -> OutboundPeer:
             self._outbound[name] = OutboundPeer(
-                lambda share: self._handle_share(name, share), self.budgets[name]
+                lambda share: self._handle_share(name, share), self.budgets[name], self.revocations
             )
             return self._outbound[name]
 

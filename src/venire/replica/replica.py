@@ -13,7 +13,7 @@ from venire.errors import VenireError
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.ledger.rocks import RocksStore
-from venire.log.connect import open_log
+from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, encode_record
@@ -73,7 +73,7 @@ class Replica(ABC):
         self.ledger = Ledger(genesis, self.store)
         tables = self.ledger.tables
         self.signed_header = tables.rounds[tables.signed_round.get(0) or 0].header
-        self.log = open_log(config.log, config.tls)
+        self.log = LogClient(config.log, config.tls)
         self.peers = PeerMesh(config, self._handle_query, self._handle_share)
         self._loop = asyncio.get_running_loop()
         self._shares = ShareCollector(self.signed_header.round)

@@ -6,7 +6,6 @@ from venire.service import run_service
 from venire.signer.config import SignerConfig
 from venire.signer.monitoring import serve_monitoring
 from venire.signer.signer import Signer
-from venire.signer.trimming import trim_log
 
 
 def run_signer(config: SignerConfig) -> None:
@@ -17,4 +16,4 @@ def run_signer(config: SignerConfig) -> None:
 async def _serve(config: SignerConfig, pools: VerifierPools) -> None:
     signer = Signer(config, pools)
     address = config.monitoring_address
-    await signer.serve(trim_log(signer), *([serve_monitoring(signer, address)] if address else []))
+    await signer.serve(*([serve_monitoring(signer, address)] if address else []))

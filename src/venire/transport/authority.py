@@ -99,6 +99,17 @@ def issue_certificate(
     return _encode_pem(certificate)
 
 
+def issue_crl(authority: Authority, serial_numbers: Iterable[int]) -> str:
+    issuer, issuer_key = _load_authority(authority)
+    now = datetime.now(UTC)
+    builder = x509.CertificateRevocationListBuilder().issuer_name(issuer.subject)
+    builder = builder.last_update(now).next_update(issuer.not_valid_after_utc)
+    for number in serial_numbers:
+        revoked = x509.RevokedCertificateBuilder().serial_number(number).revocation_date(now)
+        builder = builder.add_revoked_certificate(revoked.build())
+    return _encode_pem(builder.sign(issuer_key, hashes.SHA256()))
+
+
 def issue_tls_files(
     authority: Authority, directory: Path, *, role: str, name: str, hosts: Iterable[str] = ()
 ) -> TlsFiles:
@@ -173,7 +184,9 @@ def _create_builder(
     )
 
 
-def _encode_pem(value: x509.Certificate | x509.CertificateSigningRequest) -> str:
+def _encode_pem(
+    value: x509.Certificate | x509.CertificateSigningRequest | x509.CertificateRevocationList,
+) -> str:
     return value.public_bytes(serialization.Encoding.PEM).decode()
 
 

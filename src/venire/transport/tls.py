@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 IDENTITY_DOMAIN: Final = "venire"
 OPERATOR_ROLES: Final = ("gateway", "signer", "log")
+RELOAD_INTERVAL_S: Final = 0.5
 
 
 class TlsError(VenireError):
@@ -71,7 +72,7 @@ def create_anonymous_client_context(ca_pem: str) -> ssl.SSLContext:
 
 
 async def reload_certificates(
-    files: TlsFiles, *contexts: ssl.SSLContext, poll_interval_s: float = 2.0
+    files: TlsFiles, *contexts: ssl.SSLContext, poll_interval_s: float = RELOAD_INTERVAL_S
 ) -> None:
     """Load `files` into `contexts` whenever they change. Runs until it is cancelled.
 

@@ -1,7 +1,7 @@
 """`venire admin certificate`."""
 
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -12,6 +12,9 @@ from venire.deploy.operator import OperatorDirectory
 from venire.files import write_file_atomically
 from venire.transport import authority
 from venire.transport.tls import OPERATOR_ROLES
+
+if TYPE_CHECKING:
+    from venire.deploy.changes import Administrator
 
 _add_tls_directory = click.option(
     "--tls",
@@ -54,21 +57,45 @@ def request_certificate(tls_directory: TlsDirectory) -> None:
 )
 @click.option("--output", "output_path", required=True, type=FILE)
 def issue_certificate(
-    request_path: Path, operator: OperatorDirectory, output_path: Path, **options: Any
+    request_path: Path,
+    operator: OperatorDirectory,
+    output_path: Path,
+    role: str,
+    name: str,
+    **options: Any,
 ) -> None:
     """Sign a request. Check with its owner that it arrived unchanged."""
     issuer = operator.read_keys().authority
     request_pem = request_path.read_text(encoding="utf-8-sig", errors="replace")
-    chain_pem = authority.issue_certificate(issuer, request_pem, **options) + issuer.certificate_pem
+    certificate_pem = authority.issue_certificate(
+        issuer, request_pem, role=role, name=name, **options
+    )
+    crl_pem = operator.issue_revocations(role=role, name=name)
+    operator.record_certificate(certificate_pem, role=role, name=name)
+    chain_pem = certificate_pem + issuer.certificate_pem + crl_pem
     write_file_atomically(output_path, chain_pem.encode(), mode=0o644)
-    click.echo(f"Send {output_path} to the owner of {options['name']}.")
+    click.echo(f"Send {output_path} to the owner of {name}.")
+    if crl_pem:
+        click.echo(f"Installing it revokes every earlier certificate of {name}.")
 
 
 @command.command("install")
 @click.argument("chain_path", metavar="CERTIFICATE", type=EXISTING_FILE)
 @_add_tls_directory
 def install_certificate(chain_path: Path, tls_directory: TlsDirectory) -> None:
-    """Switch to the new key and its certificate. A running process needs no restart."""
+    """Switch to the new certificate and revoke the earlier ones. It needs no restart."""
     certificate = tls_directory.install_chain(chain_path)
     expiry_date = certificate.not_valid_after_utc.date()
     click.echo(f"Installed {get_identity(certificate)}, valid until {expiry_date}.")
+
+
+@command.command("revoke")
+@click.option("--role", required=True, type=click.Choice(OPERATOR_ROLES))
+@click.option("--name", required=True, type=_options.NAME)
+@_options.pass_administrator
+def revoke_certificates(administrator: "Administrator", role: str, name: str) -> None:
+    """Revoke every certificate of a process. It is disconnected until it installs a new one."""
+    administrator.revoke_certificates(role=role, name=name)
+    click.echo(f"Revoked the certificates of {name}.")
+    if role == "log":
+        click.echo("Restart the other log members one at a time: etcd keeps its connections.")

@@ -60,7 +60,7 @@ def add_gateway(administrator: "Administrator", **fields: str) -> Policy:
 @click.argument("name")
 @_options.pass_administrator
 def retire_gateway(administrator: "Administrator", name: str) -> Policy:
-    """Unlist a gateway."""
+    """Unlist a gateway, and revoke its certificates."""
     return administrator.retire_gateway(name)
 
 
@@ -74,7 +74,7 @@ def retire_gateway(administrator: "Administrator", name: str) -> Policy:
 )
 @_options.pass_administrator
 def replace_signers(administrator: "Administrator", ceremony: Ceremony, is_forced: bool) -> Policy:
-    """Switch the beacon to the shares of a confirmed resharing."""
+    """Switch the beacon to a confirmed resharing, and revoke the removed signers' certificates."""
     return administrator.replace_signers(ceremony, is_forced=is_forced)
 
 

@@ -29,7 +29,7 @@ def check_redundancy(cluster: LocalCluster) -> None:
 
 def open_member_channel(cluster: LocalCluster, name: str) -> MemberChannel:
     config = load_config(LogMemberConfig, cluster.layout.get_config_path(name))
-    return MemberChannel(config.listen_address, create_channel_context(config.tls))
+    return MemberChannel(config.get_etcd_listen_address(), create_channel_context(config.tls))
 
 
 async def find_log_leader(cluster: LocalCluster, names: list[str]) -> str:

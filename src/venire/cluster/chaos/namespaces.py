@@ -21,7 +21,7 @@ _CLONE_NEWNS: Final = 0x00020000
 _CLONE_NEWNET: Final = 0x40000000
 _FIRST_GROUP_ID: Final = 61_000
 _OPERATOR_PORTS: Final = {
-    "log": ("log-client", "log-peer"),
+    "log": ("log-client", "log-etcd", "log-peer"),
     "signer": ("signer-peer",),
     "gateway": ("gateway-peer",),
 }

@@ -17,6 +17,7 @@ from venire.gateway.api.open_inference import OpenInferenceRoutes
 from venire.gateway.api.openapi import create_openapi_route
 from venire.gateway.api.operator_entries import OperatorRoutes
 from venire.gateway.api.public_log import PublicLogRoutes
+from venire.gateway.api.revocations import create_revocation_route
 from venire.gateway.api.router import Router
 from venire.gateway.api.statistics import Statistics
 from venire.gateway.gateway import Gateway
@@ -42,6 +43,7 @@ async def serve_api(gateway: Gateway, shipped_model_id: bytes) -> None:
         *InferenceRoutes(gateway.requests, statistics.response_counts).list_routes(),
         *OpenInferenceRoutes(gateway.requests).list_routes(),
         *public_log.list_routes(),
+        create_revocation_route(gateway.config.name, gateway.follower.peers.revocations),
         *OperatorRoutes(gateway.follower).list_routes(),
         *MonitoringRoutes(gateway, statistics).list_routes(),
         create_dashboard_route(),

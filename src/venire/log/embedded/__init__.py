@@ -1,1 +1,1 @@
-"""The single-process back end: SQLite behind a TLS socket."""
+"""The single-process back end: SQLite."""

@@ -4,11 +4,15 @@ import contextlib
 import sqlite3
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeAlias
+
+from msgspec.structs import astuple
 
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
-from venire.log.embedded.messages import BATCH_SIZE_BYTES, Append
 from venire.log.interface import LogError, LogRecord
+from venire.log.messages import BATCH_SIZE_BYTES, WriteId
+
+Write: TypeAlias = tuple[WriteId | None, list[bytes]]
 
 FORMAT_VERSION: Final = 1
 
@@ -59,8 +63,8 @@ class LogStore:
             raise LogStoreError(f"cannot open {path}: {error}") from error
         self.end_position = max(last_position, self.trimmed_position)
 
-    def append_records(self, appends: Iterable[Append]) -> None:
-        """Commit `appends` with one fsync, skipping those that were already applied."""
+    def append_records(self, writes: Iterable[Write]) -> None:
+        """Commit `writes` with one fsync, skipping those that were already applied."""
         position = self.end_position
         with self._open_transaction():
             page_count = self._query_integer("PRAGMA page_count")
@@ -69,12 +73,11 @@ class LogStore:
                 raise LogStoreError(
                     f"database space exceeded: quota_size_bytes={self._quota_size_bytes}"
                 )
-            for append in appends:
-                writer = (append.writer_id, append.sequence_number)
-                if self._database.execute(_ADVANCE_WRITER, writer).rowcount:
-                    position += 1
-                    row = (position, append.data)
-                    self._database.execute("INSERT INTO records VALUES (?, ?)", row)
+            for write_id, records in writes:
+                if write_id is None or self._advance_writer(write_id):
+                    rows = enumerate(records, start=position + 1)
+                    self._database.executemany("INSERT INTO records VALUES (?, ?)", rows)
+                    position += len(records)
         self.end_position = position
 
     def read_batch(self, after_position: int) -> list[LogRecord]:
@@ -107,6 +110,9 @@ class LogStore:
                 yield
         except sqlite3.Error as error:
             raise LogStoreError(f"cannot write to the log database: {error}") from error
+
+    def _advance_writer(self, write_id: WriteId) -> bool:
+        return self._database.execute(_ADVANCE_WRITER, astuple(write_id)).rowcount > 0
 
     def _query_integer(self, query: str) -> int:
         return int(self._database.execute(query).fetchone()[0])

@@ -12,7 +12,7 @@ from grpclib.const import Cardinality
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
-from venire.log.client import LOG_IDENTITY
+from venire.log.config import LOG_IDENTITY
 from venire.transport.dialing import parse_address
 from venire.transport.tls import TlsFiles, create_client_context
 

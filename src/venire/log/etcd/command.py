@@ -4,8 +4,7 @@ import os
 from collections.abc import Mapping
 from pathlib import Path
 
-from venire.log.client import LOG_IDENTITY
-from venire.log.config import LogMemberConfig, LogPeer
+from venire.log.config import LOG_IDENTITY, LogMemberConfig, LogPeer
 
 
 def get_peer_url(peer: LogPeer) -> str:
@@ -24,12 +23,14 @@ def build_command(
     flags: dict[str, object] = {
         "name": config.name,
         "data-dir": config.data_directory,
-        "listen-client-urls": f"https://{config.listen_address}",
-        "advertise-client-urls": f"https://{peer.client_address}",
+        "listen-client-urls": f"https://{config.get_etcd_listen_address()}",
+        "advertise-client-urls": f"https://{peer.etcd_address}",
         "listen-peer-urls": f"https://{config.get_peer_listen_address()}",
         "initial-advertise-peer-urls": get_peer_url(peer),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": "existing" if existing_urls else "new",
+        # etcd's own access control does not cover compaction, alarms or nested transactions.
+        "client-cert-allowed-hostname": LOG_IDENTITY,
         "peer-cert-allowed-cn": LOG_IDENTITY,
         # Identity is independent of the source address, which address translation changes.
         "experimental-peer-skip-client-san-verification": "true",
@@ -53,6 +54,7 @@ def build_command(
     for prefix in ("", "peer-"):
         flags[f"{prefix}client-cert-auth"] = "true"
         flags[f"{prefix}trusted-ca-file"] = config.tls.ca_path
+        flags[f"{prefix or 'client-'}crl-file"] = config.get_etcd_crl_path()
         flags[f"{prefix}cert-file"] = config.tls.certificate_path
         flags[f"{prefix}key-file"] = config.tls.key_path
     return [str(executable), *(f"--{name}={value}" for name, value in flags.items())]

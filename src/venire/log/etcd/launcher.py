@@ -1,20 +1,25 @@
 """Starts etcd, but never as a voter on a data directory that may lack acknowledged writes."""
 
 import asyncio
+import fcntl
 import logging
 import os
+import signal
+import sys
 from pathlib import Path
 
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.bootstrap import wait_for_new_peers
 from venire.log.etcd.command import build_command, build_environment
+from venire.log.etcd.crl import write_crl
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.etcd.monitor import monitor_member
 from venire.log.etcd.rejoin import connect_to_quorum, rejoin_cluster
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
-from venire.runtime import cancel_tasks
+from venire.runtime import cancel_tasks, tune_garbage_collector
 from venire.service import run_service
+from venire.transport.revocation import RevocationSet
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +32,7 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
     if trust_data and not detector.database_path.exists():
         raise LogError(f"--trust-data requires an etcd database in {config.data_directory}")
     state = DataState.CURRENT if trust_data else detector.get_state()
+    write_crl(config, RevocationSet(config.tls.ca_path))
     is_prepared = False
 
     async def prepare_member() -> None:
@@ -40,9 +46,18 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
     detector.mark_current()
     # etcd inherits the write end, so the monitor reads end-of-file when etcd exits.
     read_descriptor, write_descriptor = os.pipe()
+    if sys.platform == "linux":
+        # Clients cannot use a member without its monitor, so the kernel then stops etcd too.
+        fcntl.fcntl(write_descriptor, fcntl.F_SETOWN, os.getpid())
+        fcntl.fcntl(write_descriptor, fcntl.F_SETSIG, signal.SIGTERM)
+        fcntl.fcntl(write_descriptor, fcntl.F_SETFL, os.O_ASYNC)
     if os.fork() == 0:
         os.close(write_descriptor)
-        run_service(monitor_member(config, detector, read_descriptor), name=config.name)
+        tune_garbage_collector()
+        try:
+            run_service(monitor_member(config, detector, read_descriptor), name=config.name)
+        except Exception:
+            logger.exception("the monitor failed")
         # libuv's exit handler would join the parent's worker threads, and crash.
         os._exit(0)
     os.set_inheritable(write_descriptor, True)

@@ -9,6 +9,8 @@ from typing import Annotated, Final
 
 import msgspec
 
+from venire.log.messages import MAX_WRITE_RECORD_COUNT
+
 RECORD_KEY: Final = b"venire/1/record"
 # Followed by a writer ID. The version of such a key is the writer's next sequence number.
 WRITER_KEY_PREFIX: Final = b"venire/1/writer/"
@@ -16,7 +18,7 @@ WRITER_KEY_PREFIX: Final = b"venire/1/writer/"
 # plus this. Foreign writes make that a lower bound: subscribers then skip some known records, and
 # a trim retains some more.
 REVISION_OFFSET: Final = 1
-MAX_BATCH_RECORD_COUNT: Final = 100
+MAX_BATCH_RECORD_COUNT: Final = MAX_WRITE_RECORD_COUNT
 
 _BATCH_DECODER: Final[msgspec.msgpack.Decoder[list[bytes]]] = msgspec.msgpack.Decoder(
     Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_BATCH_RECORD_COUNT)]

@@ -3,11 +3,16 @@
 import asyncio
 import contextlib
 import logging
+import signal
 from typing import Any, Final
 
 from venire.log.config import LogMemberConfig
+from venire.log.etcd.backend import EtcdBackend
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+from venire.log.etcd.crl import update_crl
 from venire.log.rollback import RollbackDetector
+from venire.log.server import LogServer
+from venire.runtime import run_together
 from venire.transport.tls import reload_certificates
 
 logger = logging.getLogger(__name__)
@@ -27,22 +32,26 @@ _MIN_FREE_SIZE_BYTES: Final = 32 * 1024 * 1024
 async def monitor_member(
     config: LogMemberConfig, detector: RollbackDetector, exit_descriptor: int
 ) -> None:
-    """Advance the rollback counter and reclaim disk space until `exit_descriptor` is readable."""
+    """Serve clients and maintain the member until `exit_descriptor` is readable."""
     loop = asyncio.get_running_loop()
-    exit_event = asyncio.Event()
-    loop.add_reader(exit_descriptor, exit_event.set)
     context = create_channel_context(config.tls)
-    with contextlib.closing(MemberChannel(config.listen_address, context)) as channel:
-        async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(detector.run_counter()),
-                group.create_task(reload_certificates(config.tls, context)),
-                group.create_task(_poll_database_size(config, channel)),
-            ]
-            await exit_event.wait()
-            loop.remove_reader(exit_descriptor)
-            for task in tasks:
-                task.cancel()
+    backend = EtcdBackend(config, context)
+    server = LogServer(config, backend)
+
+    def stop_monitor() -> None:
+        loop.remove_reader(exit_descriptor)
+        signal.raise_signal(signal.SIGTERM)
+
+    loop.add_reader(exit_descriptor, stop_monitor)
+    with contextlib.closing(MemberChannel(config.get_etcd_listen_address(), context)) as channel:
+        await run_together(
+            backend.run(),
+            server.run(),
+            detector.run_counter(),
+            update_crl(config, server.revocations),
+            reload_certificates(config.tls, context),
+            _poll_database_size(config, channel),
+        )
 
 
 async def _poll_database_size(config: LogMemberConfig, channel: MemberChannel) -> None:

@@ -29,7 +29,7 @@ async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
     context = create_channel_context(config.tls)
     peers = itertools.cycle(config.get_other_peers())
     while True:
-        channel = MemberChannel(next(peers).client_address, context)
+        channel = MemberChannel(next(peers).etcd_address, context)
         with contextlib.suppress(*CALL_ERRORS), contextlib.ExitStack() as cleanup:
             cleanup.callback(channel.close)
             request = messages.RangeRequest(key=RECORD_KEY, count_only=True)
@@ -99,7 +99,8 @@ async def _register_learner(config: LogMemberConfig) -> tuple[int, dict[str, str
 
 async def _try_promotion(config: LogMemberConfig, member_id: int) -> bool:
     """Return whether the local member votes. etcd promotes only a learner that has caught up."""
-    local_channel = MemberChannel(config.listen_address, create_channel_context(config.tls))
+    context = create_channel_context(config.tls)
+    local_channel = MemberChannel(config.get_etcd_listen_address(), context)
     with contextlib.closing(local_channel), contextlib.suppress(*CALL_ERRORS):
         # etcd answers clients only after it has applied an entry that it proposed at start-up,
         # and with it every write that was acknowledged earlier.

@@ -187,7 +187,7 @@ class Router:
             self.route_change.set_result(None)
             self.route_change = self._loop.create_future()
             logger.info(
-                "selected log member",
+                "selected etcd member",
                 extra={
                     "address": selected.channel.address,
                     "term": selected.leader_term,

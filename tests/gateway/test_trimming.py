@@ -2,8 +2,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.fakes import FAKE_MANIFEST
+from venire.gateway.trimming import compute_trim_position
 from venire.protocol.policy import GatewaySpec, Policy, SignerSpec
-from venire.signer.trimming import compute_trim_position
 
 # 0 stands for a replica that reports no status.
 POSITIONS = st.lists(st.integers(0, 9), min_size=1, max_size=7)
@@ -34,7 +34,7 @@ def test_trim_position_is_the_last_that_survives_a_minority_crash_and_a_lost_dis
     assert compute_trim_position(policy, reported) == max(filter(is_safe, range(10)))
 
 
-def test_signers_trim_only_what_a_majority_of_gateways_holds(cluster):
+def test_gateways_trim_only_what_a_majority_of_gateways_holds(cluster):
     for name in ("gateway-1", "gateway-2"):
         cluster.machines[name].process.crash()
     cluster.loop.run_for(60)

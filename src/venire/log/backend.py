@@ -1,0 +1,37 @@
+"""The storage behind a member's server."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator
+
+from venire.log.buffer import RecordBuffer, iterate_batches
+from venire.log.interface import LogRecord
+from venire.log.messages import WriteId
+
+
+class Backend(ABC):
+    """Every operation retries until it succeeds or is cancelled."""
+
+    @abstractmethod
+    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> None:
+        """Return once `records` are durable. Without `write_id` they may be added repeatedly."""
+
+    @abstractmethod
+    async def read_end_position(self) -> int: ...
+
+    @abstractmethod
+    async def trim_records(self, through_position: int) -> None:
+        """`through_position` must be between 1 and the end position."""
+
+    @abstractmethod
+    async def fill_buffer(self, buffer: RecordBuffer) -> None:
+        """Add every record after `buffer.end_position`, or raise LogTrimmedError."""
+
+    @abstractmethod
+    def describe_failure(self) -> str:
+        """Return the most likely cause of a timeout."""
+
+    def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
+        return iterate_batches(
+            after_position, lambda buffer: asyncio.create_task(self.fill_buffer(buffer))
+        )

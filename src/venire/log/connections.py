@@ -1,0 +1,111 @@
+"""A client's connections to a member: one for calls, and one for each subscription."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from venire.log import messages
+from venire.log.buffer import RecordBuffer
+from venire.log.interface import LogTrimmedError
+from venire.log.messages import LogConnection, MemberMessage
+from venire.transport.dialing import read_round_trip_ms
+from venire.transport.revocation import RevocationSet
+
+_DECODER: Final = msgspec.msgpack.Decoder(MemberMessage)
+_REVOCATION_INTERVAL_S: Final = 1.0
+# A member is avoided after this many checks without a heartbeat. After ten times as many the
+# connection is aborted, because a new one is faster than TCP's retransmission back-off.
+_MAX_SILENT_CHECK_COUNT: Final = 4
+
+
+class CallConnection(LogConnection[MemberMessage]):
+    decoder = _DECODER
+
+    def __init__(
+        self,
+        revocations: RevocationSet,
+        handle_reply: Callable[[messages.Reply], None],
+        handle_state_change: Callable[[], None],
+    ) -> None:
+        super().__init__(revocations)
+        self._handle_reply = handle_reply
+        self._handle_state_change = handle_state_change
+        self._next_revocation_s = 0.0
+        self._silent_check_count = 0
+        self.heartbeat = messages.Heartbeat(0, b"", "no reply")
+        self.round_trip_ms = 0.0
+
+    @property
+    def is_silent(self) -> bool:
+        return self._silent_check_count >= _MAX_SILENT_CHECK_COUNT
+
+    def check_silence(self) -> None:
+        self._silent_check_count += self.is_open
+        if self._silent_check_count >= 10 * _MAX_SILENT_CHECK_COUNT:
+            self.abort()
+
+    def handle_open(self) -> None:
+        super().handle_open()
+        self.round_trip_ms = read_round_trip_ms(self.transport)
+        self._handle_state_change()
+
+    def handle_close(self) -> None:
+        self._handle_state_change()
+
+    def handle_message(self, message: MemberMessage) -> None:
+        match message:
+            case messages.Reply():
+                self._handle_reply(message)
+            case messages.Heartbeat():
+                self.heartbeat, self._silent_check_count = message, 0
+                is_different = message.revocations_digest != self._revocations.digest
+                if is_different and self.last_received_s >= self._next_revocation_s:
+                    self._next_revocation_s = self.last_received_s + _REVOCATION_INTERVAL_S
+                    self.send_message(messages.Revocations(self._revocations.encode_pem()))
+            case messages.Revocations():
+                self._revocations.merge_pem(message.pem)
+
+
+class SubscriptionConnection(LogConnection[MemberMessage]):
+    decoder = _DECODER
+
+    def __init__(self, revocations: RevocationSet, buffer: RecordBuffer) -> None:
+        super().__init__(revocations)
+        self._buffer = buffer
+        self._resume_task: asyncio.Task[None] | None = None
+
+    def handle_open(self) -> None:
+        super().handle_open()
+        self.send_message(messages.Subscribe(self._buffer.end_position))
+        self._pause_if_full()
+
+    def handle_message(self, message: MemberMessage) -> None:
+        buffer = self._buffer
+        match message:
+            case messages.Records(previous_position, records):
+                for record in records:
+                    # A subscription can start inside a batch.
+                    if record.position > buffer.end_position:
+                        previous_position = max(previous_position, buffer.end_position)
+                        buffer.add_record(record, previous_position=previous_position)
+                self._pause_if_full()
+            case messages.Trimmed(position):
+                buffer.set_error(
+                    LogTrimmedError(after_position=buffer.end_position, trimmed_position=position)
+                )
+
+    def handle_close(self) -> None:
+        if self._resume_task is not None:
+            self._resume_task.cancel()
+
+    def _pause_if_full(self) -> None:
+        if self._buffer.is_full and self._resume_task is None:
+            self.transport.pause_reading()
+            self._resume_task = asyncio.create_task(self._resume_reading())
+
+    async def _resume_reading(self) -> None:
+        await self._buffer.wait_for_space()
+        self._resume_task = None
+        self.transport.resume_reading()

@@ -1,0 +1,30 @@
+"""The file from which etcd reads the revoked serial numbers at each TLS handshake."""
+
+import asyncio
+import logging
+
+from venire.files import write_file_atomically
+from venire.log.config import LogMemberConfig
+from venire.transport.authority import create_authority, issue_crl
+from venire.transport.revocation import RevocationSet
+from venire.transport.tls import RELOAD_INTERVAL_S
+
+logger = logging.getLogger(__name__)
+
+
+def write_crl(config: LogMemberConfig, revocations: RevocationSet) -> None:
+    """etcd takes a single CRL and does not check its issuer, so a temporary key signs it."""
+    pem = issue_crl(create_authority(), revocations.list_serial_numbers())
+    write_file_atomically(config.get_etcd_crl_path(), pem.encode())
+
+
+async def update_crl(config: LogMemberConfig, revocations: RevocationSet) -> None:
+    written_digest = None
+    while True:
+        try:
+            if revocations.digest != written_digest:
+                write_crl(config, revocations)
+                written_digest = revocations.digest
+        except OSError as error:
+            logger.warning("cannot update etcd's CRL", extra={"error": error})
+        await asyncio.sleep(RELOAD_INTERVAL_S)

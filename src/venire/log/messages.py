@@ -1,0 +1,106 @@
+"""The wire format between the log's clients and members: one MessagePack message per frame."""
+
+from typing import Annotated, Final, TypeAlias
+
+import msgspec
+
+from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogRecord
+from venire.transport.messaging import Incoming, MessageConnection
+from venire.transport.revocation import RevocationSet
+
+# A batch ends with the record that takes it to this size.
+BATCH_SIZE_BYTES: Final = 1 << 20
+MAX_FRAME_SIZE_BYTES: Final = BATCH_SIZE_BYTES + MAX_RECORD_SIZE_BYTES + 1024
+MAX_WRITE_BUFFER_SIZE_BYTES: Final = 4 << 20
+MAX_WRITE_RECORD_COUNT: Final = 100
+WRITER_ID_SIZE_BYTES: Final = 16
+HEARTBEAT_INTERVAL_S: Final = 0.05
+
+# SQLite integers are signed and 64 bits wide.
+_Counter = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+
+
+class WriteId(msgspec.Struct, frozen=True, array_like=True):
+    """The log stores a counter for each writer, and applies each sequence number once.
+
+    A repeated attempt is therefore a no-op at any member, however late it arrives.
+    """
+
+    writer_id: Annotated[bytes, msgspec.Meta(max_length=WRITER_ID_SIZE_BYTES)]
+    sequence_number: _Counter
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Append(Message, frozen=True):
+    call_id: int
+    write_id: WriteId
+    records: Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_WRITE_RECORD_COUNT)]
+
+    def __post_init__(self) -> None:
+        if sum(map(len, self.records)) > MAX_RECORD_SIZE_BYTES:
+            raise ValueError(f"records exceed {MAX_RECORD_SIZE_BYTES=} together")
+
+
+class GetEndPosition(Message, frozen=True):
+    call_id: int
+
+
+class Trim(Message, frozen=True):
+    call_id: int
+    through_position: _Counter
+
+
+class Subscribe(Message, frozen=True):
+    """Turns a connection into a subscription, which receives only `Records` and `Trimmed`."""
+
+    after_position: _Counter
+
+
+class Revocations(Message, frozen=True):
+    """A client's revocation set, which the member answers with its own."""
+
+    pem: str
+
+
+class Reply(Message, frozen=True):
+    call_id: int
+    end_position: int = 0  # Set in reply to `GetEndPosition`.
+
+
+class Heartbeat(Message, frozen=True):
+    # The last position that this member has delivered to its subscribers.
+    delivered_position: int
+    revocations_digest: bytes
+    # The most likely cause if a call to this member times out.
+    failure: str
+
+
+class Records(Message, frozen=True):
+    """No record lies between `previous_position` and the first of `records`."""
+
+    previous_position: int
+    records: list[LogRecord]
+
+
+class Trimmed(Message, frozen=True):
+    trimmed_position: int
+
+
+Request: TypeAlias = Append | GetEndPosition | Trim
+ClientMessage: TypeAlias = Request | Subscribe | Revocations
+MemberMessage: TypeAlias = Reply | Heartbeat | Revocations | Records | Trimmed
+
+
+class LogConnection(MessageConnection[Incoming]):
+    def __init__(self, revocations: RevocationSet) -> None:
+        super().__init__(
+            max_frame_size_bytes=MAX_FRAME_SIZE_BYTES,
+            max_buffer_size_bytes=MAX_WRITE_BUFFER_SIZE_BYTES,
+        )
+        self._revocations = revocations
+
+    def handle_open(self) -> None:
+        self._revocations.admit_connection(self)

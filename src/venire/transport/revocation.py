@@ -1,0 +1,106 @@
+"""Revoked certificates: a grow-only set of X.509 revocation lists (CRLs), one per certificate.
+
+The CA signs each CRL, so any peer may forward one, and none can undo a revocation.
+"""
+
+import asyncio
+import hashlib
+import logging
+from pathlib import Path
+from typing import Final
+from weakref import WeakKeyDictionary
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from venire.files import write_file_atomically
+from venire.transport.framing import FrameConnection
+from venire.transport.tls import RELOAD_INTERVAL_S, TlsError
+
+logger = logging.getLogger(__name__)
+
+_CRL_END: Final = "-----END X509 CRL-----"
+
+
+class RevocationSet:
+    """Stored in `revocations.pem`, in the directory of `ca_path`."""
+
+    def __init__(self, ca_path: Path) -> None:
+        self._ca_path = ca_path
+        self._path = ca_path.with_name("revocations.pem")
+        self._crls_by_serial: dict[int, str] = {}
+        self._connections: WeakKeyDictionary[FrameConnection, int] = WeakKeyDictionary()
+        # Equal for sets with the same serial numbers.
+        self.digest = b""
+        self._synchronized_state = ("", self.digest)
+        self.synchronize_file()
+
+    def list_serial_numbers(self) -> list[int]:
+        return sorted(self._crls_by_serial)
+
+    def encode_pem(self) -> str:
+        return "".join(f"{text}\n" for text in self._crls_by_serial.values())
+
+    def admit_connection(self, connection: FrameConnection) -> None:
+        """Raise TlsError if the peer's certificate is revoked. A later revocation aborts it."""
+        serial_number = int(connection.transport.get_extra_info("peercert")["serialNumber"], 16)
+        if serial_number in self._crls_by_serial:
+            raise TlsError(f"the peer's certificate {serial_number:x} is revoked")
+        self._connections[connection] = serial_number
+
+    def merge_pem(self, pem: str) -> None:
+        """Add the CRLs in `pem`. If a new one is invalid, add none and raise TlsError."""
+        new_crls = {}
+        for text in _split_crls(pem).difference(self._crls_by_serial.values()):
+            serial_number, crl = _parse_crl(text)
+            if serial_number not in self._crls_by_serial:
+                new_crls[serial_number] = crl
+        if not new_crls:
+            return
+        key = x509.load_pem_x509_certificate(self._ca_path.read_bytes()).public_key()
+        assert isinstance(key, ec.EllipticCurvePublicKey)
+        if not all(crl.is_signature_valid(key) for crl in new_crls.values()):
+            raise TlsError("a revocation is not signed by this network's CA")
+        for serial_number, crl in new_crls.items():
+            self._crls_by_serial[serial_number] = crl.public_bytes(Encoding.PEM).decode().strip()
+        self.digest = hashlib.sha256(str(self.list_serial_numbers()).encode()).digest()
+        logger.info("loaded revocations", extra={"revoked_count": len(self._crls_by_serial)})
+        for connection, serial_number in list(self._connections.items()):
+            if serial_number in new_crls:
+                connection.abort()
+
+    def synchronize_file(self) -> None:
+        """Make both this set and its file hold their union."""
+        pem = self._path.read_text(errors="replace") if self._path.exists() else ""
+        if (pem, self.digest) == self._synchronized_state:
+            return
+        try:
+            self.merge_pem(pem)
+        except TlsError as error:
+            raise TlsError(f"cannot load {self._path}: {error}") from error
+        if len(_split_crls(pem)) < len(self._crls_by_serial):
+            pem = self.encode_pem()
+            write_file_atomically(self._path, pem.encode())
+        self._synchronized_state = (pem, self.digest)
+
+    async def follow_file(self) -> None:
+        while True:
+            await asyncio.sleep(RELOAD_INTERVAL_S)
+            try:
+                self.synchronize_file()
+            except (OSError, TlsError) as error:
+                logger.warning("cannot synchronize the revocations", extra={"error": error})
+
+
+def _split_crls(pem: str) -> set[str]:
+    return {text.lstrip() + _CRL_END for text in pem.split(_CRL_END)[:-1]}
+
+
+def _parse_crl(pem: str) -> tuple[int, x509.CertificateRevocationList]:
+    try:
+        crl = x509.load_pem_x509_crl(pem.encode())
+        [revoked] = crl
+        return revoked.serial_number, crl
+    except (ValueError, x509.InvalidVersion) as error:
+        raise TlsError("a revocation is not a PEM CRL of one certificate") from error

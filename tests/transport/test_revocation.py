@@ -1,0 +1,40 @@
+import pytest
+
+from venire.transport.authority import create_authority, issue_crl
+from venire.transport.revocation import RevocationSet
+from venire.transport.tls import TlsError
+
+
+def test_sets_that_share_a_file_reach_their_union(authority, server_files):
+    first, second = RevocationSet(server_files.ca_path), RevocationSet(server_files.ca_path)
+    first.merge_pem(issue_crl(authority, [1]) + issue_crl(authority, [2]))
+    second.merge_pem((issue_crl(authority, [3]) + issue_crl(authority, [2])).replace("\n", "\r\n"))
+    for revocations in (first, second, first):
+        revocations.synchronize_file()
+    assert first.list_serial_numbers() == [1, 2, 3]
+    assert first.digest == second.digest == RevocationSet(server_files.ca_path).digest
+
+
+def test_one_invalid_crl_rejects_all(authority, server_files):
+    revocations, valid_pem = RevocationSet(server_files.ca_path), issue_crl(authority, [1])
+    for invalid_pem in (
+        issue_crl(create_authority(), [2]),
+        issue_crl(authority, []),
+        valid_pem[:60] + valid_pem[64:],
+        "-----END X509 CRL-----",
+    ):
+        with pytest.raises(TlsError, match="a revocation is not"):
+            revocations.merge_pem(valid_pem + invalid_pem)
+    assert revocations.list_serial_numbers() == []
+
+
+def test_altered_crl_revokes_no_other_certificate(authority, server_files):
+    pem = issue_crl(authority, [1])
+    for index in range(len(pem)):
+        for character in "AQf/":
+            revocations = RevocationSet(server_files.ca_path)
+            try:
+                revocations.merge_pem(pem[:index] + character + pem[index + 1 :])
+            except TlsError:
+                continue
+            assert revocations.list_serial_numbers() in ([], [1])
