@@ -12,6 +12,7 @@ from typing import Final
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.dialing import parse_address
 from venire.transport.framing import FrameConnection
+from venire.transport.tcp import select_congestion_control
 from venire.transport.tls_stream import accept_tls
 
 logger = logging.getLogger(__name__)
@@ -117,4 +118,5 @@ def open_server_sockets(address: str) -> Iterator[socket.socket]:
             socket_address, family=family, backlog=_BACKLOG_SIZE, reuse_port=True
         )
         server_socket.setblocking(False)
+        select_congestion_control(server_socket)
         yield server_socket

@@ -14,6 +14,7 @@ from contextlib import suppress
 from typing import Any, Final, cast
 
 from venire.transport.framing import CLOSE_TIMEOUT_S
+from venire.transport.tcp import connect_tcp
 
 # The largest plaintext of a TLS record, so that one read consumes a whole record.
 _MAX_RECORD_SIZE_BYTES: Final = 16 * 1024
@@ -32,8 +33,8 @@ async def connect_tls(
     protocol: asyncio.Protocol, host: str, port: int, context: ssl.SSLContext, server_hostname: str
 ) -> None:
     """Return after `protocol.connection_made`, or raise OSError. The caller sets the timeout."""
-    stream, loop = _TlsStream(context, server_hostname), asyncio.get_running_loop()
-    await stream.open_connection(loop.create_connection(lambda: stream, host, port), protocol)
+    stream = _TlsStream(context, server_hostname)
+    await stream.open_connection(connect_tcp(stream, host, port), protocol)
 
 
 async def accept_tls(

@@ -1,0 +1,61 @@
+"""TCP sockets that send a short message in one burst: journal/wide-area.md."""
+
+import asyncio
+import os
+import socket
+import sys
+from contextlib import ExitStack, suppress
+from typing import Final
+
+# The kernel doubles its interval between SYNs, so a new attempt finds a repaired path sooner.
+_CONNECT_TIMEOUT_S: Final = 4.0
+
+
+def select_congestion_control(tcp_socket: socket.socket) -> None:
+    """Select CUBIC, or Reno where the host restricts that. Accepted sockets inherit the choice.
+
+    BBR paces each message of an idle connection over a large part of a round trip. Call this
+    before the connection exists, because its pacing stays enabled after a later change.
+    """
+    if sys.platform == "linux":
+        for name in (b"cubic", b"reno"):
+            with suppress(OSError):
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+                return
+
+
+async def connect_tcp(protocol: asyncio.Protocol, host: str, port: int) -> None:
+    """Connect `protocol` to the first address of `host` that accepts, or raise OSError."""
+    loop = asyncio.get_running_loop()
+    results = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    for index, (family, socket_type, protocol_number, _, address) in enumerate(results):
+        try:
+            with ExitStack() as stack:
+                tcp_socket = stack.enter_context(
+                    socket.socket(family, socket_type, protocol_number)
+                )
+                select_congestion_control(tcp_socket)
+                tcp_socket.setblocking(False)
+                # uvloop's `sock_connect` resolves the address again, which starts a thread pool.
+                with suppress(BlockingIOError):
+                    tcp_socket.connect(address)
+                await _wait_until_connected(tcp_socket)
+                stack.pop_all()
+        except OSError:
+            if index == len(results) - 1:
+                raise
+        else:
+            await loop.create_connection(lambda: protocol, sock=tcp_socket)
+            return
+
+
+async def _wait_until_connected(tcp_socket: socket.socket) -> None:
+    loop, writable_event = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_writer(tcp_socket, writable_event.set)
+    try:
+        async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+            await writable_event.wait()
+    finally:
+        loop.remove_writer(tcp_socket)
+    if error_number := tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(error_number, os.strerror(error_number))
