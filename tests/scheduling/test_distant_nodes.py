@@ -2,9 +2,11 @@ from random import Random
 
 import pytest
 
-from venire.gateway.scheduling.effects import AppendEntry, SendTask
+from venire.gateway import relay
+from venire.gateway.scheduling.effects import AppendEntry, BatchReport, SendTask
 from venire.gateway.scheduling.nodes import NodePool
 from venire.protocol.entries import ReportAbsence
+from venire.protocol.messages import Claim
 
 
 @pytest.mark.parametrize(("late_count", "expected_count"), [(20, 80), (40, 100)])
@@ -53,3 +55,39 @@ def test_gateway_that_was_cut_off_lets_nodes_reconnect_before_reporting_them(cre
     assert list_reported_keys() == set()
     network.run_for(10_000)
     assert list_reported_keys() == keys
+
+
+@pytest.mark.parametrize(
+    ("round_trip_ms", "request_count", "expected_sizes"),
+    [(0, 15, [15]), (80, 15, [11, 4]), (80, 25, [25])],
+)
+def test_distant_batch_fits_the_initial_tcp_window_unless_there_is_a_backlog(
+    create_network, round_trip_ms, request_count, expected_sizes
+):
+    network = create_network()
+    network.scheduler.set_round_trip(round_trip_ms)
+    network.infer_many([str(index) for index in range(request_count)])
+    assert [report.request_count for report in network.list_effects(BatchReport)] == expected_sizes
+
+
+def test_two_lost_claims_and_five_lost_votes_per_segment_cause_no_further_task(create_network):
+    def drop_first_recipients(effect):
+        if isinstance(effect, SendTask):
+            del effect.public_keys[: 5 if effect.task.draw else 2]
+        return True
+
+    network = create_network(200)
+    network.scheduler.set_round_trip(80)
+    network.filter_effect = drop_first_recipients
+    network.assert_certified([network.infer("text")])
+    assert len(network.list_effects(SendTask)) == 12
+
+
+def test_distant_workers_compress_their_claims(monkeypatch, request):
+    monkeypatch.setattr(relay, "read_round_trip_ms", lambda transport: 80.0)
+    cluster, clients = map(request.getfixturevalue, ("cluster", "clients"))
+    cluster.loop.run_for(2)
+    claims = []
+    cluster.loop.intercept_messages(Claim, lambda *route: claims.append(route[-1]) or claims[-1:])
+    assert clients.wait_for_service(timeout_s=1)
+    assert {claim.is_compressed for claim in claims} == {True}

@@ -1,8 +1,13 @@
 import pytest
 import zstandard
 
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, CompressedTask, Task
-from venire.transport.compression import compress_task, decompress_task
+from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTask, Task
+from venire.transport.compression import (
+    compress_claim,
+    compress_task,
+    decompress_task,
+    read_claim_outputs,
+)
 from venire.transport.messaging import PeerError
 
 TASK = Task(
@@ -40,3 +45,16 @@ def test_task_survives_compression():
 def test_invalid_compressed_task_is_rejected(data, expected_error):
     with pytest.raises(PeerError, match=expected_error):
         decompress_task(CompressedTask(data))
+
+
+@pytest.mark.parametrize("size_difference", [-1, 0, 1])
+def test_compressed_claim_is_read_only_at_the_expected_size(size_difference):
+    claim = compress_claim(Claim(1, TASK.inputs, bytes(48)))
+    assert len(claim.outputs) < len(TASK.inputs)
+    outputs = read_claim_outputs(claim, len(TASK.inputs) + size_difference)
+    assert outputs == (None if size_difference else TASK.inputs)
+
+
+@pytest.mark.parametrize("outputs", [b"", bytes(64), zstandard.compress(bytes(64))[:-1]])
+def test_malformed_compressed_claim_has_no_outputs(outputs):
+    assert read_claim_outputs(Claim(1, outputs, bytes(48), is_compressed=True), 64) is None

@@ -5,8 +5,8 @@ from typing import Protocol
 import msgspec
 
 from venire.clock import RemoteClock
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, CompressedTask, GatewayMessage
-from venire.transport.compression import decompress_task
+from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTask, GatewayMessage
+from venire.transport.compression import compress_claim, decompress_task
 from venire.transport.messaging import MessageConnection
 
 
@@ -29,9 +29,16 @@ class Session(MessageConnection[GatewayMessage]):
         self.unavailable_model_ids: set[bytes] = set()
         self._handler = handler
         self._gateway_clock = RemoteClock()
+        self._is_compressing = False
+
+    def send_message(self, message: object) -> bool:
+        if self._is_compressing and isinstance(message, Claim):
+            message = compress_claim(message)
+        return super().send_message(message)
 
     def handle_message(self, message: GatewayMessage) -> None:
         if isinstance(message, CompressedTask):
+            self._is_compressing = True
             message = decompress_task(message)
         self._handler.handle_message(self, message)
 

@@ -102,6 +102,7 @@ class Claim(Message, frozen=True):
     task_id: Uint
     outputs: bytes
     signature: bls.Signature
+    is_compressed: bool = False  # If so, `outputs` is one Zstandard frame with its content size.
 
 
 class Vote(Message, frozen=True):

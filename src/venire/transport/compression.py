@@ -1,11 +1,12 @@
-"""Compresses tasks for distant nodes. It saves 27% of the egress: journal/gateway-egress.md."""
+"""Compresses distant nodes' tasks and claims by about 27%: journal/gateway-egress.md."""
 
 from typing import Final
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, CompressedTask, Task
+from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTask, Task
 from venire.transport.messaging import PeerError
 
 # Activations have no repetitions, so higher levels gain nothing.
@@ -20,10 +21,29 @@ def compress_task(task: Task) -> CompressedTask:
 
 def decompress_task(message: CompressedTask) -> Task:
     try:
-        # `decompress` allocates the declared size, whatever its `max_output_size`.
-        size_bytes = zstandard.get_frame_parameters(message.data).content_size
-        if size_bytes > MAX_MESSAGE_SIZE_BYTES:
-            raise PeerError(f"task has {size_bytes=}, expected at most {MAX_MESSAGE_SIZE_BYTES}")
-        return _DECODER.decode(_DECOMPRESSOR.decompress(message.data))
+        return _DECODER.decode(_decompress_frame(message.data, MAX_MESSAGE_SIZE_BYTES))
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise PeerError(f"malformed compressed task: {error}") from error
+
+
+def compress_claim(claim: Claim) -> Claim:
+    return replace(claim, outputs=_COMPRESSOR.compress(claim.outputs), is_compressed=True)
+
+
+def read_claim_outputs(claim: Claim, size_bytes: int) -> bytes | None:
+    """Return the uncompressed outputs, or None if they are malformed or not `size_bytes` long."""
+    outputs = claim.outputs
+    if claim.is_compressed:
+        try:
+            outputs = _decompress_frame(outputs, size_bytes)
+        except zstandard.ZstdError:
+            return None
+    return outputs if len(outputs) == size_bytes else None
+
+
+def _decompress_frame(data: bytes, max_size_bytes: int) -> bytes:
+    # `decompress` allocates the declared size, whatever its `max_output_size`.
+    size_bytes = zstandard.get_frame_parameters(data).content_size
+    if size_bytes > max_size_bytes:
+        raise zstandard.ZstdError(f"frame has {size_bytes=}, expected at most {max_size_bytes}")
+    return _DECOMPRESSOR.decompress(data)

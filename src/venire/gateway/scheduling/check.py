@@ -24,12 +24,14 @@ from venire.protocol.messages import TaskReply, Vote
 # A pool that is slow as a whole raises the median too, and so causes no extra asks.
 _MEDIAN_FACTOR: Final = 2.0
 _TIMEOUT_MARGIN_MS: Final = 10.0
+# An extension of at least this size has its own median, since it may meet longer queues.
+_MIN_MEDIAN_SAMPLE_COUNT: Final = 8
 # If half of a committee is silent, the timeout comes from earlier committees instead.
 _FALLBACK_FACTOR: Final = 4.0
 _FALLBACK_MARGIN_MS: Final = 150.0
-# A failed member needs a replacement, and its skip raises the quorum by one or two.
-_ASKS_PER_FAILURE: Final = 2.5
 _EXTENSION_PROBABILITY: Final = 0.05
+# A vote that arrives within this time was late, not absent. Wider asks would add to such delays.
+_MIN_ABSENCE_TIME_MS: Final = 600
 # More slow nodes than can be dishonest means a slow pool. Avoiding them all would enlarge the
 # quorums and slow it further.
 _MAX_AVOIDED_SHARE: Final = 1 / DISHONEST_DIVISOR
@@ -80,8 +82,14 @@ class SegmentCheck(TaskFanout):
         # The asked members on whose votes the plan depends, and how many of them may still fail.
         self._expected: set[NodeRecord] = set()
         self._spare_count = 0
+        self._first_expected: set[NodeRecord] = set()
         self._failure_count = 0
         self.median_time_ms: float | None = None
+        # The latest large group of members asked together: when, how many more of its replies
+        # complete its median, and that median.
+        self._group_time_ms = 0.0
+        self._missing_reply_count = 0
+        self._group_median_ms: float | None = None
         self._is_verifying = False
         self.is_exhausted = False
         self.quorum_ranks: Sequence[int] = ()
@@ -92,8 +100,8 @@ class SegmentCheck(TaskFanout):
         """Extend the asked prefix until the expected votes are a quorum with some to spare."""
         if self.listener is None or self._is_verifying or self.aggregate is not None:
             return
-        rule, model_id, now_ms = self._rule, self.task.model_id, self._context.now_ms
-        self._spare_count = spare_count = self._choose_spare_count()
+        model_id, now_ms = self.task.model_id, self._context.now_ms
+        spare_count, previous_count = self._context.config.min_spare_count, len(self._expected)
         votes = self._get_leading_votes()
         chosen: list[NodeRecord] = []
         passed_over: list[NodeRecord] = []
@@ -104,47 +112,72 @@ class SegmentCheck(TaskFanout):
                 signer_count += node.excluded_until_ms is None and (is_awaited or node in votes)
             elif node.is_reliable(model_id) or (
                 avoided_count > _MAX_AVOIDED_SHARE * rank + _AVOIDED_MARGIN
-                and not node.is_overdue
+                and not node.is_silent
                 and node.is_reachable(model_id)
             ):
                 chosen.append(node)
                 self._expected.add(node)
                 signer_count += 1
             elif node.is_reachable(model_id):
-                avoided_count += not node.is_overdue
+                avoided_count += not node.is_silent
                 (chosen if node.claim_probe(now_ms) else passed_over).append(node)
-            certain_count = signer_count - spare_count
-            if certain_count >= rule.compute_quorum_size(rank + 1 - certain_count):
-                self.is_exhausted = False
-                break
+            if self._is_quorum(signer_count - spare_count, rank):
+                spare_count = self._choose_spare_count(previous_count, spare_count)
+                if self._is_quorum(signer_count - spare_count, rank):
+                    self.is_exhausted = False
+                    break
         else:
             self.is_exhausted = True
             chosen += passed_over
+        self._spare_count = spare_count
+        new_count = len(self._expected) - previous_count
+        if new_count >= _MIN_MEDIAN_SAMPLE_COUNT or not previous_count:
+            self._group_time_ms, self._group_median_ms = now_ms, None
+            self._missing_reply_count = max(new_count - spare_count, 0) // 2 + 1
+        if new_count and not previous_count:
+            self._first_expected = set(self._expected)
+            self._context.unsampled_checks.append(self)
         self._ask_nodes(chosen)
 
-    def handle_expiry(self) -> None:
-        if self._expected:
-            votes = self._get_leading_votes()
-            absent_count = len(self._expected.difference(votes))
-            self._context.absence_rate.add_sample(absent_count / len(self._expected))
+    def sample_absence(self) -> bool:
+        """Add the first prefix to `context.absence_rate`. Return False if it is too early."""
+        members = self._first_expected
+        age_ms = self._context.now_ms - self.start_time_ms
+        if age_ms < _MIN_ABSENCE_TIME_MS or not members.isdisjoint([*self._awaited, *self._late]):
+            return False
+        # Without a median, a stall of this gateway is the likelier cause.
+        if self.median_time_ms is not None:
+            absent_count = len(members.difference(self._get_leading_votes()))
+            self._context.absence_rate.add_sample(absent_count / len(members))
+        return True
 
-    def _choose_spare_count(self) -> int:
-        """Return how many of the members about to be asked may fail without another extension."""
-        config, rate = self._context.config, self._context.absence_rate.value
-        base_count = float(self._rule.compute_quorum_size(0))
+    def _choose_spare_count(self, previous_count: int, spare_count: int) -> int:
+        """Raise `spare_count` to the failures to tolerate among the members about to be asked.
+
+        `previous_count` of the expected members were asked earlier.
+        """
+        config, round_trip_ms = self._context.config, self._context.round_trip_ms
+        if not previous_count and self._context.vote_time_ms.value < 2 * round_trip_ms:
+            # Distant members also lose packets, and the short vote time shows spare bandwidth.
+            return max(spare_count, config.max_spare_count)
+        new_count = len(self._expected) - previous_count
+        mean = self._context.absence_rate.value * new_count
+        # The rate lags behind the discovery of silent nodes, so only this check's own failures
+        # justify more spares than the configured bound.
         max_spare_count = self._failure_count // 2
         if not self._context.is_saturated():
             max_spare_count += config.max_spare_count
-        if self._expected:
-            base_count = _ASKS_PER_FAILURE * max(-self._spare_count, 0)
-            rate = max(rate, self._failure_count / len(self._expected))
-        spare_count = config.min_spare_count
-        while spare_count < max_spare_count:
-            mean = rate * (base_count + _ASKS_PER_FAILURE * spare_count)
-            if _compute_poisson_tail(mean, spare_count) <= _EXTENSION_PROBABILITY:
-                break
+        if previous_count:
+            mean = max(mean, self._failure_count / previous_count * new_count)
+        while (
+            spare_count < max_spare_count
+            and _compute_poisson_tail(mean, spare_count) > _EXTENSION_PROBABILITY
+        ):
             spare_count += 1
         return spare_count
+
+    def _is_quorum(self, signer_count: int, last_rank: int) -> bool:
+        return signer_count >= self._rule.compute_quorum_size(last_rank + 1 - signer_count)
 
     def _get_leading_votes(self) -> dict[NodeRecord, bytes]:
         return max(self.signatures.values(), key=len, default={})
@@ -160,22 +193,29 @@ class SegmentCheck(TaskFanout):
         return (reply.output_root, reply.signature) if isinstance(reply, Vote) else None
 
     def _handle_output(self, node: NodeRecord, output_root: bytes | None) -> None:
-        if self.median_time_ms is None and 2 * len(self._reply_counts) > len(self._expected):
-            self.median_time_ms = self._context.now_ms - self.asked[node]
-            self._context.min_vote_time_ms = min(
-                self._context.min_vote_time_ms, self.median_time_ms
-            )
-            self._context.vote_time_ms.add_sample(self.median_time_ms)
+        if self._group_median_ms is None and self.asked[node] >= self._group_time_ms:
+            self._missing_reply_count -= 1
+            if not self._missing_reply_count:
+                self._record_median(self._context.now_ms - self.asked[node])
         if output_root is not None:
             self._examine_votes(output_root)
         if output_root != self._claimed_root:
             self._handle_failures()
 
-    def _compute_timeout_ms(self) -> float:
+    def _record_median(self, median_ms: float) -> None:
+        self._group_median_ms = max(median_ms, self.median_time_ms or 0)
         if self.median_time_ms is None:
-            return _FALLBACK_FACTOR * self._context.vote_time_ms.value + _FALLBACK_MARGIN_MS
-        saturation_ms = self._context.compute_saturation_ms(self.median_time_ms)
-        return _MEDIAN_FACTOR * (self.median_time_ms + saturation_ms) + _TIMEOUT_MARGIN_MS
+            self.median_time_ms = median_ms
+            self._context.min_vote_time_ms = min(self._context.min_vote_time_ms, median_ms)
+            self._context.vote_time_ms.add_sample(median_ms)
+
+    def _compute_timeout_ms(self) -> float:
+        context, median_ms = self._context, self._group_median_ms
+        if median_ms is None:
+            return _FALLBACK_FACTOR * context.vote_time_ms.value + _FALLBACK_MARGIN_MS
+        # TCP waits for a part of a round trip before it retransmits.
+        margin_ms = _TIMEOUT_MARGIN_MS + context.round_trip_ms / 2
+        return _MEDIAN_FACTOR * (median_ms + context.compute_saturation_ms(median_ms)) + margin_ms
 
     def _handle_failures(self) -> None:
         votes = self._get_leading_votes()
@@ -217,6 +257,7 @@ class SegmentCheck(TaskFanout):
         self._is_verifying = False
         if isinstance(result, bytes):
             self.aggregate = result
+            self._context.last_quorum_time_ms = self._context.now_ms
             self._context.nodes.add_workers(signers)
             if self.listener is not None:
                 self.listener.handle_quorum()

@@ -1,5 +1,6 @@
 """The state that all parts of one scheduler share."""
 
+from collections import deque
 from dataclasses import dataclass, field
 from typing import Final, Protocol
 
@@ -29,7 +30,9 @@ class OpenTask(Protocol):
 
     def handle_timer(self) -> bool: ...
 
-    def handle_expiry(self) -> None: ...
+
+class AbsenceSource(Protocol):
+    def sample_absence(self) -> bool: ...
 
 
 @dataclass(slots=True, kw_only=True)
@@ -41,6 +44,7 @@ class Context:
     nodes: NodePool
     epoch: Epoch
     now_ms: float
+    last_quorum_time_ms: float
     next_task_id: int
     effects: list[Effect] = field(default_factory=list)
     # By task ID: the tasks that accept replies, and the subset that awaits some.
@@ -53,7 +57,8 @@ class Context:
     # The network round trip to the median node, or 0 if that node is near.
     round_trip_ms: float = 0.0
     # The share of reliable checkers that never sent the winning vote.
-    absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.02))
+    absence_rate: MovingAverage = field(default_factory=lambda: MovingAverage(0.01, weight=0.06))
+    unsampled_checks: deque[AbsenceSource] = field(default_factory=deque)
 
     def is_saturated(self) -> bool:
         return self.compute_saturation_ms(self.vote_time_ms.value) > 0

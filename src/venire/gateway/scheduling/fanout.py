@@ -94,14 +94,14 @@ class TaskFanout(ABC):
             self.audit_signature(self, output_root, node)
         self._handle_output(node, output_root)
 
-    def handle_expiry(self) -> None:  # noqa: B027
-        """Called when replies no longer reach this fanout."""
-
     def handle_timer(self) -> bool:
         """Return whether any node is still awaited."""
         now_ms, timeout_ms = self._context.now_ms, self._compute_timeout_ms()
         if self._awaited and (late := _take_expired(self._awaited, now_ms - timeout_ms)):
             self._late.update(late)
+            for node, ask_time_ms in late.items():
+                if node.reply_time_ms <= ask_time_ms:
+                    node.mark_silent(now_ms)
             self._handle_failures()
         if self._late:
             cutoff_ms = now_ms - _OVERDUE_FACTOR * timeout_ms - _OVERDUE_MARGIN_MS
@@ -109,9 +109,7 @@ class TaskFanout(ABC):
             for node, ask_time_ms in _take_expired(self._late, cutoff_ms).items():
                 # A task that was lost with an earlier connection gets no reply to clear the flag.
                 if node.connect_time_ms <= ask_time_ms:
-                    node.record_failure(now_ms)
-                    node.is_overdue = True
-                    node.probe_time_ms = now_ms + TASK_TTL_MS
+                    node.mark_overdue(now_ms)
         return bool(self._awaited or self._late)
 
     def _estimate_loss_delay_ms(self) -> float:

@@ -16,6 +16,8 @@ FAILURE_PENALTY: Final = 4
 MAX_RELIABLE_PENALTY: Final = 5
 _MAX_PENALTY: Final = 10
 _PROBE_INTERVAL_PER_PENALTY_MS: Final = 500
+# A paused node answers its backlog when it resumes, so a probe only covers a dropped message.
+_SILENT_PROBE_INTERVAL_MS: Final = 8_000
 # Longer than a pause of 10 s, which suspension would only prolong.
 ABSENCE_TIMEOUT_MS: Final = 12_000
 _REPORT_INTERVAL_MS: Final = 10_000
@@ -37,7 +39,12 @@ class NodeRecord:
     model_ids: Collection[bytes] = ()  # Empty while disconnected.
     connect_time_ms: float = 0.0
     is_in_roster: bool = False
+    # Any reply clears both flags. A silent node has missed a timeout and is not asked again. An
+    # overdue one, since `overdue_time_ms`, has also missed the longer timeout or disconnected.
+    is_silent: bool = False
     is_overdue: bool = False
+    overdue_time_ms: float = 0.0
+    reply_time_ms: float = 0.0
     # A node that returns from a suspension is reported again only after a new failure.
     has_failed_in_roster: bool = False
     penalty: int = 0
@@ -50,7 +57,7 @@ class NodeRecord:
 
     def is_reliable(self, model_id: bytes) -> bool:
         return (
-            not self.is_overdue
+            not self.is_silent
             and self.penalty <= MAX_RELIABLE_PENALTY
             and self.is_reachable(model_id)
         )
@@ -59,14 +66,15 @@ class NodeRecord:
         """Return whether this unreliable node is due a task on which nothing depends."""
         if now_ms < self.probe_time_ms:
             return False
-        self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_PENALTY_MS * self.penalty
+        interval_ms = _PROBE_INTERVAL_PER_PENALTY_MS * self.penalty
+        self.probe_time_ms = now_ms + (_SILENT_PROBE_INTERVAL_MS if self.is_silent else interval_ms)
         return True
 
     def record_success(self) -> None:
         if self.penalty:
             self.penalty -= 1
             self.probe_time_ms = 0.0
-        if self.penalty <= MAX_RELIABLE_PENALTY:
+        if self.penalty <= MAX_RELIABLE_PENALTY and self.model_ids:
             self.failing_since_ms = None
 
     def record_failure(self, now_ms: float, penalty: int = FAILURE_PENALTY) -> None:
@@ -76,16 +84,41 @@ class NodeRecord:
         if self.failing_since_ms is None:
             self.failing_since_ms = now_ms
 
+    def mark_silent(self, now_ms: float) -> None:
+        if not self.is_silent:
+            self.is_silent = True
+            self.probe_time_ms = now_ms + _SILENT_PROBE_INTERVAL_MS
+
+    def mark_overdue(self, now_ms: float) -> None:
+        self.mark_silent(now_ms)
+        self.record_failure(now_ms)
+        if not self.is_overdue:
+            self.is_overdue, self.overdue_time_ms = True, now_ms
+
+    def record_reply(self, now_ms: float) -> None:
+        self.reply_time_ms = now_ms
+        if self.is_silent:
+            self.is_silent = self.is_overdue = False
+            self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_PENALTY_MS * self.penalty
+
     def exclude(self, now_ms: float) -> None:
         self.excluded_until_ms = now_ms + _EXCLUSION_MS
 
     def is_absent(self, now_ms: float) -> bool:
-        return (
-            self.failing_since_ms is not None
-            and now_ms - self.failing_since_ms >= ABSENCE_TIMEOUT_MS
-            and (self.has_failed_in_roster or not self.model_ids)
-            and (self.is_overdue or not self.model_ids or self.penalty == _MAX_PENALTY)
+        cutoff_ms = now_ms - ABSENCE_TIMEOUT_MS
+        if self.failing_since_ms is None or self.failing_since_ms > cutoff_ms:
+            return False
+        is_silent = self.is_overdue and self.overdue_time_ms <= cutoff_ms
+        return not self.model_ids or (
+            self.has_failed_in_roster and (is_silent or self.penalty == _MAX_PENALTY)
         )
+
+    def claim_report(self, now_ms: float) -> bool:
+        """Return whether this absent node is due a report."""
+        if now_ms < self.report_time_ms:
+            return False
+        self.report_time_ms = now_ms + _REPORT_INTERVAL_MS
+        return True
 
 
 class NodePool:
@@ -112,10 +145,10 @@ class NodePool:
     def set_models(self, public_key: bytes, model_ids: Collection[bytes], now_ms: float) -> None:
         record = self.get_record(public_key, now_ms)
         if record.model_ids and not model_ids:
-            record.record_failure(now_ms)
+            record.mark_overdue(now_ms)
         elif model_ids and not record.model_ids:
             record.connect_time_ms = now_ms
-            record.is_overdue = False
+            record.record_reply(now_ms)
             if record.penalty < _MAX_PENALTY:
                 record.failing_since_ms = None
         record.model_ids = model_ids
@@ -158,6 +191,10 @@ class NodePool:
             for record in records:
                 record.penalty, record.failing_since_ms = 0, None
 
+    def list_overdue_records(self) -> list[NodeRecord]:
+        records = self._records.values()
+        return [record for record in records if record.is_overdue and record.is_in_roster]
+
     def collect_absent_keys(self, now_ms: float) -> list[bytes]:
         """Return the nodes due an absence report, and forget expired exclusions and records."""
         absent_keys = []
@@ -170,7 +207,6 @@ class NodePool:
             elif not record.is_in_roster:
                 if not record.model_ids:
                     del self._records[record.public_key]
-            elif record.report_time_ms <= now_ms and record.is_absent(now_ms):
-                record.report_time_ms = now_ms + _REPORT_INTERVAL_MS
+            elif record.is_absent(now_ms) and record.claim_report(now_ms):
                 absent_keys.append(record.public_key)
         return absent_keys

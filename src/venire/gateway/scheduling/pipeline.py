@@ -17,6 +17,7 @@ from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.manifest import LOGIT_SIZE_BYTES
 from venire.protocol.messages import Claim, Task, TaskReply
 from venire.protocol.requests import build_activation_tree
+from venire.transport.compression import read_claim_outputs
 
 _MIN_TIMEOUT_MS: Final = 6.0
 # Bounds the cost of a segment when no worker answers. The batch then times out.
@@ -57,6 +58,8 @@ class Stage(TaskFanout):
         if missing_count > 0:
             # After a timeout, a spare keeps a second one from adding to the wait.
             ask_count = missing_count + (self._timeout_count > 0)
+            if self._context.round_trip_ms:
+                ask_count += self._context.config.distant_spare_worker_count
             for _ in range(min(ask_count, _MAX_WORKER_COUNT - len(self.asked))):
                 unusable = [*self.asked, *workers]
                 if worker := self._context.nodes.choose_worker(self.task.model_id, unusable):
@@ -65,18 +68,18 @@ class Stage(TaskFanout):
 
     def _read_reply(self, reply: TaskReply) -> tuple[bytes, bytes] | None:
         size_bytes = self._pipeline.get_output_size_bytes(self.task.segment_index)
-        if not isinstance(reply, Claim) or len(reply.outputs) != size_bytes:
+        if not isinstance(reply, Claim) or not (outputs := read_claim_outputs(reply, size_bytes)):
             return None
-        for output_root, outputs in self.outputs.items():
-            if outputs == reply.outputs:
+        for output_root, known_outputs in self.outputs.items():
+            if known_outputs == outputs:
                 return output_root, reply.signature
         if not self.outputs:
             average = self._context.claim_time_ms
             average.add_sample(
                 min(self._context.now_ms - self.start_time_ms, 8 * average.value + 1)
             )
-        tree = build_activation_tree(keyed_salts=self.task.keyed_salts, activations=reply.outputs)
-        self.outputs[tree.root] = reply.outputs
+        tree = build_activation_tree(keyed_salts=self.task.keyed_salts, activations=outputs)
+        self.outputs[tree.root] = outputs
         return tree.root, reply.signature
 
     def _handle_output(self, node: NodeRecord, output_root: bytes | None) -> None:

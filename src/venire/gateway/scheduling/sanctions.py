@@ -8,6 +8,7 @@ from venire.gateway.scheduling.context import Context
 from venire.gateway.scheduling.effects import AppendEntry, RunJob
 from venire.gateway.scheduling.fanout import TaskFanout
 from venire.gateway.scheduling.nodes import NodeRecord
+from venire.gateway.scheduling.outage import OutageDetector
 from venire.gateway.scheduling.verification import verify_reply
 from venire.protocol.entries import MAX_REPORTED_KEY_COUNT, Ban, Evict, ReportAbsence
 from venire.protocol.evidence import Evidence
@@ -17,7 +18,7 @@ from venire.runtime import split_chunks
 # dishonest does not queue hundreds of pairings in front of settlements.
 _PROOF_INTERVAL_MS: Final = 10
 _BAN_INTERVAL_MS: Final = 20
-_ABSENCE_INTERVAL_MS: Final = 1_000
+_ABSENCE_INTERVAL_MS: Final = 500
 # A gateway that sees no round for this long may be the one that is cut off. It reports no absence
 # until the nodes have had time to reconnect: two such gateways would suspend the whole pool.
 _ISOLATION_TIMEOUT_MS: Final = 10_000
@@ -27,6 +28,7 @@ _RECONNECTION_TIME_MS: Final = 25_000
 class Sanctions:
     def __init__(self, context: Context) -> None:
         self._context = context
+        self._outage_detector = OutageDetector(context)
         self._proof_jobs: deque[RunJob] = deque()
         self._pending_evictions: set[NodeRecord] = set()
         self._banned_keys: dict[bytes, None] = {}
@@ -75,7 +77,9 @@ class Sanctions:
             self._absence_time_ms = now_ms + _ABSENCE_INTERVAL_MS
             if context.round_trip_ms:
                 context.nodes.reset_common_penalties()
-            self._report_keys(ReportAbsence, context.nodes.collect_absent_keys(now_ms))
+            absent_keys = context.nodes.collect_absent_keys(now_ms)
+            absent_keys += self._outage_detector.collect_absent_keys()
+            self._report_keys(ReportAbsence, absent_keys)
 
     def _is_isolated(self) -> bool:
         return self._context.now_ms - self._round_time_ms > _ISOLATION_TIMEOUT_MS

@@ -111,6 +111,7 @@ class Scheduler:
             nodes=NodePool(random),
             epoch=epoch,
             now_ms=now_ms,
+            last_quorum_time_ms=now_ms,
             next_task_id=random.getrandbits(48),
         )
         self._context.nodes.set_roster(epoch.roster, now_ms)
@@ -197,7 +198,7 @@ class Scheduler:
         context = self._context
         context.now_ms = now_ms
         node = context.nodes.get_record(public_key, now_ms)
-        node.is_overdue = False
+        node.record_reply(now_ms)
         if task := context.open_tasks.get(reply.task_id):
             task.handle_reply(node, reply)
 
@@ -240,6 +241,8 @@ class Scheduler:
                 del context.timed_tasks[task_id]
         if now_ms >= self._retry_time_ms:
             self._retry_time_ms = now_ms + _RETRY_INTERVAL_MS
+            while context.unsampled_checks and context.unsampled_checks[0].sample_absence():
+                context.unsampled_checks.popleft()
             self._expire_tasks()
             self._retry_batches()
         self._sanctions.handle_timer()
@@ -273,7 +276,7 @@ class Scheduler:
             task_id, task = next(iter(open_tasks.items()))
             if task.expiry_ms > self._context.now_ms:
                 break
-            open_tasks.pop(task_id).handle_expiry()
+            del open_tasks[task_id]
 
     def _retry_batches(self) -> None:
         transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.round_trip_ms
@@ -348,12 +351,17 @@ class Scheduler:
             pacing_ms = share * _PACING_ROUND_TRIP_COUNT * round_trip_ms
             if self._context.now_ms - lane.last_start_ms < pacing_ms:
                 return 0
-        gateway_count = len(self._context.epoch.policy.gateways)
-        interval_ms = 1000 * gateway_count / config.batches_per_second
+        if len(lane.queue) >= max_size or lane.queue.size_bytes >= MAX_BATCH_TEXT_SIZE_BYTES:
+            return max_size
+        batches_per_second = config.batches_per_second
+        if round_trip_ms and len(lane.queue) >= config.distant_batch_size:
+            batches_per_second = max(batches_per_second, config.max_distant_batches_per_second)
+            if len(lane.queue) < 2 * config.distant_batch_size:
+                max_size = config.distant_batch_size
+        interval_ms = 1000 * len(self._context.epoch.policy.gateways) / batches_per_second
         transit_count = _TRANSIT_ROUND_TRIP_COUNT * round_trip_ms // interval_ms
         is_due = (
             len(lane.batches) < config.max_partial_batch_count + transit_count
             and self._context.now_ms - lane.last_start_ms >= interval_ms
         )
-        is_full = len(lane.queue) >= max_size or lane.queue.size_bytes >= MAX_BATCH_TEXT_SIZE_BYTES
-        return max_size if not lane.batches or is_due or is_full else 0
+        return max_size if not lane.batches or is_due else 0
