@@ -114,11 +114,16 @@ def test_unlisted_gateway_cannot_sanction(log, entry_type):
 
 
 def test_suspension_doubles_up_to_a_limit_and_resets(log):
-    first_ms, max_ms = membership.FIRST_SUSPENSION_MS, membership.MAX_SUSPENSION_MS
     durations_ms = [measure_suspension_ms(log, log.nodes[0]) for _ in range(10)]
+    first_ms, max_ms = durations_ms[0], membership.MAX_SUSPENSION_MS
     assert durations_ms == [min(first_ms * 2**index, max_ms) for index in range(10)]
     log.advance_time(max_ms)
     assert measure_suspension_ms(log, log.nodes[0]) == first_ms
+
+
+def test_first_suspensions_are_spread_between_30_and_40_seconds(log):
+    durations_ms = [measure_suspension_ms(log, node) for node in log.nodes]
+    assert 30_000 <= min(durations_ms) < max(durations_ms) - 5_000 < 35_000
 
 
 def test_ban_outlasts_absence_reports_and_then_ends(log):

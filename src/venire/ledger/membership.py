@@ -12,6 +12,8 @@ from venire.protocol.policy import Policy
 
 # A suspension doubles each time, and starts again after an hour without one.
 FIRST_SUSPENSION_MS: Final = 30_000
+# Members that were suspended together may still be absent, so they return over several epochs.
+SUSPENSION_JITTER_MS: Final = 10_000
 MAX_SUSPENSION_MS: Final = 3_600_000
 BAN_MS: Final = 24 * 3_600_000
 # Two gateways must report a node within this time, so that one gateway with a broken network
@@ -95,7 +97,8 @@ class Membership:
             if is_confirmed or len(self.epoch.policy.gateways) < 3:
                 is_repeat = time_ms - member.return_time_ms < MAX_SUSPENSION_MS
                 count = member.suspension_count if is_repeat else 0
-                duration_ms = min(FIRST_SUSPENSION_MS << count, MAX_SUSPENSION_MS)
+                first_ms = FIRST_SUSPENSION_MS + SUSPENSION_JITTER_MS * public_key[-1] // 256
+                duration_ms = min(first_ms << count, MAX_SUSPENSION_MS)
                 member = Member(time_ms + duration_ms, count + 1)
             else:
                 member = replace(member, reporter=entry.gateway, report_time_ms=time_ms)
