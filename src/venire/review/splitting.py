@@ -35,9 +35,12 @@ _INVISIBLE: Final = re.compile(
 )
 _HYPHEN: Final = re.compile(r"[\u2010\u2011]")
 _LIGATURE: Final = re.compile(r"[\ufb00-\ufb06]")
-_HORIZONTAL_RULE: Final = re.compile(r"(?<!\S)[-=]{4,}(?!\S)")
-_SPACE_AFTER_HYPHEN: Final = re.compile(r"(?<=\w)- (?!(?:and|or) )(?=\w)")
+# These two look behind only after their first character, so that `re` can scan for it.
+_HORIZONTAL_RULE: Final = re.compile(r"[-=](?<!\S.)[-=]{3,}(?!\S)")
+_SPACE_AFTER_HYPHEN: Final = re.compile(r"-(?<=\w-) (?!(?:and|or) )(?=\w)")
 _SENTENCE_END: Final = re.compile(r"[.!?][\"'\u201d\u2019)\]]{0,3}$")
+# Inside a paragraph, only a word with such an end can be the last of a sentence or a list item.
+_BOUNDARY_SUFFIXES: Final = (*".!?\"'\u201d\u2019)]:;", "and", "or")
 _ENUMERATOR: Final = re.compile(r"\(?(?:\d{1,3}(?:\.\d{1,3})*|[A-Za-z]|[ivx]{2,5}|[IVX]{2,5})[.)]")
 _LABEL: Final = re.compile(rf"{_ENUMERATOR.pattern}|[\d.]+|\u2022")
 _ABBREVIATION: Final = re.compile(
@@ -64,6 +67,12 @@ def split_clauses(paragraphs: Iterable[str]) -> Iterator[str]:
     for end_index, word in enumerate(words, start=1):
         clause.append(word)
         length += len(word) + 1
+        if not (
+            word.endswith(_BOUNDARY_SUFFIXES)
+            or end_index in paragraph_ends
+            or length >= _MAX_CLAUSE_LENGTH
+        ):
+            continue
         next_words = words[end_index : end_index + _LOOKAHEAD_WORD_COUNT]
         if (
             not next_words
