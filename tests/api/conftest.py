@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from tests.api.harness import create_callers
+from tests.log.conftest import pytest_asyncio_loop_factories  # noqa: F401
 from venire.client.export import export_public_log
 from venire.client.public_log import load_verifier
 from venire.protocol.api import parse_tenant_id

@@ -1,7 +1,7 @@
 """The HTTP layer around small routes, with its limits lowered."""
 
 import asyncio
-import ssl
+import socket
 import time
 from collections import Counter
 from contextlib import AsyncExitStack, suppress
@@ -12,11 +12,8 @@ from venire.config import ConfigError
 from venire.gateway.api import calls, connections, router
 from venire.gateway.api.authentication import Authenticator
 from venire.gateway.api.budgets import CpuBudget
-from venire.gateway.api.https import HttpsContext
-from venire.gateway.api.server import start_listeners
+from venire.gateway.api.server import open_loopback_sockets, start_listeners
 from venire.gateway.api.tenants import create_api_key
-from venire.gateway.config import HttpsFiles
-from venire.transport.authority import create_authority, issue_tls_files
 
 
 class LimitedServer:
@@ -26,7 +23,7 @@ class LimitedServer:
         self.api_keys = [create_api_key(tenants_path, name) for name in ("first", "second")]
         self.call_events = asyncio.Queue()
 
-    async def start(self, https=None):
+    async def start(self):
         routes = [
             calls.Route("POST", "/echo", self._echo_body, "", max_body_size_bytes=100),
             calls.Route("POST", "/wait", self._wait_forever, ""),
@@ -34,24 +31,24 @@ class LimitedServer:
         ]
         handler = router.Router(routes, Authenticator(self._tenants_path), Counter(), bool)
         self.http = connections.HttpServer(handler)
-        listeners = await start_listeners(self.http, "127.0.0.1:0", https)
+        listeners = await start_listeners(self.http, open_loopback_sockets("127.0.0.1:0"))
         self._cleanups.push_async_callback(self.http.shutdown, 0.01)
         for listener in listeners:
             self._cleanups.callback(listener.close)
         self._address = listeners[0].sockets[0].getsockname()
 
-    async def connect(self, data, context=None):
-        reader, writer = await asyncio.open_connection(*self._address, ssl=context)
+    async def connect(self, data):
+        reader, writer = await asyncio.open_connection(*self._address)
         self._cleanups.callback(writer.close)
         writer.write(data)
         return reader, writer
 
-    async def send_head(self, path, *, tenant_index=0, size_bytes=0, context=None):
+    async def send_head(self, path, *, tenant_index=0, size_bytes=0):
         head = (
             f"POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {size_bytes}\r\n"
             f"Authorization: Bearer {self.api_keys[tenant_index]}\r\n\r\n"
         )
-        return await self.connect(head.encode(), context)
+        return await self.connect(head.encode())
 
     async def fetch_status(self, path, **options):
         reader, _ = await self.send_head(path, **options)
@@ -146,25 +143,7 @@ async def test_cpu_budget_leaves_most_of_a_busy_loop_free():
     assert 20 * 0.002 / (time.monotonic() - start_time_s) < 0.2
 
 
-async def test_https_certificate_is_replaced_only_by_a_valid_pair(server, tmp_path):
-    def issue_certificate():
-        authority = create_authority()
-        files = issue_tls_files(authority, tmp_path, role="gateway", name="a", hosts=["127.0.0.1"])
-        return files, ssl.create_default_context(cadata=authority.certificate_pem)
-
-    files, old_context = issue_certificate()
-    https = HttpsContext(HttpsFiles(files.certificate_path, files.key_path))
-    await server.start(https)
-    old_key = files.key_path.read_bytes()
-    _, new_context = issue_certificate()
-    new_key = files.key_path.read_bytes()
-    for key, context in ((old_key, old_context), (new_key, new_context)):
-        files.key_path.write_bytes(key)
-        https.reload_certificate()
-        assert await server.fetch_status("/echo", context=context) == 200
-
-
-async def test_plain_http_is_refused_outside_loopback(monkeypatch):
-    monkeypatch.setattr(asyncio.get_running_loop(), "create_server", None)
+def test_plain_http_is_refused_outside_loopback(monkeypatch):
+    monkeypatch.setattr(socket, "create_server", None)
     with pytest.raises(ConfigError, match="not a loopback address"):
-        await start_listeners(None, "0.0.0.0:0", None)
+        open_loopback_sockets("0.0.0.0:0")

@@ -13,7 +13,7 @@ from venire.gateway.api.authentication import Authenticator
 from venire.gateway.api.calls import Route
 from venire.gateway.api.connections import HttpServer
 from venire.gateway.api.router import Router
-from venire.gateway.api.server import start_listeners
+from venire.gateway.api.server import open_loopback_sockets, start_listeners
 from venire.gateway.api.tenants import create_api_key
 from venire.gateway.errors import OverloadedError
 
@@ -70,7 +70,7 @@ async def server(tmp_path, monkeypatch):
     server.http = HttpServer(
         Router([route], Authenticator(tmp_path / "tenants.json"), server.counts, bool)
     )
-    listeners = await start_listeners(server.http, "127.0.0.1:0", None)
+    listeners = await start_listeners(server.http, open_loopback_sockets("127.0.0.1:0"))
     server.connection = await open_connection()
     server.first_rejection = await server.connection.send_request(b"shed")
     assert server.handled_bodies.pop() == b"shed"

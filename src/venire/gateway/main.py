@@ -3,7 +3,9 @@
 from functools import partial
 
 from venire.gateway.api.drain import run_with_drain
+from venire.gateway.api.https import HttpsContext
 from venire.gateway.api.server import serve_api
+from venire.gateway.api.tls_proxy import TlsProxyPool
 from venire.gateway.config import GatewayConfig
 from venire.gateway.gateway import Gateway
 from venire.gateway.relay import run_relay
@@ -19,12 +21,19 @@ def run_gateway(config: GatewayConfig) -> None:
     network_id = decode_genesis(config.genesis_path.read_bytes()).compute_network_id()
     shipped_model_id = decode_model(DEFAULT_MODEL_PATH.read_bytes()).model_id
     tune_garbage_collector()
+    proxies = None
+    if config.https:
+        proxies = TlsProxyPool(
+            HttpsContext(config.https),
+            listen_address=config.api_listen_address,
+            gateway_name=config.name,
+        )
     pools = VerifierPools(config)
     serve_relay = partial(run_relay, config, network_id, shipped_model_id)
     relay_sockets = [fork_child(serve_relay, name="relay") for _ in range(config.relay_count)]
 
     async def serve() -> None:
         gateway = Gateway(config, pools, relay_sockets)
-        await run_with_drain(gateway, gateway.run(serve_api(gateway, shipped_model_id)))
+        await run_with_drain(gateway, gateway.run(serve_api(gateway, shipped_model_id, proxies)))
 
     run_service(serve(), name=config.name)

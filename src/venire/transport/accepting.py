@@ -17,7 +17,7 @@ from venire.transport.tls_stream import accept_tls
 
 logger = logging.getLogger(__name__)
 
-_BACKLOG_SIZE: Final = 4096
+BACKLOG_SIZE: Final = 4096
 _ACCEPT_RETRY_S: Final = 0.1
 # More would lengthen loop iterations, and so delay the established connections, for little gain.
 _MAX_ACCEPTS_PER_ITERATION: Final = 4
@@ -115,7 +115,7 @@ def open_server_sockets(address: str) -> Iterator[socket.socket]:
     results = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
     for family, *_, socket_address in dict.fromkeys(results):
         server_socket = socket.create_server(
-            socket_address, family=family, backlog=_BACKLOG_SIZE, reuse_port=True
+            socket_address, family=family, backlog=BACKLOG_SIZE, reuse_port=True
         )
         server_socket.setblocking(False)
         select_congestion_control(server_socket)

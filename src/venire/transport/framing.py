@@ -82,12 +82,12 @@ class FrameConnection(asyncio.Protocol):
         while not self._writable_event.is_set():
             await self._writable_event.wait()
 
-    def close(self) -> None:
+    def close(self, *, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
         """Stop delivering frames, flush the output and close."""
         if self.is_open:
             self.is_open = False
             self.transport.close()
-            self._loop.call_later(CLOSE_TIMEOUT_S, self.abort)
+            self._loop.call_later(timeout_s, self.abort)
 
     def abort(self) -> None:
         """Close immediately and discard the output."""
