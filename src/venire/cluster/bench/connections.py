@@ -11,11 +11,13 @@ from urllib.parse import urlsplit
 from httptools import HttpParserError, HttpResponseParser
 
 from venire.client.failover import DRAIN_TIMEOUT_S
+from venire.transport.tls_stream import connect_tls
 
 # The status with which a connection error is reported.
 CONNECTION_ERROR: Final = 0
 # Connecting costs several requests' CPU time, so without a bound one stall causes a longer one.
 _MAX_CONNECTING_COUNT: Final = 32
+_HANDSHAKE_TIMEOUT_S: Final = 10.0
 
 ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 
@@ -153,10 +155,13 @@ class ConnectionPool:
         self._open_connections()
 
     async def _connect(self) -> None:
+        connection, host, port = _Connection(self), self._host, self._port
         try:
-            _, connection = await asyncio.get_running_loop().create_connection(
-                lambda: _Connection(self), self._host, self._port, ssl=self._ssl_context
-            )
+            if self._ssl_context:
+                async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                    await connect_tls(connection, host, port, self._ssl_context, host)
+            else:
+                await asyncio.get_running_loop().create_connection(lambda: connection, host, port)
         except OSError:
             failed, self._waiting = self._waiting, deque()
             for exchange in failed:
