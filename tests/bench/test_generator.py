@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from contextlib import AsyncExitStack
 
 import pytest
@@ -64,8 +65,12 @@ async def test_failed_gateway_causes_resubmission_under_the_same_id(tmp_path, be
     [(429, Outcome.REJECTED), (401, Outcome.ERROR), ("refused", Outcome.REFUSED)],
 )
 async def test_final_failure_is_not_retried(tmp_path, behavior, expected_outcome):
-    samples, _ = await run_generator(tmp_path, [behavior, "certified"], silence_timeout_s=10)
-    assert list(samples.outcomes) == [expected_outcome, Outcome.CERTIFIED] * (REQUEST_COUNT // 2)
+    behaviors = [behavior, "certified"]
+    samples, (failed, served) = await run_generator(tmp_path, behaviors, silence_timeout_s=10)
+    assert Counter(samples.outcomes) == {
+        expected_outcome: len(failed),
+        Outcome.CERTIFIED: len(served),
+    }
     assert samples.retry_count == 0
 
 
@@ -84,7 +89,7 @@ async def test_gateway_that_sheds_is_not_considered_silent(tmp_path, monkeypatch
     phase = Phase(name="test", duration_s=1.5, rate_per_minute=6000, is_poisson=False)
     monkeypatch.setattr(f"{__name__}.PHASE", phase)
     samples, _ = await run_generator(
-        tmp_path, ["overloaded", "certified"], silence_timeout_s=1, hedge_delay_s=10
+        tmp_path, ["overloaded", "overloaded"], silence_timeout_s=1, hedge_delay_s=10
     )
-    assert samples.outcomes[::2].count(Outcome.CERTIFIED) == 1
+    assert samples.outcomes.count(Outcome.CERTIFIED) == 2
     assert samples.retry_count == 0

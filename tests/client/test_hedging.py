@@ -59,11 +59,11 @@ def test_paused_gateway_costs_one_hedge_delay_and_is_avoided_until_it_recovers()
     async def run_calls():
         pool = GatewayPool(endpoints)
         assert max(await measure_latencies_s(pool, 90)) == pytest.approx(0.55, abs=0.01)
-        assert endpoints[0].call_count == 2
+        assert endpoints[0].call_count == 1
         endpoints[0].latency_s = 0.05
         await asyncio.sleep(6)
         await measure_latencies_s(pool, 90)
-        assert endpoints[0].call_count == 32
+        assert endpoints[0].call_count == 31
 
     run_in_virtual_time(run_calls())
 

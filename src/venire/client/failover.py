@@ -5,6 +5,7 @@ import random
 from collections.abc import Sequence
 from typing import Any, Final
 
+from venire.client.balancer import LoadBalancer
 from venire.client.endpoint import Endpoint
 from venire.client.errors import GatewayError
 from venire.client.hedge_policy import HedgePolicy
@@ -30,7 +31,7 @@ def compute_backoff_s(error: VenireError, failure_count: int) -> float:
 class GatewayPool:
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
         self.endpoints = list(endpoints)
-        self._rotation = random.randrange(len(endpoints))
+        self.balancer = LoadBalancer[Endpoint]()
         self.hedge_policy = HedgePolicy(endpoints)
         self._draining_tasks: dict[asyncio.Task[Any], asyncio.TimerHandle] = {}
         # An unhealthy gateway is tried last, until its task sees it ready.
@@ -50,12 +51,10 @@ class GatewayPool:
             task.exception()
 
     def order_endpoints(self) -> list[Endpoint]:
-        """Return the healthy gateways in round-robin order, followed by the others."""
+        """Return the healthy gateways, least loaded first, followed by the others."""
         healthy = [endpoint for endpoint in self.endpoints if self.is_healthy(endpoint)]
-        self._rotation += 1
-        offset = self._rotation % max(len(healthy), 1)
         unhealthy = random.sample(list(self._recovery_tasks), len(self._recovery_tasks))
-        return healthy[offset:] + healthy[:offset] + unhealthy
+        return self.balancer.rank_gateways(healthy) + unhealthy
 
     def is_healthy(self, endpoint: Endpoint) -> bool:
         return endpoint not in self._recovery_tasks

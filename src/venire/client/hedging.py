@@ -82,7 +82,10 @@ class HedgedCall(Generic[Result]):
         if not self._policy.claim_attempt(awaited, now_s):
             return now_s + _BUDGET_POLL_INTERVAL_S
         del self._retry_times_s[candidate]
-        self._attempts[asyncio.create_task(self._call_gateway(candidate))] = candidate, now_s
+        task = asyncio.create_task(self._call_gateway(candidate))
+        self._pool.balancer.record_start(candidate)
+        task.add_done_callback(lambda _: self._pool.balancer.record_end(candidate))
+        self._attempts[task] = candidate, now_s
         return now_s + SILENCE_TIMEOUT_S
 
     async def _wait_for_attempts(self, timeout_s: float) -> set[asyncio.Task[Result]]:

@@ -15,6 +15,7 @@ from typing import Final
 import msgspec
 import uvloop
 
+from venire.client.balancer import LoadBalancer
 from venire.client.config import ClientConfig, create_https_context
 from venire.client.hedge_policy import HEDGE_DELAY_S, SILENCE_TIMEOUT_S, HedgePolicy
 from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
@@ -75,8 +76,8 @@ class LoadGenerator:
             silence_timeout_s=config.silence_timeout_s,
             hedge_delay_s=config.hedge_delay_s,
         )
-        self._random = Random()
-        self._offsets_s = schedule.generate_arrivals(self._random, rate_share=rate_share)
+        self._balancer = LoadBalancer[int]()
+        self._offsets_s = schedule.generate_arrivals(Random(), rate_share=rate_share)
         self._lags_s = [0.0] * len(self._offsets_s)
         self._latencies_s = [config.request_timeout_s] * len(self._offsets_s)
         self._outcomes = bytearray([Outcome.TIMEOUT]) * len(self._offsets_s)
@@ -138,15 +139,14 @@ class LoadGenerator:
 
     def _start_attempt(self, index: int) -> None:
         now_s, attempts = self._measure_offset(), self._attempts[index]
-        gateway_index = index % len(self._pools)
-        if attempts or self._avoided_until_s[gateway_index] > now_s:
-            awaited = self._get_open_exchanges(index)
-            candidates = [other for other in range(len(self._pools)) if other not in awaited]
-            if not candidates:
-                return
-            healthy = [other for other in candidates if self._avoided_until_s[other] <= now_s]
-            gateway_index = self._random.choice(healthy or candidates)
-            self._retry_count += bool(attempts)
+        awaited = self._get_open_exchanges(index)
+        candidates = [other for other in range(len(self._pools)) if other not in awaited]
+        if not candidates:
+            return
+        healthy = [other for other in candidates if self._avoided_until_s[other] <= now_s]
+        gateway_index = self._balancer.rank_gateways(healthy or candidates)[0]
+        self._balancer.record_start(gateway_index)
+        self._retry_count += bool(attempts)
         if self._avoided_until_s[gateway_index] > _HEALTHY:
             self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
         request_id, text = self._build_request(index)
@@ -207,7 +207,8 @@ class LoadGenerator:
         self._latencies_s[index] = self._measure_offset() - self._offsets_s[index]
         self._outcomes[index] = outcome
         send_time_s = time.monotonic()
-        for _, exchange in self._attempts.pop(index):
+        for gateway_index, exchange in self._attempts.pop(index):
+            self._balancer.record_end(gateway_index)
             send_time_s = min(send_time_s, exchange.send_time_s)
             exchange.cancel()
         self._lags_s[index] = send_time_s - self._origin_s - self._offsets_s[index]
