@@ -128,13 +128,15 @@ async def run_benchmark(relay, relay_socket, node_sockets, options):
     def read_cpu_s():
         return sum(relay.cpu_times()[:2])
 
-    def measure_connection_kib():
-        return round((relay.memory_info().rss - base_rss_bytes) / 1024 / options.nodes, 1)
+    def measure_connection_kib(processes):
+        size_bytes = sum(child.memory_info().rss - base_rss_bytes[child] for child in processes)
+        return round(size_bytes / 1024 / options.nodes, 1)
 
     gateway, report = StubGateway(), {}
     connection = asyncio.create_task(RelayConnection(gateway).run(relay_socket))
     await asyncio.sleep(0.5)
-    base_rss_bytes, start_s, cpu_s = relay.memory_info().rss, time.monotonic(), read_cpu_s()
+    base_rss_bytes = {child: child.memory_info().rss for child in psutil.Process().children()}
+    start_s, cpu_s = time.monotonic(), read_cpu_s()
     sender = asyncio.create_task(gateway.send_tasks(options.rate, options.batch_size))
     for node_socket in node_sockets:
         node_socket.send(b"s")
@@ -158,7 +160,8 @@ async def run_benchmark(relay, relay_socket, node_sockets, options):
         "gateway_vote_cpu_us": round(1e6 * (time.process_time() - gateway_cpu_s) / vote_count, 1),
         "wakeups_per_vote": round(gateway.wakeup_count / vote_count, 2),
         "vote_p50_p99_ms": gateway.take_latency_quantiles(),
-        "connection_kib": measure_connection_kib(),
+        "connection_kib": measure_connection_kib([relay]),
+        "node_connection_kib": measure_connection_kib(base_rss_bytes.keys() - {relay}),
     }
     await cancel_tasks(sender)
     cpu_s = read_cpu_s()

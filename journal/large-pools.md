@@ -42,7 +42,7 @@ Times are thread CPU time: medians of 5 epochs and 20 batches, from one run per 
 
 The inputs are library measurements: a TLS connection holds 28 to 98 KiB, accepting one costs 3.5
 to 5.3 ms, and checking its `Hello` costs 1.6 ms. The run above gave 2.2 ms to validate a join and
-0.12 ms to decompress a key.
+0.12 ms to decompress a key. [Later measurements](connections.md) put a connection at the lower bound.
 
 | | 4,000 | 40,000 | 400,000 |
 | --- | --- | --- | --- |
