@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 from http.client import HTTPConnection
@@ -18,6 +19,7 @@ from itertools import accumulate
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
+from threading import Event
 from urllib.parse import urlsplit
 
 import click
@@ -120,6 +122,29 @@ def is_ready(address):
         return False
 
 
+@contextmanager
+def report_peer_latency(cluster):
+    """Look up one answer every 5 ms on a gateway that may be serving transfers."""
+
+    def time_lookups_until_stopped():
+        durations_s = []
+        with closing(HTTPConnection(urlsplit(cluster.gateway_urls[0]).netloc)) as connection:
+            while not stop_event.wait(0.005):
+                start_s = time.monotonic()
+                assert fetch_path(connection, "/v1/requests/0", api_key)[0] == 200
+                durations_s.append(time.monotonic() - start_s)
+        return durations_s
+
+    stop_event, api_key = Event(), cluster.api_key
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(time_lookups_until_stopped)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    click.echo(f"  lookups on gateway-0: {timing.format_percentiles(future.result())}")
+
+
 def time_restarts(cluster, *, is_disk_lost):
     signer_config = load_config(SignerConfig, cluster.layout.get_config_path("signer-4"))
     for name, address in (
@@ -132,7 +157,8 @@ def time_restarts(cluster, *, is_disk_lost):
         start_s = time.monotonic()
         cluster.start(name)
         pid = cluster.processes.get_pid(name)
-        timing.report_memory_until(partial(is_ready, address), pid)
+        with report_peer_latency(cluster):
+            timing.report_memory_until(partial(is_ready, address), pid)
         click.echo(
             f"{name} ready, {is_disk_lost=}: {time.monotonic() - start_s:.2f} s, "
             f"{timing.read_tree_cpu_s([pid]):.2f} CPU s"

@@ -53,8 +53,8 @@ verifies one certificate gains only about half as much. The browser verifier sti
   saves an estimated 1.9 ms. Batches of 15 would still stay far below 2,000 answers a second.
 - **Partitioned indexes and filters.** On a million keys an absent key took 2.8 µs against 3.2, and
   with a cache of 1 MiB, 5.0 against 3.3. A much larger store is untested.
-- **Faster replay.** The profile of catch-up is flat: canonical encoding, store writes, row updates.
-  Its time is linear in the history, so a backup is the remedy for a long one.
+- **Faster replay.** Its profile was flat: canonical encoding, store writes, row updates. Catch-up
+  has since [stopped replaying](replicas.md#catch-up).
 - **Start-up.** Importing the client takes about 190 ms, most of it in aiohttp.
 
 ## Memory

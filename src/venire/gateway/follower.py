@@ -38,11 +38,7 @@ class Follower(Replica):
         self._barrier_event = asyncio.Event()
         self._barrier_waiters: list[asyncio.Future[None]] = []
         self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
-        self._has_caught_up = False
         self._log_clock = RemoteClock()
-
-    def is_current(self) -> bool:
-        return self._has_caught_up and self.is_beacon_advancing()
 
     def get_status(self) -> Status:
         return self.extend_status(super().get_status())

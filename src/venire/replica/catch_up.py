@@ -25,11 +25,12 @@ logger = logging.getLogger(__name__)
 FETCH_DELAY_S: Final = 0.2
 _QUERY_TIMEOUT_S: Final = 5.0
 # Each fetch costs about 20 ms of signature checks and a reload of the ledger, which these
-# amortize. Fetches wait in memory for their turn, so their number is bounded too.
+# amortize.
 _FETCH_SIZE_BYTES: Final = 8 * 1024 * 1024
 _MAX_FETCH_ROUND_COUNT: Final = 2048
 _FIRST_FETCH_ROUND_COUNT: Final = 256
-_MAX_FETCH_COUNT: Final = 8
+# Fetches wait in memory for their turn.
+_MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
 # A fetch ends early after this time. If its last query is unanswered, another peer repeats it.
 _MAX_FETCH_DURATION_S: Final = 2.0
 # After a late, failed or invalid fetch, a peer is asked only for what no other is fetching.
@@ -55,6 +56,7 @@ class _Fetch:
     deadline_s: float
     rounds: list[StoredRound] = field(default_factory=list)
     policy_change: ChangePolicy | None = None
+    size_bytes: int = 0
     is_complete: bool = False
 
 
@@ -132,8 +134,9 @@ class CatchUp:
                 stop = min(stop, numbers.start)
                 break
             start = max(start, numbers.stop)
+        size_bytes = sum(max(fetch.size_bytes, _FETCH_SIZE_BYTES) for fetch in self._fetches)
         # The next round is exempt from the limit, because every other fetch waits for it.
-        is_allowed = start == next_round or len(self._fetches) < _MAX_FETCH_COUNT
+        is_allowed = start == next_round or size_bytes < _MAX_BUFFERED_SIZE_BYTES
         return range(start, stop if is_allowed else start)
 
     async def _run_fetch(self, fetch: _Fetch, peer: OutboundPeer) -> None:
@@ -156,10 +159,9 @@ class CatchUp:
         self._start_fetches()
 
     async def _download_rounds(self, fetch: _Fetch, peer: OutboundPeer) -> None:
-        size_bytes = 0
         while (
             (numbers := fetch.round_numbers[len(fetch.rounds) :])
-            and size_bytes < 2 * _FETCH_SIZE_BYTES
+            and fetch.size_bytes < 2 * _FETCH_SIZE_BYTES
             and self._loop.time() <= fetch.deadline_s
         ):
             query = FetchRounds(numbers[0], numbers[-1])
@@ -169,8 +171,8 @@ class CatchUp:
                 return
             fetch.rounds += transfer.rounds[: len(numbers)]
             fetch.policy_change = transfer.policy_change
-            size_bytes += peer.response_size_bytes
-            round_count = len(fetch.rounds) * _FETCH_SIZE_BYTES // size_bytes + 1
+            fetch.size_bytes += peer.response_size_bytes
+            round_count = len(fetch.rounds) * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
             self._sources[fetch.peer_name].round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
 
     async def _apply_fetches(self) -> None:

@@ -83,10 +83,8 @@ class Replica(ABC):
         self._progress_event = asyncio.Event()
         self._durable_position = 0
         self._last_round_s = -math.inf
-
-    @abstractmethod
-    def is_current(self) -> bool:
-        """Return whether the replica has caught up with the log and follows the beacon."""
+        # A subclass sets this on reaching the end of the log.
+        self._has_caught_up = False
 
     @abstractmethod
     def _get_subscription_position(self) -> int:
@@ -127,6 +125,9 @@ class Replica(ABC):
         return Status(
             signed_round=self.signed_header.round, durable_position=self._durable_position
         )
+
+    def is_current(self) -> bool:
+        return self._has_caught_up and self.is_beacon_advancing()
 
     def is_beacon_advancing(self) -> bool:
         return self._loop.time() - self._last_round_s < _STALL_TIMEOUT_S
@@ -185,6 +186,8 @@ class Replica(ABC):
         for _ in range(self.signed_header.round, header.round):
             self._shares.advance_round()
         self.signed_header = header
+        # The round that was in flight when the process was paused must not hide that pause.
+        self._has_caught_up &= self.is_beacon_advancing()
         self._last_round_s = self._loop.time()
         self._progress_event.set()
         if completed is not None:

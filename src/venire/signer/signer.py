@@ -61,10 +61,6 @@ class Signer(Replica):
         self._synced_round = 0
         self._round_event = asyncio.Event()
         self._signature_event = asyncio.Event()
-        self._has_caught_up = False
-
-    def is_current(self) -> bool:
-        return self._has_caught_up and self.is_beacon_advancing()
 
     async def serve(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         await self.run(
@@ -145,7 +141,7 @@ class Signer(Replica):
         while True:
             await self.wait_until(has_reached_end)
             self._has_caught_up = True
-            await self.wait_until(lambda: not self.is_beacon_advancing())
+            await self.wait_until(lambda: not self.is_current())
             self._has_caught_up = False
             await self.wait_until(self.is_beacon_advancing)
             end_position = await self._read_end_position()
