@@ -18,7 +18,7 @@ LIES = {
     "silence": lambda rounds: None,
     "gap": lambda rounds: rounds[1:],
     "payloads": lambda rounds: [
-        replace(stored, entries=[(logged, b"other") for logged, _ in stored.entries])
+        replace(stored, entries=[replace(entry, payload=b"other") for entry in stored.entries])
         for stored in rounds
     ],
     "entries": lambda rounds: [replace(stored, entries=[]) for stored in rounds],

@@ -7,7 +7,12 @@ from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
 from tests.support.signed_log import create_log
 from tests.support.store import MemoryStore
-from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, read_stored_rounds
+from venire.ledger.history import (
+    SIGNATURE_LAG_ROUND_COUNT,
+    StoredEntry,
+    compute_changes_hash,
+    read_stored_rounds,
+)
 from venire.ledger.ledger import Ledger
 from venire.protocol import bls
 from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT
@@ -51,19 +56,29 @@ def test_transfer_is_accepted_and_bounded(log):
 
 def test_altered_entries_verdicts_and_payloads_are_detected(log):
     stored = read_rounds(log)[-1]
-    (accept, _), (commit, _) = stored.entries
-    assert is_accepted(log, [replace(stored, entries=[(accept, PAYLOAD), (commit, b"")])])
+    accept, commit = stored.entries
+    rejection = msgspec.msgpack.encode(replace(commit.decode_entry(), is_valid=False))
+    assert is_accepted(log, [stored])
     assert not is_accepted(log, [stored] * 2)
     for entries in [
-        [(commit, b"")],
-        [(commit, b""), (accept, PAYLOAD)],
-        [(accept, PAYLOAD), (replace(commit, is_valid=False), b"")],
-        [(accept, PAYLOAD), (replace(commit, position=commit.position + 1), b"")],
-        [(accept, b"other"), (commit, b"")],
-        [(accept, b""), (commit, b"")],
-        [(accept, PAYLOAD), (commit, PAYLOAD)],
+        (commit,),
+        (commit, accept),
+        (accept, replace(commit, data=rejection)),
+        (accept, replace(commit, position=commit.position + 1)),
+        (replace(accept, payload=b"other"), commit),
+        (replace(accept, payload=b""), commit),
+        (accept, replace(commit, payload=PAYLOAD)),
     ]:
         assert not is_accepted(log, [replace(stored, entries=entries)])
+
+
+def test_malformed_entry_under_a_matching_forged_header_is_detected(log):
+    first, *others = read_rounds(log)
+    fields = {"commitments": (), "outcome_leaves": (), "state_changes": b""}
+    changes_hash = compute_changes_hash(encoded_entries=(b"\xc1",), lagged_signature=b"", **fields)
+    header = replace(first.header, changes_hash=changes_hash)
+    forged = replace(first, header=header, entries=(StoredEntry(1, b"\xc1", b""),), **fields)
+    assert not is_accepted(log, [forged, *others])
 
 
 def test_every_omitted_or_altered_state_row_is_detected():
@@ -93,7 +108,7 @@ def test_wrong_signature_of_any_round_is_detected(log):
 
 def test_omitting_a_payload_needs_the_operator_signature(log):
     stored = read_rounds(log)[-1]
-    rounds = [replace(stored, entries=[(logged, b"") for logged, _ in stored.entries])]
+    rounds = [replace(stored, entries=[replace(entry, payload=b"") for entry in stored.entries])]
     earlier, change = (
         log.keys.sign_policy(replace(log.keys.genesis.policy, sequence=1, pruned_round=value))
         for value in (stored.header.round - 1, stored.header.round)
@@ -110,8 +125,8 @@ def test_any_mix_of_installing_and_replaying_gives_the_same_store(seed):
     while remaining := rounds[ledger.header.round :]:
         # A partly replayed round is open when the installation begins.
         entries, completed = remaining[0].entries, None
-        for logged, payload in entries[: random.randint(0, len(entries))]:
-            completed = ledger.apply_entry(logged, payload)
+        for entry in entries[: random.randint(0, len(entries))]:
+            completed = ledger.apply_entry(entry.decode_entry(), entry.payload)
         if completed:
             ledger.tables.write_signature(
                 completed.header.round, remaining[0].signature, with_round=True

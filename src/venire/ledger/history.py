@@ -3,11 +3,12 @@
 from collections.abc import Iterator
 from typing import Annotated, Final
 
+import msgspec
 from msgspec import Meta, Struct
 
 from venire.ledger.schema import Tables
 from venire.protocol import bls
-from venire.protocol.encoding import Hash, hash_fields
+from venire.protocol.encoding import Hash, Uint, hash_fields
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.header import Header
 
@@ -18,12 +19,22 @@ MAX_ROUND_ENTRY_COUNT: Final = 64
 # only this many rounds beyond the last signed one.
 SIGNATURE_LAG_ROUND_COUNT: Final = 64
 
+_ENTRY_DECODER: Final = msgspec.msgpack.Decoder(LoggedEntry)
+
+
+class StoredEntry(Struct, frozen=True, array_like=True, gc=False):
+    position: Uint
+    data: bytes  # An encoded `LoggedEntry`.
+    payload: bytes  # Empty if the entry has none, is invalid or has been pruned.
+
+    def decode_entry(self) -> LoggedEntry:
+        return _ENTRY_DECODER.decode(self.data)
+
 
 class StoredRound(Struct, frozen=True, array_like=True, gc=False):
     header: Header
     signature: bls.Signature
-    # Each entry with its payload, which is empty if there is none or if it has been pruned.
-    entries: Annotated[list[tuple[LoggedEntry, bytes]], Meta(max_length=MAX_ROUND_ENTRY_COUNT)]
+    entries: Annotated[tuple[StoredEntry, ...], Meta(max_length=MAX_ROUND_ENTRY_COUNT)]
     commitments: tuple[Hash, ...]
     outcome_leaves: tuple[Hash, ...]
     state_changes: bytes
@@ -31,13 +42,19 @@ class StoredRound(Struct, frozen=True, array_like=True, gc=False):
 
 def compute_changes_hash(
     *,
+    encoded_entries: tuple[bytes, ...],
     commitments: tuple[bytes, ...],
     outcome_leaves: tuple[bytes, ...],
     state_changes: bytes,
     lagged_signature: bytes,
 ) -> bytes:
     return hash_fields(
-        "changes", b"".join(commitments), b"".join(outcome_leaves), state_changes, lagged_signature
+        "changes",
+        encoded_entries,
+        b"".join(commitments),
+        b"".join(outcome_leaves),
+        state_changes,
+        lagged_signature,
     )
 
 
@@ -63,19 +80,24 @@ def read_stored_rounds(tables: Tables, round_numbers: range) -> Iterator[StoredR
         strict=True,
     ):
         entries = [next(all_entries)]
-        while entries[-1][0].position < row.header.log_position:
+        while entries[-1].position < row.header.log_position:
             entries.append(next(all_entries))
         yield StoredRound(
-            row.header, signature, entries, row.commitments, row.outcome_leaves, state_changes
+            row.header,
+            signature,
+            tuple(entries),
+            row.commitments,
+            row.outcome_leaves,
+            state_changes,
         )
 
 
-def _scan_entries(tables: Tables, positions: range) -> Iterator[tuple[LoggedEntry, bytes]]:
+def _scan_entries(tables: Tables, positions: range) -> Iterator[StoredEntry]:
     payloads = tables.payloads.scan(positions)
     payload_key, payload = next(payloads, (None, b""))
-    for key, logged in tables.entries.scan(positions):
+    for key, data in tables.entries.scan_encoded(positions):
         if key == payload_key:
-            yield logged, payload
+            yield StoredEntry(int.from_bytes(key), data, payload)
             payload_key, payload = next(payloads, (None, b""))
         else:
-            yield logged, b""
+            yield StoredEntry(int.from_bytes(key), data, b"")

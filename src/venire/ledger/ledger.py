@@ -120,8 +120,10 @@ class Ledger:
         self.position = logged.position
         self._log_hash = logged.extend_log_hash(self._log_hash)
         self._entries.append(logged)
-        self._store_entry(logged, payload)
+        self.tables.entries[logged.position] = logged
         if logged.is_valid:
+            if payload:
+                self.tables.payloads[logged.position] = payload
             self._apply_valid_entry(logged.entry)
         if self._is_round_requested and self.counters.round_tokens > 0:
             self.counters.round_tokens -= 1
@@ -133,15 +135,20 @@ class Ledger:
         """Store verified `rounds` in one atomic write, without applying their entries.
 
         They follow `header`, which must be signed, and supersede the open round. The result
-        summarizes them as one round that has no commitments and binds every pending request.
+        summarizes them as one round that binds every pending request, and that omits the
+        commitments and the entries with a payload.
         """
         assert rounds[0].header.round == self.header.round + 1
-        tables = self.tables
+        tables, logged_entries = self.tables, []
         tables.buffer.changes.clear()
         for stored in rounds:
             number = stored.header.round
-            for logged, payload in stored.entries:
-                self._store_entry(logged, payload)
+            for entry in stored.entries:
+                tables.entries.put_encoded(entry.position, entry.data)
+                if entry.payload:
+                    tables.payloads[entry.position] = entry.payload
+                else:
+                    logged_entries.append(entry.decode_entry())
             tables.apply_state_changes(stored.state_changes)
             tables.state_changes[number] = stored.state_changes
             tables.rounds[number] = Round(stored.header, stored.commitments, stored.outcome_leaves)
@@ -149,15 +156,9 @@ class Ledger:
         finished_keys = tables.outcomes.list_buffered_keys()
         tables.write_signature(rounds[-1].header.round, rounds[-1].signature, with_round=True)
         self._load_state()
-        logged_entries = [logged for stored in rounds for logged, _ in stored.entries]
         return CompletedRound(
             self.header, logged_entries, (), list(self.requests.pending), finished_keys
         )
-
-    def _store_entry(self, logged: LoggedEntry, payload: bytes) -> None:
-        self.tables.entries[logged.position] = logged
-        if logged.is_valid and payload:
-            self.tables.payloads[logged.position] = payload
 
     def _apply_valid_entry(self, entry: entries.Entry) -> None:
         match entry:
@@ -233,6 +234,9 @@ class Ledger:
         commitments, leaves = tuple(self._commitments), tuple(requests.outcome_leaves.values())
         self.counters.round += 1
         self.tables.counters[0] = self.counters
+        encoded_entries = tuple(
+            self.tables.entries.get_buffered_encoding(logged.position) for logged in self._entries
+        )
         state_changes = self.tables.encode_state_changes()
         self.header = header = Header(
             network_id=self.network_id,
@@ -249,6 +253,7 @@ class Ledger:
             commitments_root=build_commitment_tree(commitments).root,
             outcomes_root=MerkleTree(leaves).root,
             changes_hash=compute_changes_hash(
+                encoded_entries=encoded_entries,
                 commitments=commitments,
                 outcome_leaves=leaves,
                 state_changes=state_changes,

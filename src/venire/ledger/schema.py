@@ -1,6 +1,6 @@
 """Everything that a replica stores. A change to a row or a prefix needs a new STORE_VERSION.
 
-Headers cover the encoded state rows, so a change to those is also a change of the protocol.
+Headers cover the encoded entries and state rows, so a change to those changes the protocol.
 """
 
 from typing import Final, Literal

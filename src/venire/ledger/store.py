@@ -68,13 +68,23 @@ class Table(Generic[Row]):
     def list_buffered_keys(self) -> list[bytes]:
         return [key[1:] for key in self._changes if key[0] == self._prefix[0]]
 
+    def get_buffered_encoding(self, key: bytes | int) -> bytes:
+        data = self._changes[self.encode_key(key)]
+        assert data is not None
+        return data
+
+    def put_encoded(self, key: bytes | int, data: bytes) -> None:
+        self._changes[self.encode_key(key)] = data
+
     def scan(self, numbers: range | None = None) -> Iterator[tuple[bytes, Row]]:
         """Yield flushed rows in key order: those with a key in `numbers`, or all of them."""
+        return ((key, self._decode(data)) for key, data in self.scan_encoded(numbers))
+
+    def scan_encoded(self, numbers: range | None) -> Iterator[tuple[bytes, bytes]]:
         start, stop = self._prefix, bytes([self._prefix[0] + 1])
         if numbers is not None:
             start, stop = self.encode_key(numbers.start), self.encode_key(numbers.stop)
-        for key, data in self._store.scan(start, stop):
-            yield key[1:], self._decode(data)
+        return ((key[1:], data) for key, data in self._store.scan(start, stop))
 
 
 class ResidentTable(Generic[Row]):

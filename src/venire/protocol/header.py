@@ -19,7 +19,7 @@ class Header(Record, frozen=True, kw_only=True):
     policy_hash: Hash
     commitments_root: Hash
     outcomes_root: Hash
-    # Covers the round's changes to the ledger's state, so that catch-up need not recompute them.
+    # Covers the rows that the round wrote, so that catch-up need not recompute them.
     changes_hash: Hash
 
     def compute_hash(self) -> bytes:

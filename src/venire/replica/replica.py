@@ -178,7 +178,8 @@ class Replica(ABC):
                 completed = self.ledger.install_rounds(rounds[index:])
                 self._advance_signed_header(completed.header, completed)
                 return
-            self._apply_signed_round(SignedHeader(stored.header, stored.signature), stored.entries)
+            entries = ((entry.decode_entry(), entry.payload) for entry in stored.entries)
+            self._apply_signed_round(SignedHeader(stored.header, stored.signature), entries)
             if self.is_current() and (index + 1) % _REPLAYED_ROUNDS_PER_LOOP_ITERATION == 0:
                 await asyncio.sleep(0)
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 from venire.ledger import history
-from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredRound
+from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredEntry, StoredRound
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Tables
 from venire.protocol.authorization import verify_entry_signatures
@@ -55,17 +55,26 @@ class ChainChecker:
         header, previous = stored.header, self._previous
         self._previous = header
         self._lagged_signatures.append(stored.signature)
-        log_hash = previous.log_hash
-        for logged, payload in stored.entries:
-            log_hash = logged.extend_log_hash(log_hash)
-            is_required = logged.is_valid and header.round > self._pruned_round
-            if (payload or is_required) and not is_matching_payload(logged.entry, payload):
-                return False
         changes_hash = history.compute_changes_hash(
+            encoded_entries=tuple([entry.data for entry in stored.entries]),
             commitments=stored.commitments,
             outcome_leaves=stored.outcome_leaves,
             state_changes=stored.state_changes,
             lagged_signature=self._lagged_signatures.popleft(),
         )
-        expected_hashes = (header.previous_hash, header.log_hash, header.changes_hash)
-        return (previous.compute_hash(), log_hash, changes_hash) == expected_hashes
+        return (
+            header.previous_hash == previous.compute_hash()
+            and header.changes_hash == changes_hash
+            and all(self._check_entry(entry, header.round) for entry in stored.entries)
+        )
+
+    def _check_entry(self, stored: StoredEntry, round_number: int) -> bool:
+        try:
+            logged = stored.decode_entry()
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            return False  # Its header is forged too, which only a later round would show.
+        if logged.position != stored.position:
+            return False
+        if logged.is_valid and (stored.payload or round_number > self._pruned_round):
+            return is_matching_payload(logged.entry, stored.payload)
+        return not stored.payload
