@@ -14,6 +14,8 @@ import resource
 import socket
 import time
 from collections import defaultdict, deque
+from functools import cache
+from itertools import cycle
 from random import Random
 from statistics import mean
 
@@ -38,6 +40,7 @@ JOB_TIME_S = 0.004
 NODE_TIME_S = 0.002
 PAUSED_SHARE = 0.05
 WARM_UP_S = 8
+STRATEGIES = ("withhold", "delay", "forge", "forge-worker", "equivocate", "bad-signature")
 # One of six gateways.
 BATCH_RATES = {"batches_per_second": 27 / 6, "max_distant_batches_per_second": 80 / 6}
 
@@ -73,7 +76,7 @@ class Experiment:
         self._random = Random()
         self._endpoints = {}
         self._resume_times_s = defaultdict(float)
-        self._silent_keys = set()
+        self._strategies = {}
         self._arrival_times_s = {}
         self._latencies_ms = defaultdict(lambda: float("inf"))
         self._reports = []
@@ -106,7 +109,7 @@ class Experiment:
             local = by_address[remote.transport.get_extra_info("sockname")[1]]
             local.peer, remote.peer, self._endpoints[node.public_key] = remote, local, local
 
-    async def apply_load(self, *, rate, duration_s, silent_share):
+    async def apply_load(self, *, rate, duration_s, faulty_share, is_mixed):
         network, random = self._network, self._random
         network.scheduler.set_round_trip(80)
         self._start_s = time.monotonic()
@@ -120,9 +123,9 @@ class Experiment:
                 for node in random.sample(network.nodes, missing_count):
                     if self._resume_times_s[node.public_key] <= now_s:
                         self._resume_times_s[node.public_key] = now_s + random.uniform(1, 10)
-            if now_s > WARM_UP_S + 4 and not self._silent_keys:
-                silent_nodes = network.nodes[: int(silent_share * len(network.nodes))]
-                self._silent_keys = {node.public_key for node in silent_nodes}
+            if now_s > WARM_UP_S + 4 and not self._strategies:
+                keys = list(self._endpoints)[: int(faulty_share * len(network.nodes))]
+                self._strategies = dict(zip(keys, cycle(STRATEGIES if is_mixed else ["withhold"])))
             while arrival_s < min(now_s, WARM_UP_S + duration_s):
                 request = network.create_request("x" * 330, str(arrival_s))
                 self._arrival_times_s[request.key] = arrival_s
@@ -155,7 +158,7 @@ class Experiment:
 
     def count_honest_suspensions(self):
         members = self._network.ledger.membership.members
-        return sum(members[key].suspension_count for key in members.keys() - self._silent_keys)
+        return sum(members[key].suspension_count for key in members.keys() - self._strategies)
 
     def _read_clock_s(self):
         now_s = time.monotonic() - self._start_s
@@ -196,31 +199,53 @@ class Experiment:
     def _send_task(self, task, public_keys):
         network = self._network
         input_root, outputs = run_task(network.engine, task)
-        root = build_activation_tree(keyed_salts=task.keyed_salts, activations=outputs).root
-        message = Execution(
-            model_id=task.model_id,
-            segment_index=task.segment_index,
-            input_root=input_root,
-            output_root=root,
-        ).compute_message(network.keys.network_id, task.draw)
 
-        def send_reply(key):
-            signature = bls.sign_message(network.keys.nodes[key].secret_key, message)
+        @cache
+        def prepare_result(is_forged):
+            result = bytes([outputs[0] ^ is_forged]) + outputs[1:]
+            root = build_activation_tree(keyed_salts=task.keyed_salts, activations=result).root
+            execution = Execution(
+                model_id=task.model_id,
+                segment_index=task.segment_index,
+                input_root=input_root,
+                output_root=root,
+            )
+            return result, root, execution.compute_message(network.keys.network_id, task.draw)
+
+        def send_reply(key, is_forged, is_invalid):
+            result, root, message = prepare_result(is_forged)
+            signature = bls.sign_message(network.keys.nodes[key].secret_key + is_invalid, message)
             reply = Vote(task.task_id, root, bls.uncompress_signature(signature))
             size_bytes = 180
             if task.draw is None:
-                reply = Claim(task.task_id, outputs, signature)
-                size_bytes += int(self._claim_ratio * len(outputs))
+                reply = Claim(task.task_id, result, signature, input_root)
+                size_bytes += int(self._claim_ratio * len(result))
             self._endpoints[key].peer.send_message(
                 size_bytes, lambda: self._run_step(network.scheduler.handle_reply, key, reply)
             )
 
         def receive_task(key):
-            if key not in self._silent_keys:
-                delay_s = max(self._resume_times_s[key] - self._read_clock_s(), NODE_TIME_S)
-                self._loop.call_later(delay_s, send_reply, key)
+            strategy = self._strategies.get(key)
+            delay_s = max(self._resume_times_s[key] - self._read_clock_s(), NODE_TIME_S)
+            if strategy == "delay":
+                is_target = not task.draw or task.draw.commitment[0] % 6 == task.segment_index
+                delay_s += 0.37 if is_target else 0.012
+            elif strategy == "bad-signature":
+                delay_s = 0
+            forgery_flags = {
+                "withhold": [],
+                "forge": [True],
+                "forge-worker": [task.draw is None],
+                "equivocate": [task.task_id % 2 == 0, task.task_id % 2 == 1],
+            }
+            for is_forged in forgery_flags.get(strategy, [False]):
+                self._loop.call_later(
+                    delay_s, send_reply, key, is_forged, strategy == "bad-signature"
+                )
 
-        input_size_bytes = len(task.inputs if task.segment_index else b"".join(task.inputs))
+        input_size_bytes = len(
+            task.inputs if isinstance(task.inputs, bytes) else b"".join(task.inputs)
+        )
         size_bytes = 250 + 66 * len(task.keyed_salts) + int(COMPRESSION_RATIO * input_size_bytes)
         for key in public_keys:
             self._endpoints[key].send_message(size_bytes, lambda key=key: receive_task(key))
@@ -232,7 +257,8 @@ class Experiment:
 @click.option("--duration", "duration_s", default=30)
 @click.option("--congestion-control", default="cubic")
 @click.option("--claim-ratio", default=COMPRESSION_RATIO, help="1 for uncompressed claims.")
-@click.option("--silent-share", default=0.0, help="These nodes stop replying at second 12.")
+@click.option("--mixed", "is_mixed", is_flag=True, help="Faulty nodes follow all six strategies.")
+@click.option("--faulty-share", default=0.0, help="These nodes stop replying at second 12.")
 @click.option("--scheduling", default="{}", help="Settings, as JSON.")
 def main(node_count, congestion_control, claim_ratio, scheduling, **load):
     async def run_experiment():
@@ -241,7 +267,7 @@ def main(node_count, congestion_control, claim_ratio, scheduling, **load):
         await experiment.connect_nodes(congestion_control.encode())
         await experiment.apply_load(**load)
         end_s = WARM_UP_S + load["duration_s"]
-        for start_s in range(WARM_UP_S, end_s, 2) if load["silent_share"] else ():
+        for start_s in range(WARM_UP_S, end_s, 2) if load["faulty_share"] else ():
             experiment.print_interval(start_s, start_s + 2)
         experiment.print_interval(WARM_UP_S, end_s)
         click.echo(f"honest suspensions: {experiment.count_honest_suspensions()}")

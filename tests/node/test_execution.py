@@ -3,6 +3,7 @@ import pytest
 from tests.support.fakes import FakeEngine
 from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.node.execution import InvalidTaskError, run_task
+from venire.protocol.evidence import Draw
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.messages import Task
 
@@ -16,7 +17,7 @@ def compute_input_root(segment_index, inputs, keyed_salt=bytes(64)):
         ttl_ms=1,
         model_id=bytes(32),
         segment_index=segment_index,
-        draw=None,
+        draw=Draw(bytes(32), bytes(48)),
         keyed_salts=(keyed_salt,),
         inputs=inputs,
     )
@@ -27,7 +28,7 @@ def compute_input_root(segment_index, inputs, keyed_salt=bytes(64)):
     ("segment_index", "inputs"),
     [
         pytest.param(0, ACTIVATION, id="activation_for_segment_0"),
-        pytest.param(1, (b"text",), id="text_for_segment_1"),
+        pytest.param(1, (b"text",), id="text_for_checker_of_segment_1"),
         pytest.param(0, (), id="no_text"),
         pytest.param(0, (b"a", b"b"), id="extra_text"),
         pytest.param(0, (bytes(MAX_TEXT_SIZE_BYTES + 1),), id="long_text"),

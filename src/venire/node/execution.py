@@ -1,5 +1,7 @@
 """Runs one task and signs the roots that this node computed."""
 
+from msgspec.structs import replace
+
 from venire.errors import VenireError
 from venire.model.engine import Engine
 from venire.model.weights import ACTIVATION_SIZE_BYTES
@@ -20,17 +22,22 @@ class InvalidTaskError(VenireError):
 
 
 def run_task(engine: Engine, task: Task) -> tuple[bytes, bytes]:
-    """Return the root of the task's inputs, and the concatenated outputs."""
+    """Return the root of the segment's inputs, and the concatenated outputs."""
     inputs, keyed_salts = task.inputs, task.keyed_salts
     if isinstance(inputs, bytes):
         if task.segment_index > 0 and len(inputs) == len(keyed_salts) * ACTIVATION_SIZE_BYTES:
             tree = build_activation_tree(keyed_salts=keyed_salts, activations=inputs)
             return tree.root, engine.run_later_segment(task.segment_index, inputs)
     elif (
-        task.segment_index == 0
+        (task.segment_index == 0 or task.draw is None)
         and len(inputs) == len(keyed_salts)
         and max(map(len, inputs)) <= MAX_TEXT_SIZE_BYTES
     ):
+        if task.segment_index > 0:
+            activations = engine.run_first_segment(inputs)
+            for segment_index in range(1, task.segment_index):
+                activations = engine.run_later_segment(segment_index, activations)
+            return run_task(engine, replace(task, inputs=activations))
         tree = build_input_tree(
             request_keys=[keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts],
             input_commitments=[
@@ -55,5 +62,5 @@ def sign_result(
     )
     signature = bls.sign_message(secret_key, execution.compute_message(network_id, task.draw))
     if task.draw is None:
-        return Claim(task.task_id, outputs, signature)
+        return Claim(task.task_id, outputs, signature, input_root)
     return Vote(task.task_id, execution.output_root, bls.uncompress_signature(signature))

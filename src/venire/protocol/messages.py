@@ -90,7 +90,8 @@ class Task(Message, frozen=True, kw_only=True):
     segment_index: SegmentIndex
     draw: Draw | None  # None for a worker.
     keyed_salts: Annotated[tuple[KeyedSalt, ...], Meta(min_length=1, max_length=MAX_BATCH_SIZE)]
-    # Texts for segment 0, and concatenated activations for the others.
+    # Texts for segment 0, and concatenated activations for the others. A worker of a later
+    # segment may also get texts, and then runs the earlier segments first.
     inputs: tuple[bytes, ...] | bytes
 
 
@@ -102,6 +103,8 @@ class Claim(Message, frozen=True):
     task_id: Uint
     outputs: bytes
     signature: bls.Signature
+    # Required if the worker computed its segment's inputs from texts.
+    input_root: Hash | None = None
     is_compressed: bool = False  # If so, `outputs` is one Zstandard frame with its content size.
 
 

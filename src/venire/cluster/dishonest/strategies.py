@@ -147,10 +147,10 @@ class BadSignatureNode(DishonestNode):
     """
 
     def answer_dishonestly(self, session: Session, task: Task) -> None:
-        _, outputs = self._run_task(task)
+        input_root, outputs = self._run_task(task)
         join = self.identity.join
         # A point of G1 that signs another message: only a pairing exposes it.
-        reply: Claim | Vote = Claim(task.task_id, outputs, join.possession_proof)
+        reply: Claim | Vote = Claim(task.task_id, outputs, join.possession_proof, input_root)
         if task.draw is not None:
             tree = build_activation_tree(keyed_salts=task.keyed_salts, activations=outputs)
             reply = Vote(task.task_id, tree.root, bls.uncompress_signature(join.possession_proof))

@@ -24,6 +24,9 @@ class SchedulingConfig(Struct, frozen=True, kw_only=True):
     worker_count: Annotated[int, Meta(ge=1, le=3)] = 2
     # Further workers asked at once if they are distant, so that a lost packet delays no stage.
     distant_spare_worker_count: Annotated[int, Meta(ge=0, le=8)] = 2
+    # Distant workers of all segments start together, from the texts. That saves five round trips,
+    # and each of them repeats the earlier segments.
+    has_parallel_distant_workers: bool = True
     # Bounds on the unexpected failures that a committee's first prefix tolerates.
     min_spare_count: Annotated[int, Meta(ge=0)] = 1
     max_spare_count: Annotated[int, Meta(ge=0)] = 5

@@ -67,11 +67,9 @@ class TaskFanout(ABC):
         return execution.compute_message(self._context.network_id, self.task.draw)
 
     def handle_reply(self, node: NodeRecord, reply: TaskReply) -> None:
-        # A second reply is kept, because it may prove equivocation.
-        reply_count = self._reply_counts.get(node, 0)
-        if node not in self.asked or reply_count >= 2:
+        if not self._accepts_reply(node):
             return
-        self._reply_counts[node] = reply_count + 1
+        self._reply_counts[node] = self._reply_counts.get(node, 0) + 1
         is_timely = self._awaited.pop(node, None) is not None
         is_late = self._late.pop(node, None) is not None
         if is_late and (loss_ms := self._estimate_loss_delay_ms()):
@@ -88,11 +86,20 @@ class TaskFanout(ABC):
         elif is_late and self.task.draw is not None and not self._context.is_saturated():
             # A worker's timeout comes from batches of other sizes, so its lateness means little.
             node.record_failure(self._context.now_ms, LATE_PENALTY)
-        output_root, signature = result
+        self._record_signature(node, *result)
+        self._handle_output(node, result[0])
+
+    def _accepts_reply(self, node: NodeRecord) -> bool:
+        # A second reply is kept, because it may prove equivocation.
+        return node in self.asked and self._reply_counts.get(node, 0) < 2
+
+    def _record_signature(self, node: NodeRecord, output_root: bytes, signature: bytes) -> None:
         self.signatures.setdefault(output_root, {}).setdefault(node, signature)
         if self.audit_signature is not None:
             self.audit_signature(self, output_root, node)
-        self._handle_output(node, output_root)
+
+    def count_awaited_nodes(self) -> int:
+        return len(self._awaited)
 
     def handle_timer(self) -> bool:
         """Return whether any node is still awaited."""

@@ -156,6 +156,16 @@ class NodePool:
     def add_workers(self, records: Iterable[NodeRecord]) -> None:
         self._workers.extend(records)
 
+    def choose_workers(
+        self, model_id: bytes, worker_count: int, unusable: Collection[NodeRecord] = ()
+    ) -> list[NodeRecord]:
+        """Return up to `worker_count` distinct nodes."""
+        workers: list[NodeRecord] = []
+        for _ in range(worker_count):
+            if worker := self.choose_worker(model_id, [*unusable, *workers]):
+                workers.append(worker)
+        return workers
+
     def choose_worker(self, model_id: bytes, unusable: Container[NodeRecord]) -> NodeRecord | None:
         """Try the worker pool, then reliable roster members, then any that are connected."""
         if not self._roster:

@@ -2,6 +2,9 @@
 
 A segment starts as soon as one worker of the previous segment replies. If later replies outvote
 that worker, the segments after it start again.
+
+Distant workers would make that one round trip per segment, so each later segment is also sent as
+texts when the batch starts. Its stage asks workers only if those claims do not suffice.
 """
 
 from collections.abc import Callable
@@ -22,6 +25,12 @@ from venire.transport.compression import read_claim_outputs
 _MIN_TIMEOUT_MS: Final = 6.0
 # Bounds the cost of a segment when no worker answers. The batch then times out.
 _MAX_WORKER_COUNT: Final = 24
+# Above this mean size, sending texts to every worker costs far more egress than activations.
+_MAX_PREFETCH_TEXT_SIZE_BYTES: Final = 4 * ACTIVATION_SIZE_BYTES
+
+
+def _compute_claim_timeout_ms(context: Context) -> float:
+    return _MIN_TIMEOUT_MS + 3 * max(context.claim_time_ms.value, context.round_trip_ms)
 
 
 class Stage(TaskFanout):
@@ -53,18 +62,24 @@ class Stage(TaskFanout):
         return max(self.signatures, key=lambda root: len(self.list_workers(root)), default=None)
 
     def ask_missing_workers(self) -> None:
-        workers: list[NodeRecord] = []
-        missing_count = self.count_missing_claims() - len(self._awaited)
-        if missing_count > 0:
-            # After a timeout, a spare keeps a second one from adding to the wait.
-            ask_count = missing_count + (self._timeout_count > 0)
-            if self._context.round_trip_ms:
-                ask_count += self._context.config.distant_spare_worker_count
-            for _ in range(min(ask_count, _MAX_WORKER_COUNT - len(self.asked))):
-                unusable = [*self.asked, *workers]
-                if worker := self._context.nodes.choose_worker(self.task.model_id, unusable):
-                    workers.append(worker)
-        self._ask_nodes(workers)
+        missing_count = self.count_missing_claims() - self.count_awaited_nodes()
+        if prefetch := self._pipeline.prefetches.get(self.task.segment_index):
+            missing_count -= prefetch.count_awaited_nodes()
+        if missing_count <= 0:
+            return
+        # After a timeout, a spare keeps a second one from adding to the wait.
+        ask_count = missing_count + (self._timeout_count > 0)
+        if self._context.round_trip_ms:
+            ask_count += self._context.config.distant_spare_worker_count
+        ask_count = min(ask_count, _MAX_WORKER_COUNT - len(self.asked))
+        self._ask_nodes(
+            self._context.nodes.choose_workers(self.task.model_id, ask_count, self.asked)
+        )
+
+    def add_prefetched_claim(self, node: NodeRecord, claim: Claim) -> None:
+        # For any other input root, an honest worker's signature would appear to be invalid.
+        if claim.input_root == self.input_root and (result := self._read_reply(claim)):
+            self._record_signature(node, *result)
 
     def _read_reply(self, reply: TaskReply) -> tuple[bytes, bytes] | None:
         size_bytes = self._pipeline.get_output_size_bytes(self.task.segment_index)
@@ -73,7 +88,7 @@ class Stage(TaskFanout):
         for output_root, known_outputs in self.outputs.items():
             if known_outputs == outputs:
                 return output_root, reply.signature
-        if not self.outputs:
+        if self.asked and not self.outputs:
             average = self._context.claim_time_ms
             average.add_sample(
                 min(self._context.now_ms - self.start_time_ms, 8 * average.value + 1)
@@ -86,12 +101,53 @@ class Stage(TaskFanout):
         self._pipeline.advance_stage(self)
 
     def _compute_timeout_ms(self) -> float:
-        timeout_ms = _MIN_TIMEOUT_MS + 3 * self._context.claim_time_ms.value
-        return timeout_ms * 1.5**self._timeout_count
+        return _compute_claim_timeout_ms(self._context) * 1.5**self._timeout_count
 
     def _handle_failures(self) -> None:
         self._timeout_count += 1
         self._pipeline.advance_stage(self)
+
+
+class ClaimPrefetch(TaskFanout):
+    """Workers that compute a later segment from the texts. Signatures are kept by input root."""
+
+    def __init__(self, context: Context, task: Task, pipeline: "Pipeline") -> None:
+        super().__init__(context, task, input_root=b"")
+        self._pipeline = pipeline
+        self._claims: list[tuple[NodeRecord, Claim]] = []
+        # Includes discarded and settled stages, which still audit their claims.
+        self._stages: list[Stage] = []
+        worker_count = context.config.worker_count + context.config.distant_spare_worker_count
+        self._ask_nodes(context.nodes.choose_workers(task.model_id, worker_count))
+
+    def add_stage(self, stage: Stage) -> None:
+        self._stages.append(stage)
+        for node, claim in self._claims:
+            stage.add_prefetched_claim(node, claim)
+
+    def handle_reply(self, node: NodeRecord, reply: TaskReply) -> None:
+        if self._accepts_reply(node) and isinstance(reply, Claim) and self._read_reply(reply):
+            self._claims.append((node, reply))
+            for stage in self._stages:
+                stage.add_prefetched_claim(node, reply)
+        super().handle_reply(node, reply)
+
+    def _read_reply(self, reply: TaskReply) -> tuple[bytes, bytes] | None:
+        # Stages check the exact size. This bounds the memory of a stored claim.
+        max_size_bytes = 2 * len(self.task.keyed_salts) * ACTIVATION_SIZE_BYTES
+        if isinstance(reply, Claim) and reply.input_root and len(reply.outputs) <= max_size_bytes:
+            return reply.input_root, reply.signature
+        return None
+
+    def _handle_output(self, node: NodeRecord, output_root: bytes | None) -> None:
+        self._handle_failures()
+
+    def _compute_timeout_ms(self) -> float:
+        return _compute_claim_timeout_ms(self._context)
+
+    def _handle_failures(self) -> None:
+        if self._stages:
+            self._pipeline.advance_stage(self._stages[-1])
 
 
 class Pipeline:
@@ -113,6 +169,15 @@ class Pipeline:
         self.discarded_stages: list[Stage] = []
         # While this is False the stages keep their roots, whatever arrives.
         self.is_running = False
+        self.prefetches: dict[int, ClaimPrefetch] = {}  # By segment index.
+        if (
+            context.round_trip_ms
+            and context.config.has_parallel_distant_workers
+            and _has_short_texts(first_task)
+        ):
+            for index in range(1, SEGMENT_COUNT):
+                task = replace(first_task, segment_index=index)
+                self.prefetches[index] = ClaimPrefetch(context, task, self)
 
     def get_output_size_bytes(self, segment_index: int) -> int:
         is_last = segment_index == SEGMENT_COUNT - 1
@@ -130,6 +195,7 @@ class Pipeline:
         """Stop permanently, and break the reference cycles that would retain the activations."""
         self.is_running = False
         self.stages.clear()
+        self.prefetches.clear()
         self.discarded_stages.clear()
         self._handle_completion = lambda: None
 
@@ -146,12 +212,21 @@ class Pipeline:
                 task = replace(
                     stage.task, segment_index=next_index, inputs=stage.outputs[output_root]
                 )
-                self.stages.append(Stage(self._context, task, output_root, self))
-                self.stages[-1].ask_missing_workers()
+                self.stages.append(next_stage := Stage(self._context, task, output_root, self))
+                if prefetch := self.prefetches.get(next_index):
+                    prefetch.add_stage(next_stage)
+                self.advance_stage(next_stage)
+                if not self.is_running:
+                    return
         stage.ask_missing_workers()
         if len(self.stages) == SEGMENT_COUNT and all(map(_is_complete, reversed(self.stages))):
             self.is_running = False
             self._handle_completion()
+
+
+def _has_short_texts(task: Task) -> bool:
+    assert isinstance(task.inputs, tuple)
+    return sum(map(len, task.inputs)) <= len(task.inputs) * _MAX_PREFETCH_TEXT_SIZE_BYTES
 
 
 def _is_complete(stage: Stage) -> bool:
