@@ -69,11 +69,11 @@ and it runs on the event loop of every replica at the same log position, so fail
   down. The network would not serve. Epochs of 60 s, the policy's maximum, cut that to 3% of the
   time, but p99 stays above 1 s.
 
-Sorting is the largest single part: 400,000 keys take 544 ms from a set, and 59 ms from the previous
-roster with the joins appended. Keeping the order and building each epoch once would help at 40,000
-nodes. At 400,000 the flat roster hash has to become an indexed Merkle tree that is updated per
-change, with membership paths in certificates so that a client downloads no 52 MB roster. Neither
-is built.
+Since those runs, each epoch is built once and from the changed keys only. At 10,000 nodes, with a
+fake curve and a store in memory, the second change took the ledger from 13.0 to 7.0 ms and the
+scheduler from 1.9 to 0.7 ms. Joining and hashing the roster takes 3.1 ms by itself. At 400,000 that
+flat hash has to become an indexed Merkle tree that is updated per change, with membership paths in
+certificates so that a client downloads no 52 MB roster. That is not built.
 
 The second bottleneck is that every node connects to every gateway. With the default 3 relays, a
 restarted gateway needs over a minute to take 40,000 nodes back. More relays divide that time, but

@@ -41,9 +41,45 @@ Wrong turns: CUBIC in place of BBR did not help in one run (98.5% certified, p50
 distance from the fastest committee mistook a slow machine for a distant one, and was replaced by
 the kernel's minimum round trip.
 
-The goal of p99 at 1 s is missed: the six sequential worker stages alone average 916 ms. With
-60,000-byte packets, where slow start hardly matters, p50 was about 1.0 s and p99 1.4 s. Only fewer
-sequential round trips would close the gap, such as one worker for several segments. That is not built.
+That missed the goal of p99 at 1 s: the six sequential worker stages alone averaged 916 ms. With
+60,000-byte packets, where slow start hardly matters, p50 was about 1.0 s and p99 1.4 s.
+
+## Fewer round trips
+
+`benchmarks/wide_area.py` delays and drops the kernel's own TCP packets in a TUN device, because the
+kernel at hand had no netem. A real 200-node cluster behind it took 956 ms to execute, close to the
+916 ms above. The runs below use `experiments/scale_out/one_gateway.py`: one scheduler with a sixth
+of 30,000/min and 4,000 **modeled** nodes on real connections, 5% of them paused. They are single runs
+of 20 to 120 s under `chrt -f 1`; without that, waiting for a core added 160 to 580 ms to p50.
+
+| Variant, without dishonest nodes | p50 ms | p99 ms | Execute ms | Check ms | Asked |
+| --- | --- | --- | --- | --- | --- |
+| Before (efc00d2) | 1,855 | 2,502 | 1,237 | 442 | 37 |
+| One round trip per transfer (10da648) | 847 | 1,029 | 539 | 201 | 43 |
+| That, with BBR instead of CUBIC | 1,038 | 1,210 | 752 | 168 | 43 |
+| That, with batches of 19 instead of 11 | 1,680 | 2,154 | 1,049 | 430 | 37 |
+| That, with uncompressed claims | 1,235 | 1,419 | 913 | 202 | 43 |
+| That, with 2 workers instead of 4 | 893 | 1,192 | 588 | 204 | 43 |
+| That, with spare checkers for absence only, not always 5 | 913 | 1,129 | 531 | 273 | 36 |
+| That, with batches of 7 | 823 | 1,060 | 550 | 169 | 44 |
+
+| Variant, a fifth following the six strategies | p50 ms | p99 ms | Execute ms | Check ms | Asked |
+| --- | --- | --- | --- | --- | --- |
+| 10da648 | 896 | 1,250 | 556 | 244 | 49 |
+| That, with 6 workers and 8 spare checkers | 897 | 1,120 | 569 | 222 | 56 |
+| Parallel workers (8c7a823); a draft gave 450 and 828 | **460** | **739** | 124 | 234 | 49 |
+| That draft, with spare checkers for absence only | 545 | 942 | 114 | 322 | 43 |
+
+- **Slow start was only a part of it.** BBR paces even a message that fits the window: 13 kB took
+  60 ms one way, against 41 ms with CUBIC. Selecting CUBIC after the connection exists gave 56 ms.
+- **Eleven requests** are the most whose compressed activations fit the initial window of 10 packets.
+  At 30,000/min that takes 45 batches a second instead of 27, and so more signatures.
+- **Seven round trips left no margin** below 1 s. The worker of segment k now gets the texts and runs
+  segments 0 to k, but returns and signs only the last. Four workers per segment then run 84
+  executions per request instead of 24, beside about 290 by checkers. This relies on every node
+  holding the whole model, as random committees already do.
+- Not built: a pool of warm worker connections, because 0.5% loss holds a window near 17 packets by
+  calculation; and one worker that returns all six outputs, which needs about four round trips.
 
 ## A site is cut off
 
@@ -67,3 +103,25 @@ repeated with 1,500-byte packets.
 - In the next two, the roster *fell* when the site returned. Its two gateways confirmed each other's
   stale absence reports, and suspended the healthy two thirds. A gateway that has seen no round for
   10 s now reports nobody until 25 s after the next one.
+
+### The uplink was the limit
+
+In the one-gateway model, a third of the nodes stop replying. With the link limited to 450 Mbit/s it
+reproduces the measured p50 of 5.5 s. Each row is one run, from 4 s before the silence to 16 or 20 s
+after its start. The model's gateway suspends alone, and its log does not fail over.
+
+| Variant | p50 ms | p99 ms | Most asked, mean over 2 s | Paused nodes suspended |
+| --- | --- | --- | --- | --- |
+| Before (efc00d2) | 5,530 | ∞ | 119 | 4 |
+| Small batches, early reports, and first asks widened by a fast absence estimate | 4,738 | ∞ | 172 | 67 |
+| Also skipping a node from its first timeout | 2,748 | 6,481 | 148 | 38 |
+| Also timing an extension by its own median, plus half a round trip | 2,047 | 5,127 | 134 | 45 |
+| Also **without** the widened first asks | 1,439 | 2,296 | 88 | 37 |
+| 10da648, with somewhat later reports | 1,467 | 2,318 | 94 | 31 |
+| That, without early reports | 1,975 | 3,337 | 92 | 0 |
+| That, skipping a node only once it is overdue | 2,296 | 5,812 | 113 | 32 |
+| That, with parallel workers | 819 | 3,575 | 103 | 26 |
+
+Wrong guess: that a fast estimate would now win. A gateway finds most silent nodes within 3 s, and the
+estimate then counts them a second time. The surplus tasks queue on the uplink, and late votes cause
+further extensions. [Scheduling](scheduling.md) describes the early reports.
