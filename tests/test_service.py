@@ -28,3 +28,12 @@ def test_repeated_signal_lets_the_cleanup_finish(signal_name):
     _, record = map(json.loads, output.splitlines())
     expected = {"service": "example", "message": "cleanup\nfinished", "digest": "ff", "count": 2}
     assert record.items() >= expected.items()
+
+
+def test_child_that_ignores_sigterm_is_not_cancelled():
+    program = PROGRAM.replace("asyncio.Future()", "asyncio.sleep(0.05)").replace(
+        "\nrun_service(", "\nsignal.signal(signal.SIGTERM, signal.SIG_IGN)\nrun_service("
+    )
+    command = [sys.executable, "-c", program, "SIGTERM"]
+    output = subprocess.run(command, capture_output=True, check=True, timeout=60).stderr
+    assert [json.loads(line)["message"] for line in output.splitlines()] == ["cleanup\nfinished"]

@@ -47,7 +47,8 @@ def _encode_field(value: object) -> str:
 def run_service(coroutine: Coroutine[Any, Any, object], *, name: str) -> None:
     """Run `coroutine` on uvloop with JSON logging to standard error.
 
-    SIGTERM or SIGINT cancels it, and the call returns once its cleanup has finished.
+    SIGTERM or SIGINT cancels it, and the call returns once its cleanup has finished. A process
+    that ignores SIGTERM keeps its signal dispositions.
     """
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(name))
@@ -76,7 +77,9 @@ async def _run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
             logger.info("stopping", extra={"signal": signal_number.name})
             task.cancel()
 
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
+    # systemd signals every process of a service, but a child must outlast its parent's shutdown.
+    is_child = signal.getsignal(signal.SIGTERM) == signal.SIG_IGN
+    for signal_number in () if is_child else (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal, signal_number)
     try:
         await task

@@ -53,6 +53,9 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
         fcntl.fcntl(write_descriptor, fcntl.F_SETFL, os.O_ASYNC)
     if os.fork() == 0:
         os.close(write_descriptor)
+        # The last advance of the rollback counter must follow the exit of etcd.
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(signal_number, signal.SIG_IGN)
         tune_garbage_collector()
         try:
             run_service(monitor_member(config, detector, read_descriptor), name=config.name)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import signal
 from typing import Any, Final
 
 from venire.log.config import LogMemberConfig
@@ -12,7 +11,6 @@ from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_c
 from venire.log.etcd.crl import update_crl
 from venire.log.rollback import RollbackDetector
 from venire.log.server import LogServer
-from venire.runtime import run_together
 from venire.transport.tls import reload_certificates
 
 logger = logging.getLogger(__name__)
@@ -38,20 +36,22 @@ async def monitor_member(
     backend = EtcdBackend(config, context)
     server = LogServer(config, backend)
 
-    def stop_monitor() -> None:
-        loop.remove_reader(exit_descriptor)
-        signal.raise_signal(signal.SIGTERM)
-
-    loop.add_reader(exit_descriptor, stop_monitor)
+    exit_event = asyncio.Event()
+    loop.add_reader(exit_descriptor, exit_event.set)
     with contextlib.closing(MemberChannel(config.get_etcd_listen_address(), context)) as channel:
-        await run_together(
-            backend.run(),
-            server.run(),
-            detector.run_counter(),
-            update_crl(config, server.revocations),
-            reload_certificates(config.tls, context),
-            _poll_database_size(config, channel),
-        )
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(backend.run()),
+                group.create_task(server.run()),
+                group.create_task(detector.run_counter()),
+                group.create_task(update_crl(config, server.revocations)),
+                group.create_task(reload_certificates(config.tls, context)),
+                group.create_task(_poll_database_size(config, channel)),
+            ]
+            await exit_event.wait()
+            loop.remove_reader(exit_descriptor)
+            for task in tasks:
+                task.cancel()
 
 
 async def _poll_database_size(config: LogMemberConfig, channel: MemberChannel) -> None:
