@@ -12,7 +12,6 @@ from pathlib import Path
 
 import numpy as np
 
-from venire.model.architecture import LOGIT_SCALE
 from venire.model.datasets import Example, read_records
 from venire.model.engine import Engine
 from venire.model.weights import DEFAULT_MODEL_PATH, load_model
@@ -21,6 +20,8 @@ from venire.review.structure import is_heading
 
 # Labeled clauses are about 11% of the text of CUAD's contracts.
 NEGATIVES_PER_POSITIVE = 8
+# The softmax temperature that cross-validation fitted to the models in journal/review.md.
+LOGIT_SCALE = 86_016
 
 
 def normalize_text(text):

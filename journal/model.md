@@ -70,7 +70,7 @@ On all five folds:
 | Layer rate 0.01 (second weights) | 87.7 |
 | layer rate 0.04 | 86.9 |
 | Rate 0.01 with random initial biases | 87.3 |
-| **+ label and feature weights (shipped)** | 88.3 |
+| **+ label and feature weights (third weights)** | 88.3 |
 | the same with rate 0.004 | 88.4 |
 
 With the second weights, a text with no known word had a zero state that no layer changed. Random
@@ -80,6 +80,39 @@ about a quarter of the perceptron weights to another integer.
 
 The depth buys no accuracy on this little data (88.3 against 88.7 without layers). It is there as the
 workload that the network verifies.
+
+## Text in no category
+
+The fourth weights also train on the 50,744 unannotated clauses of the training contracts, whose
+logits must all be at most 0 ([review.md](review.md#raising-the-precision)). Choices were made on 95
+other contracts. Accuracy is on their 1,066 spans with one label, where the third weights score 89.6;
+precision is on their clauses at a recall of 60%. About 70 variants ran on a linear model of the
+embeddings and head, and differences under a point are noise.
+
+| Variant | Accuracy | Precision |
+| --- | --- | --- |
+| No negatives | 89.0 | 65 |
+| All negatives, weight 0.1 / 0.25 / 1 | 88.6 / 87.2 / 85.7 | 77 / 78 / 78 |
+| Weight 0.25, initial logits of minus half the target | 87.5 | 82 |
+| + a pairwise hinge loss | 89.6 | 72 |
+| + a shared offset of all logits instead | 88.7 | 81 |
+| + half the embedding rate instead | 88.6 | 82 |
+| **the same with only the 7,088 hardest negatives of each epoch** | 89.1 | 81 |
+
+The engine ranks the negatives before each epoch, which then has a quarter of the texts.
+
+| With the 48 layers: negative weight, layer rate, embedding rate | Accuracy | Precision |
+| --- | --- | --- |
+| 0.25, 0.01, 3 | 86.8 | 77 |
+| 0.125, 0.01, 3 | 87.4 | 77 |
+| **0.25, 0.001, 3 (shipped)** | 88.6 | 81 |
+| 0.1, 0.002, 2 | 89.1 | 80 |
+| 0.125, 0.001, 2.5, smaller initial layer weights | 89.2 | 79 |
+
+The first two fell short of the linear model. Saturation was the wrong guess: no activation of the
+embedding saturated. With three times as many steps the layers had learned to amplify their input,
+which acts like a higher embedding rate. The third and fourth were scored on validation, 91.07% and
+91.81%; the third ships for its precision. Only one seed was trained for each.
 
 ## Not done
 

@@ -42,6 +42,48 @@ only 60%, so the HTML report no longer prints ">99% confidence" beside a clause.
 text as its own class is the likely fix; it was not tried, because three contracts cannot supply
 both its training and its test data.
 
+## Raising the precision
+
+CUAD's own release has all 510 contracts with span offsets. `training/prepare_cuad.py` divides them
+by filer: 340 to train, 95 to tune and 75 to evaluate. The three contracts above moved from training
+to evaluation.
+
+The estimate of 60% was right: 62% at a recall of 62% on the tuning contracts. Of 40 sampled errors,
+23 were plainly wrong, such as an indemnity as a cap on liability or a survival clause as
+post-termination services. The other 17 were on the category's subject, but not annotated. These
+judgments are model-labeled.
+
+| Precision on the tuning contracts at a recall of | 30% | 40% | 50% | 60% | 70% |
+| --- | --- | --- | --- | --- | --- |
+| Previous weights, softmax | 87 | 82 | 76 | 66 | 51 |
+| largest logit | 85 | 82 | 73 | 64 | 50 |
+| margin | 87 | 82 | 75 | 64 | 48 |
+| largest logit plus margin | 86 | 82 | 75 | 65 | 50 |
+| First weights [trained on other text](model.md#text-in-no-category), largest logit | 93 | 92 | 87 | 77 | 60 |
+| softmax | 93 | 91 | 86 | 75 | 57 |
+| minus half of the second logit | 93 | 92 | 88 | 77 | 60 |
+| a threshold per label, fitted on the other half of the contracts | 93 | 91 | 87 | 77 | 60 |
+| plus 0.15 of the adjacent clauses' logits | 93 | 92 | 89 | 78 | 63 |
+| **Shipped weights, largest logit** | 93 | 93 | 88 | 81 | 65 |
+
+No rule helps the old weights, and none gains more than about 2 points with the new ones. The hinge
+loss fixes the logits' offset, which removes the earlier objection to the largest logit. The
+threshold 0.8 gave 88% at a recall of 49% when tuning.
+
+| Evaluation at the default threshold | Reported | Wrong | Precision | Recall | Categories located, of 618 |
+| --- | --- | --- | --- | --- | --- |
+| Previous weights | 1,318 | 484 | 63% | 61% | 459 |
+| Shipped weights | 780 | 117 | 85% | 49% | 409, or 491 with the uncertain links |
+
+Of the 22 points, 9 to 12 come from the weights (84% against 75% at a recall of 50%; 77% against 65%
+at 60%) and the rest from the stricter threshold. The three sample contracts score 77% at a recall of
+32%, on 39 clauses. The previous weights, which were trained on them, scored 68% at 87%.
+
+Of 40 sampled errors that remain, 9 are plainly wrong and 31 are on the category's subject
+(model-labeled), so the annotations now limit the measured precision. The cost is that the
+hardest categories nearly vanish: exclusivity is found in 3 of 28 contracts. The summary therefore
+links each missing category to its best candidate, without giving that clause a category.
+
 ## Binding a bundle to its document
 
 | Option | Result |
@@ -107,3 +149,10 @@ symbol font characters, an unreferenced footer and the content behind a notice. 
 numbers in 25 fixtures equal LibreOffice's. Seven PDFs with text that Word exported (fixtures of
 pdfplumber and pypdf) lose none of their 17,894 words. Three more PDF gaps were found by reading the
 code: typed annotations in a file without a form, attached files, and a scan under a heading.
+
+## Time
+
+With 40 local nodes, a contract of 41 clauses took 0.87 s and three with 1,438 clauses 1.75 to
+1.93 s. Imports take 0.42 s and the network 0.16 and 0.87 s. Reading took 0.19 s before the first
+request, because it tested for a boundary after every word. Testing only after punctuation cut the
+splitting of CUAD's 27 MB from 10.7 to 5.0 CPU seconds, with identical clauses.

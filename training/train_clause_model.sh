@@ -3,12 +3,18 @@
 # docs/model.md describes the data (CUAD v1, The Atticus Project, CC BY 4.0).
 set -eu
 
-usage="usage: $0 DATA_DIRECTORY OUTPUT_FILE"
-data_directory=${1:?$usage}
-output_path=${2:?$usage}
+usage="usage: $0 CUADv1.json DATA_DIRECTORY OUTPUT_DIRECTORY"
+cuad_path=${1:?$usage}
+data_directory=${2:?$usage}
+output_directory=${3:?$usage}
 repository=$(dirname "$0")/..
+python=$repository/.venv/bin/python
+model_path=$output_directory/clauses.model
 
-"$repository/.venv/bin/venire" model train "$data_directory/train.jsonl" \
-    --validation "$data_directory/validation.jsonl" --epochs 8 --seed 0 --output "$output_path"
-cmp "$output_path" "$repository/src/venire/model/clauses.model"
+"$python" "$repository/training/prepare_cuad.py" "$cuad_path" "$data_directory" "$output_directory"
+"$python" -m venire model train "$output_directory/examples.jsonl" \
+    --validation "$data_directory/validation.jsonl" --epochs 8 --seed 0 --output "$model_path"
+"$python" "$repository/training/evaluate_contracts.py" "$output_directory/evaluation.jsonl" \
+    --model "$model_path"
+cmp "$model_path" "$repository/src/venire/model/clauses.model"
 echo "identical to the shipped model"

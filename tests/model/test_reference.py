@@ -26,7 +26,7 @@ def test_outputs_of_model_id_never_change(model):
     """A change to the arithmetic needs a new arithmetic version, and so a new model ID."""
     outputs = ReferenceEngine(model).run_model([*KNOWN_TEXTS, *CLAUSES.values()])
     digest = sha256(b"".join(map(encode_logits, outputs))).hexdigest()
-    assert (model.model_id.hex()[:16], digest[:16]) == ("69a3ae3ce8c52c54", "3ad83fb891ca2b01")
+    assert (model.model_id.hex()[:16], digest[:16]) == ("bcd9bdff900d0209", "b1cf4876cee259c5")
 
 
 def test_every_layer_changes_activation_of_every_request(model):

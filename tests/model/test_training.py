@@ -3,17 +3,18 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from tests.model.samples import CLAUSES, generate_model
-from venire.model.architecture import NORMALIZATION_NUMERATOR
-from venire.model.datasets import Example
+from venire.model.architecture import NORMALIZATION_NUMERATOR, TARGET_LOGIT
+from venire.model.datasets import NO_CATEGORY, Example
 from venire.model.features import extract_buckets
 from venire.model.reference import ReferenceEngine
 from venire.model.training import network
 from venire.model.training.network import NetworkPass
 from venire.model.training.optimizer import initialize_parameters
-from venire.model.training.trainer import train_model
+from venire.model.training.trainer import merge_examples, train_model
 from venire.model.training.weighting import (
     MAX_LABEL_WEIGHT,
-    compute_label_weights,
+    NO_CATEGORY_WEIGHT,
+    compute_loss_weights,
     compute_row_weights,
 )
 
@@ -65,8 +66,36 @@ def test_seed_determines_model():
     assert first.model_id == second.model_id != third.model_id
 
 
+def test_no_category_example_lowers_logits_of_similar_text():
+    positives = [
+        Example(f"{text} {index}", label)
+        for index in range(4)
+        for text, label in (("liable for damages", "liability"), ("governed by law", "law"))
+    ]
+    # An epoch takes 8 negatives, so the similar one must be selected by its logits.
+    unrelated = [Example(f"notice{index}", NO_CATEGORY) for index in range(200)]
+    text = "indemnify and be liable for damages"
+    baseline, trained = (
+        ReferenceEngine(train_model([*positives, *unrelated, *extra], epoch_count=4))
+        for extra in ([], [Example(text, NO_CATEGORY)])
+    )
+    assert list(trained.model.manifest.labels) == ["law", "liability"]
+    ((_, baseline_logit),), ((_, logit),) = (
+        engine.run_model([text.encode()]) for engine in (baseline, trained)
+    )
+    assert logit < baseline_logit - TARGET_LOGIT / 10
+
+
+def test_repeated_text_gets_every_label():
+    pairs = [("x", "a"), ("y", NO_CATEGORY), ("x", "b"), ("x", NO_CATEGORY)]
+    texts, targets = merge_examples([Example(*pair) for pair in pairs], ["a", "b"])
+    assert (texts, targets.tolist()) == ([b"x", b"y"], [[True, True], [False, False]])
+
+
 def test_rare_labels_and_predictive_features_get_larger_weights():
-    assert compute_label_weights(np.array([0] * 19 + [1])).tolist() == [10 / 19, MAX_LABEL_WEIGHT]
-    example_rows = [np.array([0, 1]), np.array([0, 2])]
-    weights = compute_row_weights(example_rows, np.array([0, 1]), row_count=3)
-    assert weights.ravel() == pytest.approx([0, 1.5, 1.5], abs=1e-4)
+    targets = np.array([[True, False]] * 19 + [[False, True], [False, False]])
+    expected = [10 / 19, MAX_LABEL_WEIGHT, NO_CATEGORY_WEIGHT]
+    assert compute_loss_weights(targets)[-3:, 0].tolist() == expected
+    text_rows = [np.array([0, 1]), np.array([0, 2])]
+    shared, first, second = compute_row_weights(text_rows, np.eye(2, dtype=bool), row_count=3)
+    assert shared < 1 < first == pytest.approx(second)

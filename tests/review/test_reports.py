@@ -1,6 +1,5 @@
 import csv
 import io
-import math
 
 import lxml.html
 import pytest
@@ -8,7 +7,7 @@ import pytest
 from tests.review.bundles import certify_document
 from tests.support.network import InMemoryNetwork
 from venire.cli._review_options import DEFAULT_MIN_CONFIDENCE
-from venire.model.architecture import LOGIT_SCALE
+from venire.model.architecture import TARGET_LOGIT
 from venire.review.document import Document, DocumentIdentity
 from venire.review.findings import compute_confidence, list_findings
 from venire.review.report import render_report
@@ -37,9 +36,9 @@ def findings(bundle):
 
 @pytest.mark.parametrize(
     ("logits", "expected"),
-    [([5, 5, 5, 5], 0.25), ([0, LOGIT_SCALE], math.e / (1 + math.e)), ([2**31 - 1, -(2**31)], 1)],
+    [([-5, -9], 0), ([TARGET_LOGIT // 4, TARGET_LOGIT // 2], 0.5), ([2**31 - 1, -(2**31)], 1)],
 )
-def test_compute_confidence_is_softmax(logits, expected):
+def test_compute_confidence_scales_largest_logit(logits, expected):
     assert compute_confidence(logits) == pytest.approx(expected)
 
 
@@ -70,6 +69,17 @@ def test_report_states_limits_and_links_resolve(bundle, findings):
     assert "in the original: an image on page 7 (clause 5)." in text
     assert bundle.compute_review_id().hex() in text
     assert {link[1:] for link in page.xpath("//@href")} <= set(page.xpath("//@id"))
+
+
+def test_unidentified_category_links_to_most_confident_clause(bundle, findings):
+    results = [("insurance", 0.9), ("insurance", 0.7), ("insurance", 0.6), ("exclusivity", 0.4)]
+    uncertain_findings = [
+        finding._replace(closest_label=label, confidence=confidence, category=None)
+        for finding, (label, confidence) in zip(findings, results, strict=False)
+    ]
+    page = lxml.html.fromstring(render_report(bundle, uncertain_findings, min_confidence=0.8))
+    # The first clause is a heading.
+    assert page.xpath("//*[@id='candidates']/a/@href") == ["#clause-2"]
 
 
 def test_csv_has_row_for_each_clause(findings):

@@ -7,7 +7,7 @@ import click
 from venire.cli._types import FiniteFloatRange
 
 # Measured in journal/review.md.
-DEFAULT_MIN_CONFIDENCE: Final = 0.99
+DEFAULT_MIN_CONFIDENCE: Final = 0.8
 
 add_min_confidence_option: Final = click.option(
     "--min-confidence",

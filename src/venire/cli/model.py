@@ -103,7 +103,7 @@ def create_model(
     """Train a classifier, and print its model ID.
 
     EXAMPLES is JSON Lines with "text" and "label" members, or a .csv or .tsv file with those
-    columns.
+    columns. The label "no category" marks a text that is in none of the categories.
     """
     from venire.model.training.evaluation import count_correct_labels
     from venire.model.training.trainer import train_model

@@ -38,6 +38,6 @@ PROJECT_SHIFT: Final = 12
 # A dot product is at most 192 * 2**14 < 2**22 in magnitude, so with this bound every accumulator
 # of a layer is below 2**24: exact in int32, and in the float32 arithmetic of training.
 MAX_BIAS_MAGNITUDE: Final = 1 << 23
-# softmax(logits / LOGIT_SCALE) approximates the probability of each label. No engine uses it.
-# training/cross_validate.py fits the value.
-LOGIT_SCALE: Final = 86_016
+# Training raises the logit of a text's label to at least this value, and lowers every other logit
+# to at most 0. No engine uses it.
+TARGET_LOGIT: Final = 1 << 19

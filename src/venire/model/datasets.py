@@ -12,6 +12,8 @@ from venire.errors import VenireError
 from venire.protocol.limits import MAX_LABEL_COUNT
 
 CSV_DELIMITERS: Final = ",;\t"
+# The label of an example that is in none of the categories. A model has no logit for it.
+NO_CATEGORY: Final = "no category"
 
 
 class DatasetError(VenireError):
@@ -47,8 +49,8 @@ def read_records(path: Path, record_type: type[RecordT]) -> Iterator[RecordT]:
 
 
 def collect_labels(examples: Sequence[Example]) -> list[str]:
-    """Return the sorted distinct labels, if a model can have that many."""
-    labels = sorted({example.label for example in examples})
+    """Return the sorted distinct labels other than NO_CATEGORY, if a model can have as many."""
+    labels = sorted({example.label for example in examples} - {NO_CATEGORY})
     if not 2 <= len(labels) <= MAX_LABEL_COUNT:
         raise DatasetError(
             f"the examples have {len(labels)} distinct labels, expected 2 to {MAX_LABEL_COUNT}"
@@ -58,9 +60,9 @@ def collect_labels(examples: Sequence[Example]) -> list[str]:
 
 def read_validation_examples(path: Path, labels: Sequence[str]) -> list[Example]:
     """Return at least one example, each with one of the training examples' `labels`."""
-    examples = list(read_records(path, Example))
+    examples = [example for example in read_records(path, Example) if example.label != NO_CATEGORY]
     if not examples:
-        raise DatasetError(f"{path} has no examples")
+        raise DatasetError(f"{path} has no examples with a category")
     if unknown_labels := {example.label for example in examples}.difference(labels):
         raise DatasetError(
             f"{path} has the label {min(unknown_labels)!r}, but no training example does"

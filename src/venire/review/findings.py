@@ -1,10 +1,9 @@
 """What a report says about each clause, derived from the certified texts and logits."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from venire.model.architecture import LOGIT_SCALE
+from venire.model.architecture import TARGET_LOGIT
 from venire.protocol.certificate import Reply
 from venire.review.sections import assign_sections
 from venire.review.structure import is_heading
@@ -22,9 +21,8 @@ class Finding(NamedTuple):
 
 
 def compute_confidence(logits: Sequence[int]) -> float:
-    """Return the softmax probability of the largest logit."""
-    largest_logit = max(logits)
-    return 1 / math.fsum(math.exp((logit - largest_logit) / LOGIT_SCALE) for logit in logits)
+    """Return the largest logit as a fraction of TARGET_LOGIT, between 0 and 1."""
+    return min(max(*logits, 0), TARGET_LOGIT) / TARGET_LOGIT
 
 
 def list_findings(replies: Sequence[Reply], *, min_confidence: float) -> list[Finding]:

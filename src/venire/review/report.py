@@ -12,6 +12,9 @@ from venire.review.bundle import Bundle
 from venire.review.findings import Finding
 from venire.review.structure import list_omissions
 
+# The summary links a category that was not identified to its closest clause of at least this
+# confidence. With the shipped model about half of these links are right.
+_MIN_CANDIDATE_CONFIDENCE: Final = 0.5
 # The shipped model's labels that do not read well with spaces for underscores.
 _CATEGORY_TITLES: Final = {
     "anti_assignment": "Anti-assignment",
@@ -48,10 +51,20 @@ def render_report(bundle: Bundle, findings: Sequence[Finding], *, min_confidence
         findings=findings,
         found_categories={label: items for label, items in categories.items() if items},
         other_labels=[label for label, items in categories.items() if not items],
+        candidates=_select_candidates(findings),
         omissions=list_omissions(bundle.list_clauses()),
         min_confidence=min_confidence,
     )
     return page.encode()
+
+
+def _select_candidates(findings: Sequence[Finding]) -> dict[str, Finding]:
+    """Return by label the most confident clause that has it as its closest label."""
+    return {
+        finding.closest_label: finding
+        for finding in sorted(findings, key=lambda finding: finding.confidence)
+        if finding.confidence >= _MIN_CANDIDATE_CONFIDENCE and not finding.is_heading
+    }
 
 
 @cache

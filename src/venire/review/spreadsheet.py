@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterable
 from typing import Final
 
+from venire.model.datasets import NO_CATEGORY
 from venire.review.findings import Finding
 
 _COLUMNS: Final = ("clause", "section", "category", "closest_category", "confidence", "text")
@@ -27,7 +28,7 @@ def render_csv(findings: Iterable[Finding]) -> bytes:
         (
             finding.clause_number,
             escape_cell(finding.section),
-            escape_cell(finding.category or "no category"),
+            escape_cell(finding.category or NO_CATEGORY),
             escape_cell(finding.closest_label),
             round(finding.confidence, 4),
             escape_cell(finding.text),

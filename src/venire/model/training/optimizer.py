@@ -10,6 +10,7 @@ from venire.model.architecture import (
     EXPAND_SHIFT,
     MAX_BIAS_MAGNITUDE,
     PROJECT_SHIFT,
+    TARGET_LOGIT,
     TOKEN_SHIFT,
 )
 from venire.model.training.network import Array, Indices, Tensors
@@ -25,18 +26,21 @@ INITIAL_DEVIATIONS: Final = {
     # A large head lets small activations reach the target logit, so that they rarely saturate.
     "head_weights": 96.0,
 }
-# Half of the divisor makes each right shift round to the nearest integer.
 INITIAL_MEANS: Final = {
+    # Without evidence for a label, a text starts in no category.
+    "head_bias": -TARGET_LOGIT / 2,
+    # Half of the divisor makes each right shift round to the nearest integer.
     "token_bias": 2**TOKEN_SHIFT / 2,
     "expand_bias": 2**EXPAND_SHIFT / 2,
     "project_bias": 2**PROJECT_SHIFT / 2,
 }
 ORTHOGONALIZATION_STEP_COUNT: Final = 20
 
-EMBEDDING_LEARNING_RATE: Final = 6.0
+EMBEDDING_LEARNING_RATE: Final = 3.0
 # In multiples of the mean row variance. Without it Adagrad overfits features that occur once.
 ADAGRAD_DAMPING: Final = 10.0
-LAYER_LEARNING_RATE: Final = 0.01
+# At ten times this rate the layers learn to amplify the embeddings, which then overfit.
+LAYER_LEARNING_RATE: Final = 0.001
 # A bias is equivalent to a weight whose input is constant at this typical magnitude.
 BIAS_STEP_FACTOR: Final = 32
 ADAM_MOMENTUM_DECAY: Final = 0.9

@@ -1,6 +1,6 @@
-"""Estimate accuracy and logit scale by cross-validation, with each contract in a single fold.
+"""Estimate accuracy by cross-validation, with each contract in a single fold.
 
-Usage: python training/cross_validate.py TRAIN.jsonl
+Usage: python experiments/cross_validate.py TRAIN.jsonl
 """
 
 import argparse
@@ -11,7 +11,6 @@ from pathlib import Path
 
 import numpy as np
 
-from venire.model.architecture import LOGIT_SCALE
 from venire.model.datasets import Example, read_records
 from venire.model.engine import Engine
 from venire.model.training.trainer import train_model
@@ -34,10 +33,6 @@ def predict_fold(clauses, fold_index):
     return logits, [model.manifest.labels.index(clause.label) for clause in held_out]
 
 
-def compute_log_probabilities(logits, scale):
-    return logits / scale - np.logaddexp.reduce(logits / scale, axis=1, keepdims=True)
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("clauses_path", type=Path)
@@ -46,16 +41,8 @@ def main():
         folds = executor.map(partial(predict_fold, clauses), range(FOLD_COUNT))
         logits, label_indices = map(np.concatenate, zip(*folds, strict=True))
 
-    def compute_cross_entropy(scale):
-        return -compute_log_probabilities(logits, scale)[range(len(logits)), label_indices].mean()
-
     is_correct = logits.argmax(axis=1) == label_indices
     print(f"accuracy: {is_correct.mean():.2%} of {len(clauses)} clauses")
-    print("best logit scale:", min(range(1 << 14, 1 << 18, 1 << 10), key=compute_cross_entropy))
-    confidences = np.exp(compute_log_probabilities(logits, LOGIT_SCALE).max(axis=1))
-    for low, high in ((0, 0.5), (0.5, 0.9), (0.9, 1)):
-        selected = is_correct[(low < confidences) & (confidences <= high)]
-        print(f"confidence {low} to {high}: {selected.mean():.1%} of {len(selected)} are correct")
 
 
 if __name__ == "__main__":
