@@ -92,7 +92,7 @@ to 4 s, or 7 to 11 s in a third of cases, in which etcd's first start-up proposa
 - Over its quota etcd's used size does not fall after a compaction until something is written.
 - New members that start together wait 1 s for each peer. Staggering them by 150 ms avoids that.
 
-## Not tried
+## Later change
 
-Most of the CPU is etcd's and h2's cost per delivered message. A relay beside each member that
-watches once and fans out frames would bring clients to the embedded figure, for one more hop.
+In these measurements each replica was an etcd client. That client now runs in the members, behind
+[a server](log-access.md) that watches once and fans out frames.
