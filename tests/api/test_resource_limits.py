@@ -147,3 +147,9 @@ def test_plain_http_is_refused_outside_loopback(monkeypatch):
     monkeypatch.setattr(socket, "create_server", None)
     with pytest.raises(ConfigError, match="not a loopback address"):
         open_loopback_sockets("0.0.0.0:0")
+
+
+def test_api_port_is_not_shared_with_another_gateway():
+    [first_socket] = open_loopback_sockets("127.0.0.1:0")
+    with first_socket, pytest.raises(OSError, match="Address already in use"):
+        open_loopback_sockets(f"127.0.0.1:{first_socket.getsockname()[1]}")

@@ -12,6 +12,7 @@ from venire.gateway.api.https import HttpsContext
 from venire.gateway.api.tls_proxy import TlsProxy
 from venire.gateway.config import HttpsFiles
 from venire.runtime import cancel_tasks
+from venire.transport.accepting import open_server_sockets
 from venire.transport.authority import create_authority, issue_tls_files
 
 
@@ -50,16 +51,13 @@ class RunningProxy:
 async def proxy(tmp_path):
     backend_socket = socket.socket(socket.AF_UNIX)
     backend_socket.bind("")
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-        reservation.bind(("127.0.0.1", 0))
-        port = reservation.getsockname()[1]
-        running = RunningProxy(tmp_path, port)
+    with next(open_server_sockets("127.0.0.1:0")) as server_socket:
+        running = RunningProxy(tmp_path, server_socket.getsockname()[1])
         running.backend = await asyncio.start_unix_server(
             lambda *streams: running.backend_streams.put_nowait(streams), sock=backend_socket
         )
         tls_proxy = TlsProxy(running.https, backend_socket.getsockname())
-        task = asyncio.create_task(tls_proxy.run(f"127.0.0.1:{port}"))
+        task = asyncio.create_task(tls_proxy.run([server_socket]))
         yield running
         for writer in running.writers:
             writer.close()
@@ -95,6 +93,18 @@ async def test_sender_blocks_until_the_receiver_reads(proxy, sender_index):
     assert chunk_count < 64
     for _ in range(chunk_count):
         assert await reader.readexactly(len(chunk)) == chunk
+
+
+@pytest.mark.parametrize("limit_name", ["_STALL_TIMEOUT_S", "_MAX_STALLED_CLIENT_COUNT"])
+async def test_only_a_client_that_stops_reading_is_disconnected(proxy, monkeypatch, limit_name):
+    monkeypatch.setattr(f"venire.gateway.api.tls_proxy.{limit_name}", 0)
+    (idle_reader, _), (_, idle_writer) = await proxy.connect_pair()
+    _, (_, writer) = await proxy.connect_pair()
+    writer.write(bytes(64 << 20))
+    with pytest.raises(ConnectionError):
+        await asyncio.wait_for(writer.drain(), 30)
+    idle_writer.write(b"response")
+    assert await idle_reader.readexactly(8) == b"response"
 
 
 async def test_client_is_disconnected_without_a_backend(proxy):

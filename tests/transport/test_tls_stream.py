@@ -153,3 +153,16 @@ async def test_cancelled_connect_closes_its_socket(client_files, iteration_count
             await asyncio.wait_for(reader.read(), 10)
     assert not connection.is_open
     assert caplog.records == []
+
+
+async def test_close_timeout_does_not_retain_an_ended_connection():
+    own_socket, peer_socket = socket.socketpair()
+    with peer_socket:
+        loop = asyncio.get_running_loop()
+        connection = (await loop.connect_accepted_socket(RecordingConnection, own_socket))[1]
+        connection.close(timeout_s=3600)
+        await connection.wait_closed()
+    reference = weakref.ref(connection)
+    del connection
+    gc.collect()
+    assert reference() is None

@@ -5,7 +5,7 @@ import logging
 import socket
 import ssl
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from typing import Final
 
@@ -62,8 +62,12 @@ class Listener:
 
     async def run(self, address: str) -> None:
         """Listen until cancelled. Several processes may share `address`."""
+        await self.serve_sockets(open_server_sockets(address))
+
+    async def serve_sockets(self, sockets: Iterable[socket.socket]) -> None:
+        """Accept from `sockets` until cancelled, and then close them."""
         with ExitStack() as stack:
-            server_sockets = [stack.enter_context(item) for item in open_server_sockets(address)]
+            server_sockets = [stack.enter_context(item) for item in sockets]
             await run_together(self._tasks.run(), *map(self._accept_connections, server_sockets))
 
     async def _accept_connections(self, server_socket: socket.socket) -> None:
@@ -110,12 +114,12 @@ class Listener:
                 connection.abort()
 
 
-def open_server_sockets(address: str) -> Iterator[socket.socket]:
+def open_server_sockets(address: str, *, reuse_port: bool = True) -> Iterator[socket.socket]:
     """Yield a listening socket for each IP address of `address`."""
     results = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
     for family, *_, socket_address in dict.fromkeys(results):
         server_socket = socket.create_server(
-            socket_address, family=family, backlog=BACKLOG_SIZE, reuse_port=True
+            socket_address, family=family, backlog=BACKLOG_SIZE, reuse_port=reuse_port
         )
         server_socket.setblocking(False)
         select_congestion_control(server_socket)

@@ -42,6 +42,7 @@ class FrameConnection(asyncio.Protocol):
         self._writable_event = asyncio.Event()
         self._writable_event.set()
         self._closed_event = asyncio.Event()
+        self._close_timer: asyncio.TimerHandle | None = None
 
     def handle_open(self) -> None:
         """Called after the TLS handshake. A VenireError aborts the connection."""
@@ -87,7 +88,7 @@ class FrameConnection(asyncio.Protocol):
         if self.is_open:
             self.is_open = False
             self.transport.close()
-            self._loop.call_later(timeout_s, self.abort)
+            self._close_timer = self._loop.call_later(timeout_s, self.abort)
 
     def abort(self) -> None:
         """Close immediately and discard the output."""
@@ -113,6 +114,8 @@ class FrameConnection(asyncio.Protocol):
         self._partial_frame.clear()
         self._writable_event.set()
         self._closed_event.set()
+        if self._close_timer:
+            self._close_timer.cancel()
         if hasattr(self, "transport"):
             self.handle_close()
 

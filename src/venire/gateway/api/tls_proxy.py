@@ -6,6 +6,7 @@ raise it further: journal/scale-out.md.
 
 import asyncio
 import socket
+from collections import OrderedDict
 from contextlib import suppress
 from functools import partial
 from typing import Final
@@ -14,7 +15,12 @@ from venire.gateway.api.https import HttpsContext
 from venire.replica.processes import ChildExitedError, fork_child
 from venire.runtime import BackgroundTasks, run_together
 from venire.service import run_service
-from venire.transport.accepting import BACKLOG_SIZE, AnonymousConnection, Listener
+from venire.transport.accepting import (
+    BACKLOG_SIZE,
+    AnonymousConnection,
+    Listener,
+    open_server_sockets,
+)
 
 _PROCESS_COUNT: Final = 2
 _HANDSHAKE_TIMEOUT_S: Final = 10.0
@@ -23,8 +29,12 @@ _MAX_HANDSHAKE_COUNT: Final = 4096
 _MAX_BUFFER_SIZE_BYTES: Final = 128 * 1024
 # How long a slow client may take to read the end of its last response.
 _FLUSH_TIMEOUT_S: Final = 30.0
+# A client is stalled while its write buffer is full. Its backend connection is then not read, so
+# the gateway's limits on idle connections cannot end it.
+_STALL_TIMEOUT_S: Final = 75.0
+_MAX_STALLED_CLIENT_COUNT: Final = 1024
 _SHUTDOWN_TIMEOUT_S: Final = 1.0
-_RELOAD_INTERVAL_S: Final = 0.5
+_MAINTENANCE_INTERVAL_S: Final = 0.5
 
 
 class _Endpoint(AnonymousConnection):
@@ -68,6 +78,18 @@ class _ClientEndpoint(_Endpoint):
         else:
             self._early_data += data
 
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._proxy.stall_times_s[self] = self._loop.time()
+
+    def resume_writing(self) -> None:
+        self._proxy.stall_times_s.pop(self, None)
+        super().resume_writing()
+
+    def handle_close(self) -> None:
+        self._proxy.stall_times_s.pop(self, None)
+        super().handle_close()
+
     def start_forwarding(self) -> None:
         early_data, self._early_data = self._early_data, None
         self.transport.resume_reading()
@@ -82,8 +104,9 @@ class TlsProxy:
         self._backend_address = backend_address
         self._tasks = BackgroundTasks()
         self._clients: set[_ClientEndpoint] = set()
+        self.stall_times_s: OrderedDict[_ClientEndpoint, float] = OrderedDict()
 
-    async def run(self, listen_address: str) -> None:
+    async def run(self, server_sockets: list[socket.socket]) -> None:
         """Serve until cancelled, and then forward what the backend has already written."""
         listener = Listener(
             partial(_ClientEndpoint, self),
@@ -93,7 +116,7 @@ class TlsProxy:
         )
         try:
             await run_together(
-                listener.run(listen_address), self._tasks.run(), self._reload_certificate()
+                listener.serve_sockets(server_sockets), self._tasks.run(), self._run_maintenance()
             )
         finally:
             with suppress(TimeoutError):
@@ -121,16 +144,29 @@ class TlsProxy:
         await client.wait_closed()
         self._clients.remove(client)
 
-    async def _reload_certificate(self) -> None:
+    async def _run_maintenance(self) -> None:
         while True:
-            await asyncio.sleep(_RELOAD_INTERVAL_S)
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
             self._https.reload_certificate()
+            self._abort_stalled_clients()
+
+    def _abort_stalled_clients(self) -> None:
+        expiry_time_s = asyncio.get_running_loop().time() - _STALL_TIMEOUT_S
+        while self.stall_times_s and (
+            len(self.stall_times_s) > _MAX_STALLED_CLIENT_COUNT
+            or next(iter(self.stall_times_s.values())) < expiry_time_s
+        ):
+            client, _ = self.stall_times_s.popitem(last=False)
+            client.abort()
 
 
 class TlsProxyPool:
     """The gateway's end of its proxies. Create it before any thread or event loop exists."""
 
     def __init__(self, https: HttpsContext, *, listen_address: str, gateway_name: str) -> None:
+        # With SO_REUSEPORT instead of inherited sockets, a paused proxy would still be assigned
+        # connections, and so would another gateway with the same address.
+        server_sockets = list(open_server_sockets(listen_address, reuse_port=False))
         # Linux assigns an abstract address. The proxies inherit this socket, so no other process
         # can take the address while they run.
         self.backend_socket = socket.socket(socket.AF_UNIX)
@@ -140,7 +176,7 @@ class TlsProxyPool:
         async def serve(parent_socket: socket.socket) -> None:
             proxy = TlsProxy(https, self.backend_socket.getsockname())
             async with asyncio.TaskGroup() as group:
-                server = group.create_task(proxy.run(listen_address))
+                server = group.create_task(proxy.run(server_sockets))
                 await _wait_for_close(parent_socket)
                 server.cancel()
 
@@ -148,6 +184,8 @@ class TlsProxyPool:
             run_service(serve(parent_socket), name=f"{gateway_name}/https")
 
         self._child_sockets = [fork_child(run_proxy, name="https") for _ in range(_PROCESS_COUNT)]
+        for server_socket in server_sockets:
+            server_socket.close()
 
     async def run(self) -> None:
         async def watch_child(child_socket: socket.socket) -> None:
