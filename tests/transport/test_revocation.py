@@ -38,3 +38,12 @@ def test_altered_crl_revokes_no_other_certificate(authority, server_files):
             except TlsError:
                 continue
             assert revocations.list_serial_numbers() in ([], [1])
+
+
+def test_repeated_crl_in_the_file_does_not_prevent_storing_a_new_one(authority, server_files):
+    path = server_files.ca_path.with_name("revocations.pem")
+    path.write_text(issue_crl(authority, [1]) + issue_crl(authority, [1]))
+    revocations = RevocationSet(server_files.ca_path)
+    revocations.merge_pem(issue_crl(authority, [2]))
+    revocations.synchronize_file()
+    assert RevocationSet(server_files.ca_path).list_serial_numbers() == [1, 2]

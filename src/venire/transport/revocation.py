@@ -79,7 +79,7 @@ class RevocationSet:
             self.merge_pem(pem)
         except TlsError as error:
             raise TlsError(f"cannot load {self._path}: {error}") from error
-        if len(_split_crls(pem)) < len(self._crls_by_serial):
+        if self._crls_by_serial.keys() - {_parse_crl(text)[0] for text in _split_crls(pem)}:
             pem = self.encode_pem()
             write_file_atomically(self._path, pem.encode())
         self._synchronized_state = (pem, self.digest)
