@@ -21,7 +21,8 @@ from venire.config import load_config
 from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
-from venire.protocol import bls, messages
+from venire.log import messages as log_messages
+from venire.protocol import bls, entries, messages
 from venire.protocol.authorization import sign_join, sign_leave
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.policy import decode_genesis
@@ -156,6 +157,27 @@ async def test_peer_port_survives_mutated_queries(cluster, tmp_path, role, seed)
     await wait_until_async(lambda: connection.messages)
     connection.abort()
     assert connection.messages[0][0] == Status.__name__
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_log_port_survives_mutated_messages_of_signers(cluster, tmp_path, seed):
+    async def open_connection():
+        # The rate limit of a single name would reject most mutants before their handlers.
+        name = f"signer-{random.randrange(100, 2**32)}"
+        files = authority.issue_tls_files(issuer, tmp_path / name, role="signer", name=name)
+        return await connect(address, "log", tls.create_client_context(files))
+
+    issuer = OperatorDirectory(cluster.layout.operator_directory).read_keys().authority
+    address, random = list_operator_addresses(cluster)["log"], Random(seed)
+    tick = entries.Tick(bytes(32), entries.ClockReading(round=1, time_ms=1), bytes(64))
+    samples = [
+        log_messages.Append(1, log_messages.WriteId(b"writer", 0), [entries.encode_record(tick)]),
+        log_messages.GetEndPosition(1),
+        log_messages.Trim(1, 1),
+        log_messages.Subscribe(1),
+        log_messages.Revocations(authority.issue_crl(issuer, [1])),
+    ]
+    await send_mutants(open_connection, samples, random)
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,94 @@
+"""Mutates the inputs that the traffic of a healthy local cluster does not contain."""
+
+import base64
+from contextlib import suppress
+from random import Random
+
+import msgspec
+import pytest
+import zstandard
+
+from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
+from tests.support.fakes import use_fake_curve
+from tests.support.histories import generate_log
+from venire.protocol import bls
+from venire.protocol.messages import Claim, CompressedTask, Task
+from venire.protocol.strict_json import decode_strict_json
+from venire.replica.messages import Transfer
+from venire.replica.transfer import ChainChecker, build_transfer, list_uncovered_signatures
+from venire.transport.authority import create_authority, issue_crl
+from venire.transport.compression import decompress_task, read_claim_outputs
+from venire.transport.messaging import PeerError
+from venire.transport.revocation import RevocationSet
+from venire.transport.tls import TlsError
+
+pytestmark = pytest.mark.parametrize("seed", SEEDS)
+
+
+def test_mutated_transfer_is_accepted_only_as_a_prefix_of_the_original(seed):
+    with use_fake_curve():
+        ledger, random, rejected_count = generate_log(seed, cycle_count=1).ledger, Random(seed), 0
+        for _ in range(2000):
+            start = random.randrange(1, ledger.header.round)
+            transfer = build_transfer(ledger.tables, range(start, start + 2))
+            data = mutate_message(msgspec.msgpack.encode(transfer), random)
+            try:
+                mutant = msgspec.msgpack.decode(data, type=Transfer)
+            except (msgspec.DecodeError, UnicodeError, RecursionError):
+                continue
+            previous = ledger.tables.rounds[start - 1].header
+            checker = ChainChecker(ledger, previous, mutant.policy_change)
+            if all(map(checker.check_next_round, mutant.rounds)) and bls.verify_each_signature(
+                ledger.genesis.beacon_key, list_uncovered_signatures(mutant.rounds)
+            ):
+                assert mutant.rounds == transfer.rounds[: len(mutant.rounds)]
+            else:
+                rejected_count += 1
+    assert rejected_count > 100
+
+
+def test_mutated_crl_revokes_no_other_certificate(tmp_path, seed):
+    authority, random, ca_path = create_authority(), Random(seed), tmp_path / "ca.pem"
+    ca_path.write_text(authority.certificate_pem)
+    first_line, *lines, last_line = issue_crl(authority, [1]).splitlines()
+    for _ in range(2000):
+        mutant = base64.encodebytes(mutate_bytes(base64.b64decode("".join(lines)), random))
+        revocations = RevocationSet(ca_path)
+        with suppress(TlsError):
+            revocations.merge_pem(f"{first_line}\n{mutant.decode()}{last_line}")
+        assert revocations.list_serial_numbers() in ([], [1])
+
+
+def test_mutated_compressed_frames_are_decoded_or_rejected(seed):
+    random = Random(seed)
+    task = Task(
+        task_id=1,
+        sent_ms=2.0,
+        ttl_ms=3,
+        model_id=bytes(32),
+        segment_index=1,
+        draw=None,
+        keyed_salts=(bytes(64),),
+        inputs=bytes(random.choices(range(16), k=1536)),
+    )
+    data = msgspec.msgpack.encode(task)
+    for _ in range(1000):
+        for frame in (
+            mutate_bytes(zstandard.compress(data), random),
+            zstandard.compress(mutate_message(data, random)),
+        ):
+            with suppress(PeerError):
+                assert isinstance(decompress_task(CompressedTask(frame)), Task)
+            outputs = read_claim_outputs(Claim(1, frame, bytes(48), is_compressed=True), len(data))
+            assert outputs is None or len(outputs) == len(data)
+
+
+def test_accepted_json_mutant_loses_no_member(seed):
+    random, accepted_count = Random(seed), 0
+    for _ in range(20_000):
+        mutant = mutate_bytes(rb'{"a":1,"aa":2,"\u0061b":3,"b":4,"":5}', random)
+        with suppress(msgspec.DecodeError, UnicodeError):
+            members = decode_strict_json(mutant, type=dict[str, float])
+            assert len(members) == mutant.count(b'"') // 2
+            accepted_count += 1
+    assert accepted_count > 100
