@@ -20,10 +20,10 @@ from pyblst import BlstP2Element
 
 from tests.support.fakes import FakeEngine
 from tests.support.network import InMemoryNetwork
+from tests.support.signed_log import is_valid_entry
 from venire.gateway.scheduling.effects import AppendEntry, BatchReport, RunJob
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
-from venire.ledger.validation import is_valid_entry
 from venire.protocol import bls
 from venire.protocol.entries import Settle
 from venire.runtime import tune_garbage_collector

@@ -1,4 +1,4 @@
-"""Disk use of an etcd member over time, under a synthetic writer that trims as the signers do.
+"""Disk use of an etcd member over time, under a synthetic writer that trims as the gateways do.
 
 Run from the repository root: python -m benchmarks.log_disk --rate 1.5 --trim-outage 60 120
 """

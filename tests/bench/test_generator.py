@@ -67,6 +67,7 @@ async def test_failed_gateway_causes_resubmission_under_the_same_id(tmp_path, be
 async def test_final_failure_is_not_retried(tmp_path, behavior, expected_outcome):
     behaviors = [behavior, "certified"]
     samples, (failed, served) = await run_generator(tmp_path, behaviors, silence_timeout_s=10)
+    assert failed and len(failed) + len(served) == REQUEST_COUNT
     assert Counter(samples.outcomes) == {
         expected_outcome: len(failed),
         Outcome.CERTIFIED: len(served),

@@ -5,9 +5,9 @@ import pytest
 
 from tests.fuzz.mutation import SEEDS, mutate_record
 from tests.support.histories import generate_log
+from tests.support.signed_log import is_valid_entry
 from tests.support.store import MemoryStore
 from venire.ledger.ledger import Ledger
-from venire.ledger.validation import is_valid_entry
 from venire.protocol import entries
 from venire.protocol.entries import LoggedEntry, Malformed, decode_record, encode_record
 

@@ -5,14 +5,13 @@ import pytest
 
 from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
-from tests.support.signed_log import create_log
+from tests.support.signed_log import create_log, is_valid_entry
 from tests.support.store import MemoryStore
 from venire.ledger import rocks
 from venire.ledger.ledger import ForeignStoreError, Ledger
 from venire.ledger.rocks import RocksStore, StoreError
 from venire.ledger.schema import STORE_VERSION
 from venire.ledger.store import ResidentTable, Table
-from venire.ledger.validation import is_valid_entry
 from venire.protocol.entries import LoggedEntry, decode_record
 from venire.protocol.policy import Genesis
 

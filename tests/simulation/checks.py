@@ -11,12 +11,12 @@ import msgspec
 
 from tests.simulation.sockets import read_message_type
 from tests.support.network import TENANT_ID
+from tests.support.signed_log import is_valid_entry
 from tests.support.store import MemoryStore
 from venire.gateway.errors import ConflictError, UnknownRequestError
 from venire.gateway.scheduling.queue import Request
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Tables
-from venire.ledger.validation import is_valid_entry
 from venire.protocol import bls
 from venire.protocol.entries import Ban, Evict, LoggedEntry, decode_record
 from venire.protocol.errors import VerificationError

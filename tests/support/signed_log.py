@@ -6,9 +6,14 @@ from tests.support.fakes import FAKE_MANIFEST
 from tests.support.keys import START_TIME_MS, NetworkKeys
 from tests.support.store import MemoryStore
 from venire.ledger.ledger import Ledger
-from venire.ledger.validation import is_valid_entry
+from venire.ledger.validation import list_signature_checks
 from venire.protocol import bls
 from venire.protocol.entries import LoggedEntry, Sync, decode_record, encode_record
+
+
+def is_valid_entry(ledger, entry):
+    checks = list_signature_checks(ledger, entry)
+    return checks is not None and all(function(*arguments) for function, arguments in checks)
 
 
 class SignedLog:

@@ -25,11 +25,6 @@ class SignatureCheck(NamedTuple):
     arguments: tuple[Any, ...]
 
 
-def is_valid_entry(ledger: Ledger, entry: entries.Entry) -> bool:
-    checks = list_signature_checks(ledger, entry)
-    return checks is not None and all(function(*arguments) for function, arguments in checks)
-
-
 def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[SignatureCheck] | None:
     """Return the checks that `entry` must pass, or None if it is invalid whatever they give."""
     membership, policy = ledger.membership, ledger.membership.epoch.policy
