@@ -44,5 +44,23 @@ member whose segment fills in the last third, and passes one that fills it earli
 
 The 15% rule now covers every file except full segments. A full segment is a violation if it exists
 for over 120 s at any time of the run, which rejects the earlier `max-wals=2`, or if the peak number
-of them rises by more than one. One case is no longer reported: a single segment that fills in the
-last 120 s of a run, whose deletion is not yet due.
+of them rises by more than one.
+
+That second version missed a segment that fills in the last 120 s and is never deleted, which the
+first reported. The final version waits for that deletion. It also compares the disk with the first
+third, because 122 MiB of preallocated WAL hide slow growth, and counts snapshot files.
+
+The faults below ran on real etcd at 0.21 MiB/s, one run each. The leaks were added to the samples
+of the healthy run.
+
+| Member | Peak MiB by thirds | First version | Second | Final |
+| --- | --- | --- | --- | --- |
+| Healthy, 420 s | 128, 189, 189 | passes | passes | passes |
+| The same run, first 330 s | 128, 128, 189 | **fails** | passes | passes |
+| No trimming | 180, 299, 305 | **passes** | fails | fails |
+| `max-wals=0` | 128, 189, 189 | **passes** | fails | fails |
+| No snapshots | 128, 189, 189 | **passes** | fails | fails |
+| `max-snapshots=0` | 128, 189, 189 | **passes** | **passes** | fails |
+| Leak of 90 MiB in 270 s | 156, 186, 216 | fails | fails | fails |
+| Leak of 35 MiB | 139, 151, 162 | **passes** | **passes** | fails |
+| Leak of 20 MiB | 134, 141, 148 | **passes** | **passes** | **passes** |
