@@ -1,5 +1,7 @@
 import asyncio
+import json
 import shutil
+import socket
 
 import docx
 import pytest
@@ -8,6 +10,7 @@ from tests.review.bundles import VECTOR_DIRECTORY
 from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT
 from tests.support.commands import invoke_command
 from venire.client import AsyncClient
+from venire.client.errors import UnavailableError
 from venire.review.bundle import read_bundle
 from venire.review.certification import certify_document
 from venire.review.document import read_document
@@ -96,6 +99,23 @@ async def test_interrupted_review_resumes_with_same_certificates(config_path, co
     assert list(bundle.replies) == first_replies
     assert sum(progress) == len(CLAUSES)
     assert not paths.checkpoint.exists()
+
+
+async def test_unreachable_gateway_is_logged_before_timeout(shared_cluster, caplog):
+    caplog.set_level("INFO", "venire.client.bulk")
+    api_key = json.loads(shared_cluster.genesis_path.with_name("cluster.json").read_text())[
+        "api_key"
+    ]
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
+        async with AsyncClient(
+            [url], api_key, shared_cluster.genesis_path, retry_timeout_s=1.5
+        ) as client:
+            with pytest.raises(UnavailableError):
+                await client.infer_many(CLAUSES)
+    (message,) = caplog.messages
+    assert f"Last error: {url}" in message
 
 
 def test_verify_rejects_other_document(tmp_path):

@@ -1,7 +1,9 @@
 """`venire review`."""
 
 import asyncio
+import logging
 import sys
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -52,6 +54,7 @@ def command(
     Writes an HTML report, a CSV and an evidence bundle for each file. After an interruption, run
     the same command to resume. The volunteers who compute on a clause can read it.
     """
+    _configure_logging()
     client = AsyncClient(gateway_urls, api_key, genesis_path, ca_path=ca_path)
     batch = ReviewBatch(output_directory, min_confidence=min_confidence, deadline_ms=deadline_ms)
     batch.read_documents(source_path, encoding=encoding)
@@ -74,6 +77,19 @@ def command(
     if batch.failures:
         file_count = len(batch.failures) + len(batch.results)
         raise click.ClickException(f"{len(batch.failures)} of {file_count} files were not reviewed")
+
+
+def _configure_logging() -> None:
+    """Print each distinct message once: every chunk of clauses logs the same gateway error."""
+    message_counts: Counter[str] = Counter()
+
+    def is_first_occurrence(record: logging.LogRecord) -> bool:
+        message_counts[record.getMessage()] += 1
+        return message_counts[record.getMessage()] == 1
+
+    handler = logging.StreamHandler()
+    handler.addFilter(is_first_occurrence)
+    logging.basicConfig(level=logging.INFO, format="%(message)s", handlers=[handler])
 
 
 def _print_results(batch: ReviewBatch) -> None:

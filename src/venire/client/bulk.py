@@ -1,6 +1,7 @@
 """Completes a chunk of requests through the bulk route, across failures and refusals."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing
@@ -26,6 +27,10 @@ _CHUNK_SIZE_BYTES: Final = 512 * 1024
 # A gateway that sends no result for this long is probed.
 _SILENCE_TIMEOUT_S: Final = 0.25
 _RESUBMISSION_SUFFIX: Final = "~retry"
+# A chunk logs its last error once, after failing for this share of its retry timeout.
+_NOTICE_TIMEOUT_RATIO: Final = 0.2
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -81,6 +86,7 @@ class ChunkSubmitter:
     async def run(self) -> None:
         failure_count, first_failure_time_s = 0, 0.0
         distrusted: set[Endpoint] = set()
+        has_logged = False
         while self.pending:
             endpoint = next(e for e in self.pool.order_endpoints() if e not in distrusted)
             pending_count = len(self.pending)
@@ -97,9 +103,12 @@ class ChunkSubmitter:
                     self.pool.mark_unhealthy(endpoint)
                 if failure_count == 0 or len(self.pending) < pending_count:
                     failure_count, first_failure_time_s = 0, time.monotonic()
-                is_expired = time.monotonic() - first_failure_time_s >= timeout_s
-                if is_expired or len(distrusted) == len(self.pool.endpoints):
+                failed_s = time.monotonic() - first_failure_time_s
+                if failed_s >= timeout_s or len(distrusted) == len(self.pool.endpoints):
                     raise
+                if not has_logged and failed_s >= _NOTICE_TIMEOUT_RATIO * timeout_s:
+                    has_logged = True
+                    _logger.info("Retrying for up to %g s. Last error: %s", timeout_s, error)
                 await asyncio.sleep(compute_backoff_s(error, failure_count))
                 failure_count += 1
 
