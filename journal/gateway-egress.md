@@ -54,7 +54,8 @@ a TLS tunnel, so a task crosses the wide area once per site. It removes 86% of t
 
 ## Decision
 
-The product compresses tasks when nodes are distant: 27% less egress at no measurable cost. Site
-relays stay an experiment, worth finishing for volunteers on a few campuses. Not built: checkers
-that forward inputs to each other, which NAT prevents, and compression of the workers' replies.
-Compression for nearby nodes was not measured.
+The product compresses every task and claim: 27% less egress at no measurable cost. At first it did so
+only for distant nodes, but between 32 machines on one network at 270,000/min, compressing tasks cut
+the check stage from 264 to 177 ms, with CPU per answer within 1%. Site relays stay an
+experiment, worth finishing for volunteers on a few campuses. Not built: checkers that forward inputs
+to each other, which NAT prevents.

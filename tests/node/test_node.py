@@ -5,7 +5,7 @@ from venire.node.node import MembershipEndedError
 from venire.node.signals import LEAVE_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.entries import encode_record
-from venire.protocol.messages import Claim, Decline, Task, Vote
+from venire.protocol.messages import Claim, CompressedTask, Decline, Task, Vote
 
 
 @pytest.mark.parametrize("is_expired", [False, True])
@@ -80,3 +80,16 @@ def test_revoked_node_exits_with_the_reason(cluster):
     assert cluster.loop.run_until(lambda: not machine.process.is_alive, timeout_s=10)
     assert isinstance(machine.process.exit_error, MembershipEndedError)
     assert "revoked" in str(machine.process.exit_error)
+
+
+def test_tasks_and_claims_are_compressed(cluster, clients):
+    def record_message(source, destination, message):
+        messages.append(message)
+        return [message]
+
+    messages = []
+    for message_type in (CompressedTask, Claim):
+        cluster.loop.intercept_messages(message_type, record_message)
+    assert clients.wait_for_service(timeout_s=1)
+    assert {type(message) for message in messages} == {CompressedTask, Claim}
+    assert all(message.is_compressed for message in messages if isinstance(message, Claim))

@@ -2,11 +2,9 @@ from random import Random
 
 import pytest
 
-from venire.gateway import relay
 from venire.gateway.scheduling.effects import AppendEntry, BatchReport, SendTask
 from venire.gateway.scheduling.nodes import NodePool
 from venire.protocol.entries import ReportAbsence
-from venire.protocol.messages import Claim
 
 
 @pytest.mark.parametrize(("late_count", "expected_count"), [(20, 80), (40, 100)])
@@ -81,13 +79,3 @@ def test_two_lost_claims_and_five_lost_votes_per_segment_cause_no_further_task(c
     network.filter_effect = drop_first_recipients
     network.assert_certified([network.infer("text")])
     assert len(network.list_effects(SendTask)) == 12
-
-
-def test_distant_workers_compress_their_claims(monkeypatch, request):
-    monkeypatch.setattr(relay, "read_round_trip_ms", lambda transport: 80.0)
-    cluster, clients = map(request.getfixturevalue, ("cluster", "clients"))
-    cluster.loop.run_for(2)
-    claims = []
-    cluster.loop.intercept_messages(Claim, lambda *route: claims.append(route[-1]) or claims[-1:])
-    assert clients.wait_for_service(timeout_s=1)
-    assert {claim.is_compressed for claim in claims} == {True}

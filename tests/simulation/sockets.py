@@ -9,6 +9,8 @@ from types import SimpleNamespace
 import msgspec
 
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop
+from venire.protocol.messages import CompressedTask, Task
+from venire.transport.compression import decompress_task
 from venire.transport.dialing import parse_address
 from venire.transport.messaging import encode_message
 from venire.transport.tls import format_identity
@@ -160,9 +162,12 @@ class NetworkLoop(SimulatedLoop):
         """Replace each such message with the list `rewrite(source, destination, message)`."""
 
         def filter_frame(source, destination, frame):
-            if read_message_type(frame) != message_type.__name__:
+            wire_type = CompressedTask if message_type is Task else message_type
+            if read_message_type(frame) != wire_type.__name__:
                 return [(frame, 0.0)]
-            message = msgspec.msgpack.decode(frame[4:], type=message_type)
+            message = msgspec.msgpack.decode(frame[4:], type=wire_type)
+            if message_type is Task:
+                message = decompress_task(message)
             return [(encode_message(item), 0.0) for item in rewrite(source, destination, message)]
 
         self.frame_filters.append(filter_frame)

@@ -94,8 +94,7 @@ class Dispatcher:
             match effect:
                 case effects.SendTask():
                     links = map(self.registrar.links.get, effect.public_keys)
-                    task = compress_task(effect.task) if effect.is_distant else effect.task
-                    deliver_message(task, filter(None, links))
+                    deliver_message(compress_task(effect.task), filter(None, links))
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():

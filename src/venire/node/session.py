@@ -29,16 +29,14 @@ class Session(MessageConnection[GatewayMessage]):
         self.unavailable_model_ids: set[bytes] = set()
         self._handler = handler
         self._gateway_clock = RemoteClock()
-        self._is_compressing = False
 
     def send_message(self, message: object) -> bool:
-        if self._is_compressing and isinstance(message, Claim):
+        if isinstance(message, Claim):
             message = compress_claim(message)
         return super().send_message(message)
 
     def handle_message(self, message: GatewayMessage) -> None:
         if isinstance(message, CompressedTask):
-            self._is_compressing = True
             message = decompress_task(message)
         self._handler.handle_message(self, message)
 

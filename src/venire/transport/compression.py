@@ -1,4 +1,4 @@
-"""Compresses distant nodes' tasks and claims by about 27%: journal/gateway-egress.md."""
+"""Compresses tasks and claims by about 27%: journal/gateway-egress.md."""
 
 from typing import Final
 
@@ -10,7 +10,8 @@ from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTa
 from venire.transport.messaging import PeerError
 
 # Activations have no repetitions, so higher levels gain nothing.
-_COMPRESSOR: Final = zstandard.ZstdCompressor(level=1)
+_LEVEL: Final = 1
+_COMPRESSOR: Final = zstandard.ZstdCompressor(level=_LEVEL)
 _DECOMPRESSOR: Final = zstandard.ZstdDecompressor()
 _DECODER: Final = msgspec.msgpack.Decoder(Task)
 
@@ -27,7 +28,8 @@ def decompress_task(message: CompressedTask) -> Task:
 
 
 def compress_claim(claim: Claim) -> Claim:
-    return replace(claim, outputs=_COMPRESSOR.compress(claim.outputs), is_compressed=True)
+    # A node is rarely a worker, so it keeps no compression context in memory.
+    return replace(claim, outputs=zstandard.compress(claim.outputs, _LEVEL), is_compressed=True)
 
 
 def read_claim_outputs(claim: Claim, size_bytes: int) -> bytes | None:

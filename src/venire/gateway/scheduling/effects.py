@@ -12,7 +12,6 @@ from venire.protocol.messages import Task
 class SendTask:
     task: Task
     public_keys: list[bytes]
-    is_distant: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -134,7 +134,7 @@ class TaskFanout(ABC):
         context.open_tasks[self.task.task_id] = context.timed_tasks[self.task.task_id] = self
         task = replace(self.task, sent_ms=context.now_ms)
         public_keys = [node.public_key for node in nodes]
-        context.effects.append(SendTask(task, public_keys, bool(context.round_trip_ms)))
+        context.effects.append(SendTask(task, public_keys))
 
 
 def _take_expired(

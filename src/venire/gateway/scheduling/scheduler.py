@@ -34,7 +34,7 @@ _EXHAUSTED_TIMEOUT_MS: Final = 2_000
 _TRANSIT_ROUND_TRIP_COUNT: Final = 20
 _PACING_ROUND_TRIP_COUNT: Final = 16
 _RETRY_INTERVAL_MS: Final = 100
-# From this round trip on, batches are kept small and tasks are compressed.
+# From this round trip on, batches are kept small and paced.
 _DISTANT_ROUND_TRIP_MS: Final = 15
 # Without a settlement for this long, other gateways take over the pending requests.
 _STALL_TIMEOUT_MS: Final = 3_000
