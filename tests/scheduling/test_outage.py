@@ -37,9 +37,10 @@ def get_reported_keys(network):
 
 
 @pytest.mark.parametrize(
-    ("silent_count", "min_delay_s", "max_delay_s"), [(5, 12, 15), (20, 6, 10), (40, 3, 6)]
+    ("silent_count", "min_delay_s", "max_delay_s"),
+    [(5, 12, 15), (20, 6, 10), (40, 3, 6), (55, 12, 17)],
 )
-def test_report_delay_falls_as_the_silent_share_rises(
+def test_report_delay_falls_as_the_silent_share_rises_to_half(
     network, silent_count, min_delay_s, max_delay_s
 ):
     silent_keys = pause_nodes(network, network.nodes[:silent_count])

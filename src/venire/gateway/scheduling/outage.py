@@ -12,6 +12,8 @@ from venire.protocol.limits import DISHONEST_DIVISOR
 
 # Twice the share that independent pauses explain.
 _MIN_SILENT_SHARE: Final = 0.1
+# The roster keeps half of the pool, so it could not exclude a larger share.
+_MAX_SILENT_SHARE: Final = 0.5
 # The absence rate also counts wrong votes, so this share must be known to be silent.
 _MIN_OBSERVED_SHARE: Final = 0.05
 _MIN_TIMEOUT_MS: Final = 3_000
@@ -52,7 +54,7 @@ class OutageDetector:
             return []
         # `share` counts recently observed nodes twice, because the absence rate lags.
         self._peak_share = max(self._peak_share, observed_share, context.absence_rate.value)
-        if observed_share < _MIN_OBSERVED_SHARE:
+        if observed_share < _MIN_OBSERVED_SHARE or self._peak_share > _MAX_SILENT_SHARE:
             return []
         timeout_ms = context.config.outage_timeout_ms / (DISHONEST_DIVISOR * self._peak_share)
         cutoff_ms = now_ms - max(timeout_ms, _MIN_TIMEOUT_MS)

@@ -354,7 +354,9 @@ class Scheduler:
         if len(lane.queue) >= max_size or lane.queue.size_bytes >= MAX_BATCH_TEXT_SIZE_BYTES:
             return max_size
         batches_per_second = config.batches_per_second
-        if round_trip_ms and len(lane.queue) >= config.distant_batch_size:
+        # Small batches save round trips but cost CPU, which saturated nodes lack.
+        prefers_small_batches = round_trip_ms > 0 and not self._context.is_saturated()
+        if prefers_small_batches and len(lane.queue) >= config.distant_batch_size:
             batches_per_second = max(batches_per_second, config.max_distant_batches_per_second)
             if len(lane.queue) < 2 * config.distant_batch_size:
                 max_size = config.distant_batch_size
