@@ -187,7 +187,7 @@ class Ledger:
                 self.membership.evict_member(entry.public_key, self.position)
             case entries.ChangePolicy():
                 self.tables.policy_change[b""] = entry
-        if isinstance(entry, entries.Commit | entries.Settle | entries.Sync | entries.Ban):
+        if isinstance(entry, entries.Commit | entries.Settle | entries.Sync):
             self._is_round_requested = True
 
     def _open_commit(self, commitment: bytes) -> None:

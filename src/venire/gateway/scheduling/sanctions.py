@@ -1,6 +1,5 @@
 """Turns observed misbehavior into log entries: absence reports, bans and evictions."""
 
-from collections import deque
 from collections.abc import Iterable
 from typing import Final
 
@@ -15,9 +14,10 @@ from venire.protocol.evidence import Evidence
 from venire.runtime import split_chunks
 
 # An offender is excluded at once. Its proof is paced, so that a fifth of the pool turning
-# dishonest does not queue hundreds of pairings in front of settlements.
-_PROOF_INTERVAL_MS: Final = 10
-_BAN_INTERVAL_MS: Final = 20
+# dishonest does not queue hundreds of pairings in front of settlements. Every signer checks
+# the entries of all gateways, so these two intervals are for the whole network.
+_PROOF_INTERVAL_MS: Final = 7
+_BAN_INTERVAL_MS: Final = 10
 _ABSENCE_INTERVAL_MS: Final = 500
 # A gateway that sees no round for this long may be the one that is cut off. It reports no absence
 # until the nodes have had time to reconnect: two such gateways would suspend the whole pool.
@@ -29,7 +29,7 @@ class Sanctions:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._outage_detector = OutageDetector(context)
-        self._proof_jobs: deque[RunJob] = deque()
+        self._proof_jobs: dict[NodeRecord, RunJob] = {}
         self._pending_evictions: set[NodeRecord] = set()
         self._banned_keys: dict[bytes, None] = {}
         self._round_time_ms = context.now_ms
@@ -47,6 +47,16 @@ class Sanctions:
     def ban_node(self, node: NodeRecord) -> None:
         node.exclude(self._context.now_ms)
         self._banned_keys[node.public_key] = None
+
+    def handle_entry(self, entry: Ban | Evict) -> None:
+        """Apply a valid entry of any gateway, without waiting for the next epoch."""
+        now_ms = self._context.now_ms
+        for public_key in entry.public_keys if isinstance(entry, Ban) else (entry.public_key,):
+            node = self._context.nodes.get_record(public_key, now_ms)
+            node.exclude(now_ms)
+            if isinstance(entry, Evict) and node in self._proof_jobs:
+                del self._proof_jobs[node]
+                self._pending_evictions.remove(node)
 
     def audit_fanouts(
         self, fanouts: Iterable[TaskFanout], evidence: Evidence, settle_position: int
@@ -66,11 +76,12 @@ class Sanctions:
 
     def handle_timer(self) -> None:
         context, now_ms = self._context, self._context.now_ms
+        gateway_count = len(context.epoch.policy.gateways)
         if self._proof_jobs and now_ms >= self._proof_time_ms:
-            self._proof_time_ms = now_ms + _PROOF_INTERVAL_MS
-            context.effects.append(self._proof_jobs.popleft())
+            self._proof_time_ms = now_ms + gateway_count * _PROOF_INTERVAL_MS
+            context.effects.append(self._proof_jobs.pop(next(iter(self._proof_jobs))))
         if self._banned_keys and now_ms >= self._ban_time_ms:
-            self._ban_time_ms = now_ms + _BAN_INTERVAL_MS
+            self._ban_time_ms = now_ms + gateway_count * _BAN_INTERVAL_MS
             self._report_keys(Ban, list(self._banned_keys))
             self._banned_keys.clear()
         if now_ms >= self._absence_time_ms and not self._is_isolated():
@@ -114,4 +125,4 @@ class Sanctions:
 
         signature = fanout.signatures[output_root][node]
         arguments = (node.public_key, fanout.compute_message(output_root), signature, bool(draw))
-        self._proof_jobs.append(RunJob(verify_reply, arguments, handle_result))
+        self._proof_jobs[node] = RunJob(verify_reply, arguments, handle_result)

@@ -228,9 +228,7 @@ class Scheduler:
             if batch := self._find_batch(entry):
                 self._advance_batch(batch, logged, completed, signature)
             elif logged.is_valid and isinstance(entry, Ban | Evict):
-                keys = entry.public_keys if isinstance(entry, Ban) else (entry.public_key,)
-                for public_key in keys:
-                    context.nodes.get_record(public_key, now_ms).exclude(now_ms)
+                self._sanctions.handle_entry(entry)
         self._start_batches()
 
     def handle_timer(self, *, now_ms: float) -> None:
