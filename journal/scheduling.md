@@ -42,7 +42,7 @@ Wrong guess: that the engine had slowed down under contention. It took 16 µs al
 libuv accepts one connection per loop iteration (5 of 100 after 5 iterations in a direct test). Any rise
 in latency makes clients open more connections, which then waited seconds in the listen backlog. A
 5-minute run at 60,000 collapsed for 15 s and certified 98.5%, most likely for this reason. Both
-rejected rows above were measured with this defect present, and deserve another trial.
+rejected rows above were measured with this defect present. Only the first was tried again.
 
 The scheduling group mattered most for latency. The launcher had given each operator process its own
 session, and Linux gives each session an equal share. All 4,000 nodes together had the weight of one
@@ -55,8 +55,31 @@ Two loads of one run (batches of 16 and 61) give a node's cost as 0.65 ms per ta
 request. At batches of 118, node CPU is 57% kernel, 13% OpenSSL (SHA-256 and TLS), 12% interpreter,
 6% operating system, 5% copying and allocation, and 6% BLS.
 
-## What is left
+## Many nodes go silent together
 
-The hardest moment is the 14 s between a fifth of the pool going silent and its suspension, when each
-segment needs 46 signers instead of 35. Suspending sooner would also suspend nodes that pause for 10 s.
-The next idea is to suspend at once when many nodes go silent together, since pauses are independent.
+The hardest moment was the 14 s between a fifth of the pool going silent and its suspension, when each
+segment needs 46 signers instead of 35. For 10 s, a node that withholds cannot be distinguished from a
+paused one, so earlier reports also suspend honest nodes. To limit that, they start only above a silent
+share of 10%, cover only nodes that have not replied since then, and wait in inverse proportion to the
+share. Suspensions now end over 10 s, because withholders that all returned together repeated the outage.
+
+These are single runs on 18 cores of a busy machine: 2,000 nodes at 12,000 a minute, for 26 or 30 s.
+
+| Strategy | Variant | p50 ms | p99 ms | Asked | Honest nodes suspended |
+| --- | --- | --- | --- | --- | --- |
+| `withhold` | Before | 202 | 463 | 46.1 | 0 |
+| | New, with reports after 4 to 5 s | 197 | 408 | 43.1 | 25 |
+| | Also first asks widened by the absence estimate (not kept) | 191 | 390 | 43.0 | 13 |
+| `delay` | Before | 212 | 367 | 37.4 | 0 |
+| | New | 204 | 366 | 38.2 | 0 |
+
+That would be 26 to 50 honest nodes of 4,000, so the default `outage_timeout_ms` is 7,000. With it, 150 s
+of `withhold` on 4,000 nodes at 18,000 a minute suspended 16, and latency began to fall 10 s after the
+turn. Two pauses with a reply between them also no longer count as one absence. Widened first asks gain
+nothing clear here, and [fill the uplink](wide-area.md#the-uplink-was-the-limit) when nodes are distant;
+that table also times the other changes alone.
+
+## The scheduler's CPU
+
+At 10,000 nodes, a batch of 46 requests costs the scheduler 6.4 ms, of which 3.7 ms is for its 225
+replies. That is 2% of a loop that starts 3 batches a second, so we left it unchanged.

@@ -125,3 +125,26 @@ after its start. The model's gateway suspends alone, and its log does not fail o
 Wrong guess: that a fast estimate would now win. A gateway finds most silent nodes within 3 s, and the
 estimate then counts them a second time. The surplus tasks queue on the uplink, and late votes cause
 further extensions. [Scheduling](scheduling.md) describes the early reports.
+
+### Real processes: small batches cost CPU
+
+```sh
+python -m benchmarks.wide_area --processes 3 --partition 80 110 -- venire bench --nodes 1500 \
+    --rate 12000 --duration 115 --warm-up 8 --set scheduling.batches_per_second=13.5 --timeline
+```
+
+This cuts off a third of the nodes for 30 s, or about 6,000 requests, under the standard fault mix. It
+ran on 18 cores of a busy machine, which the cut saturates. The last two runs lasted 92 s. The ranges
+are those of sampled seconds between the dishonest nodes' eviction and the cut.
+
+| Variant, one run each | p50 ms | p99 ms | Not certified in the whole run |
+| --- | --- | --- | --- |
+| Before | 1,350 to 1,620 | 1,770 to 2,260 | 62 |
+| One round trip per transfer | 980 to 1,140 | 1,140 to 1,430 | 525 |
+| Also parallel workers | 540 to 650 | 770 to 1,020 | 524 |
+| Also the normal batch rate while nodes are saturated | | | 177 |
+| Also partial batches in flight for 10 round trips, not 20 | 500 to 630 | 760 to 900 | **0** |
+
+The model has no CPU limit, and so hid that regression. In the last run, p50 was 2 to 3.7 s during the
+cut and below 1 s about 8 s after it. The dishonest nodes' turn still raises p99 to 1.7 s for seconds.
+With the last two changes, the model's site loss has a p50 of 708 ms and a p99 of 2,192 ms.

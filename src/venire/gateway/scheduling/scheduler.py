@@ -31,6 +31,8 @@ from venire.transport.rates import TokenBucket
 BATCH_TIMEOUT_MS: Final = 5_000
 _EXHAUSTED_TIMEOUT_MS: Final = 2_000
 # Batches that start within this many round trips are in transit, and do not indicate slow nodes.
+_BATCH_ROUND_TRIP_COUNT: Final = 10
+# Timeouts allow for this many round trips.
 _TRANSIT_ROUND_TRIP_COUNT: Final = 20
 _PACING_ROUND_TRIP_COUNT: Final = 16
 _RETRY_INTERVAL_MS: Final = 100
@@ -359,7 +361,7 @@ class Scheduler:
             if len(lane.queue) < 2 * config.distant_batch_size:
                 max_size = config.distant_batch_size
         interval_ms = 1000 * len(self._context.epoch.policy.gateways) / batches_per_second
-        transit_count = _TRANSIT_ROUND_TRIP_COUNT * round_trip_ms // interval_ms
+        transit_count = _BATCH_ROUND_TRIP_COUNT * round_trip_ms // interval_ms
         is_due = (
             len(lane.batches) < config.max_partial_batch_count + transit_count
             and self._context.now_ms - lane.last_start_ms >= interval_ms
