@@ -20,7 +20,7 @@ from tests.log.harness import allocate_address
 from tests.support.fakes import FAKE_MANIFEST
 from tests.support.keys import NetworkKeys
 from venire.gateway.links import RelayConnection, deliver_message
-from venire.gateway.relay import run_relay
+from venire.gateway.relay import fork_relays
 from venire.node.session import Session
 from venire.protocol import bls, messages
 from venire.replica.processes import fork_child
@@ -186,11 +186,12 @@ def main(**arguments):
         config = SimpleNamespace(
             name=GATEWAY_NAME,
             node_listen_address=allocate_address(),
+            relay_count=1,
             tls=issue_tls_files(
                 create_authority(), Path(directory), role="gateway", name=GATEWAY_NAME
             ),
         )
-        relay_socket = fork_child(partial(run_relay, config, keys.network_id, b""), name="relay")
+        [relay_socket] = fork_relays(config, network_id=keys.network_id, shipped_model_id=b"")
         [relay] = psutil.Process().children()
         node_counts = [
             len(range(index, options.nodes, options.processes))

@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import socket
-from unittest.mock import patch
 
 from tests.transport.peers import open_connection
 from venire.transport import accepting
@@ -43,10 +42,7 @@ async def start_listener(server_files, *, handshake_timeout_s=60):
     address = server_sockets[0].getsockname()
     async with asyncio.timeout(30), asyncio.TaskGroup() as group:
         with contextlib.ExitStack() as stack:
-            stack.enter_context(
-                patch.object(accepting, "open_server_sockets", lambda _: server_sockets)
-            )
-            stack.callback(group.create_task(listener.run("")).cancel)
+            stack.callback(group.create_task(listener.serve_sockets(server_sockets)).cancel)
             yield address[1], open_silent_connection
 
 

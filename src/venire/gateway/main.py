@@ -1,17 +1,14 @@
 """Starts a gateway and its child processes."""
 
-from functools import partial
-
 from venire.gateway.api.drain import run_with_drain
 from venire.gateway.api.https import HttpsContext
 from venire.gateway.api.server import serve_api
 from venire.gateway.api.tls_proxy import TlsProxyPool
 from venire.gateway.config import GatewayConfig
 from venire.gateway.gateway import Gateway
-from venire.gateway.relay import run_relay
+from venire.gateway.relay import fork_relays
 from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
 from venire.protocol.policy import decode_genesis
-from venire.replica.processes import fork_child
 from venire.replica.replica import VerifierPools
 from venire.runtime import tune_garbage_collector
 from venire.service import run_service
@@ -29,8 +26,7 @@ def run_gateway(config: GatewayConfig) -> None:
             gateway_name=config.name,
         )
     pools = VerifierPools(config)
-    serve_relay = partial(run_relay, config, network_id, shipped_model_id)
-    relay_sockets = [fork_child(serve_relay, name="relay") for _ in range(config.relay_count)]
+    relay_sockets = fork_relays(config, network_id=network_id, shipped_model_id=shipped_model_id)
 
     async def serve() -> None:
         gateway = Gateway(config, pools, relay_sockets)

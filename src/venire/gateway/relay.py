@@ -8,6 +8,7 @@ import asyncio
 import logging
 import secrets
 import socket
+from contextlib import ExitStack
 from functools import partial
 from itertools import count
 from typing import Final, TypeAlias
@@ -24,10 +25,10 @@ from venire.protocol.limits import (
     MAX_MODEL_COUNT,
 )
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BYTES, NodeMessage
-from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES
+from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES, fork_child
 from venire.service import run_service
 from venire.transport import tls
-from venire.transport.accepting import AnonymousConnection, Listener
+from venire.transport.accepting import AnonymousConnection, Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive, read_round_trip_ms
 from venire.transport.messaging import MessageConnection, PeerError
 
@@ -218,10 +219,12 @@ class Relay(MessageConnection[RelayCommand]):
         self._claim_size_bytes = 0
 
 
-def run_relay(
-    config: GatewayConfig, network_id: bytes, shipped_model_id: bytes, parent_socket: socket.socket
-) -> None:
-    async def serve() -> None:
+def fork_relays(
+    config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes
+) -> list[socket.socket]:
+    """Return a socket to each relay. Call this before any thread or event loop exists."""
+
+    async def serve(parent_socket: socket.socket) -> None:
         loop, link_ids = asyncio.get_running_loop(), count()
         relay = Relay(config, network_id=network_id, shipped_model_id=shipped_model_id)
         await loop.create_unix_connection(lambda: relay, sock=parent_socket)
@@ -233,10 +236,17 @@ def run_relay(
             handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
         )
         async with asyncio.TaskGroup() as group:
-            server = group.create_task(listener.run(config.node_listen_address))
+            server = group.create_task(listener.serve_sockets(server_sockets))
             reloader = group.create_task(tls.reload_certificates(config.tls, context))
             await relay.wait_closed()
             server.cancel()
             reloader.cancel()
 
-    run_service(serve(), name=f"{config.name}/relay")
+    def run_relay(parent_socket: socket.socket) -> None:
+        run_service(serve(parent_socket), name=f"{config.name}/relay")
+
+    server_sockets = list(open_server_sockets(config.node_listen_address))
+    with ExitStack() as stack:
+        for server_socket in server_sockets:
+            stack.enter_context(server_socket)
+        return [fork_child(run_relay, name="relay") for _ in range(config.relay_count)]

@@ -60,10 +60,6 @@ class Listener:
         self._tasks = BackgroundTasks()
         self._hosts: dict[asyncio.Task[None], str] = {}
 
-    async def run(self, address: str) -> None:
-        """Listen until cancelled. Several processes may share `address`."""
-        await self.serve_sockets(open_server_sockets(address))
-
     async def serve_sockets(self, sockets: Iterable[socket.socket]) -> None:
         """Accept from `sockets` until cancelled, and then close them."""
         with ExitStack() as stack:
@@ -114,13 +110,15 @@ class Listener:
                 connection.abort()
 
 
-def open_server_sockets(address: str, *, reuse_port: bool = True) -> Iterator[socket.socket]:
-    """Yield a listening socket for each IP address of `address`."""
+def open_server_sockets(address: str) -> Iterator[socket.socket]:
+    """Yield a listening socket for each IP address of `address`.
+
+    Processes share a port by inheriting these sockets. With SO_REUSEPORT, a paused process would
+    still be assigned connections, and so would another gateway with the same address.
+    """
     results = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
     for family, *_, socket_address in dict.fromkeys(results):
-        server_socket = socket.create_server(
-            socket_address, family=family, backlog=BACKLOG_SIZE, reuse_port=reuse_port
-        )
+        server_socket = socket.create_server(socket_address, family=family, backlog=BACKLOG_SIZE)
         server_socket.setblocking(False)
         select_congestion_control(server_socket)
         yield server_socket

@@ -81,7 +81,7 @@ def open_loopback_sockets(address: str) -> list[socket.socket]:
             f"api_listen_address={address!r} is not a loopback address, so API keys and texts "
             "need TLS: set https.certificate_path and https.key_path"
         )
-    return list(open_server_sockets(address, reuse_port=False))
+    return list(open_server_sockets(address))
 
 
 async def start_listeners(server: HttpServer, sockets: list[socket.socket]) -> list[asyncio.Server]:

@@ -164,9 +164,7 @@ class TlsProxyPool:
     """The gateway's end of its proxies. Create it before any thread or event loop exists."""
 
     def __init__(self, https: HttpsContext, *, listen_address: str, gateway_name: str) -> None:
-        # With SO_REUSEPORT instead of inherited sockets, a paused proxy would still be assigned
-        # connections, and so would another gateway with the same address.
-        server_sockets = list(open_server_sockets(listen_address, reuse_port=False))
+        server_sockets = list(open_server_sockets(listen_address))
         # Linux assigns an abstract address. The proxies inherit this socket, so no other process
         # can take the address while they run.
         self.backend_socket = socket.socket(socket.AF_UNIX)
