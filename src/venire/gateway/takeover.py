@@ -2,6 +2,8 @@
 
 The gateway that bound a request executes it. If that gateway is not serving, the serving ones
 divide its requests. Two gateways may briefly execute the same request, which is harmless.
+While none is serving, none takes over: the likely cause is a slow pool, which duplicates would
+slow further.
 """
 
 from collections.abc import Iterable, Iterator
@@ -65,10 +67,8 @@ class Takeover:
             if names is None:
                 continue
             executor = state.gateway
-            if executor != self._gateway_name and executor not in names:
-                executor = (
-                    names[state.accept_position % len(names)] if names else self._gateway_name
-                )
+            if names and executor != self._gateway_name and executor not in names:
+                executor = names[state.accept_position % len(names)]
             if executor == self._gateway_name:
                 try:
                     stored = self._reader.read_input(key, state)

@@ -94,6 +94,17 @@ class Batch:
         times_ms = [check.median_time_ms for check in checks if check.median_time_ms is not None]
         return sum(times_ms) / len(times_ms) if times_ms else None
 
+    def measure_idle_time_ms(self) -> float:
+        fanouts = [*self._pipeline.stages, *(self._attempt.checks if self._attempt else ())]
+        return self._context.now_ms - max(fanout.progress_time_ms for fanout in fanouts)
+
+    def has_failed(self) -> bool:
+        """Return whether a segment lacks replies that cannot arrive. Call `retry_asks` first."""
+        if self._attempt is not None:
+            return any(check.has_failed() for check in self._attempt.checks)
+        stages = self._pipeline.stages
+        return any(stage.count_missing_claims() > 0 and stage.has_ended() for stage in stages)
+
     def retry_asks(self) -> bool:
         """Ask nodes that have become available. Return whether every committee has enough."""
         if self._attempt is None:

@@ -139,6 +139,9 @@ class SegmentCheck(TaskFanout):
             self._context.unsampled_checks.append(self)
         self._ask_nodes(chosen)
 
+    def has_failed(self) -> bool:
+        return self.aggregate is None and not self._is_verifying and self.has_ended()
+
     def sample_absence(self) -> bool:
         """Add the first prefix to `context.absence_rate`. Return False if it is too early."""
         members = self._first_expected

@@ -31,6 +31,8 @@ class TaskFanout(ABC):
         context.next_task_id += 1
         self.input_root = input_root
         self.start_time_ms = self.expiry_ms = context.now_ms
+        # The start, or the latest usable reply.
+        self.progress_time_ms = context.now_ms
         # When each node was asked, and the same for those that are silent but not yet overdue.
         self.asked: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
@@ -86,6 +88,7 @@ class TaskFanout(ABC):
         elif is_late and self.task.draw is not None and not self._context.is_saturated():
             # A worker's timeout comes from batches of other sizes, so its lateness means little.
             node.record_failure(self._context.now_ms, LATE_PENALTY)
+        self.progress_time_ms = self._context.now_ms
         self._record_signature(node, *result)
         self._handle_output(node, result[0])
 
@@ -97,6 +100,12 @@ class TaskFanout(ABC):
         self.signatures.setdefault(output_root, {}).setdefault(node, signature)
         if self.audit_signature is not None:
             self.audit_signature(self, output_root, node)
+
+    def has_ended(self) -> bool:
+        """Return whether nodes were asked, and all have replied or the task has expired."""
+        return bool(self.asked) and (
+            len(self._reply_counts) == len(self.asked) or self.expiry_ms <= self._context.now_ms
+        )
 
     def count_awaited_nodes(self) -> int:
         return len(self._awaited)

@@ -1,6 +1,7 @@
 """Requests that wait for a batch, earliest deadline first."""
 
 import heapq
+import math
 from dataclasses import dataclass
 from itertools import count
 
@@ -64,6 +65,10 @@ class RequestQueue:
             self._release_request(request)
             requests.append(request)
         return requests
+
+    def move_requests(self, target: "RequestQueue", *, max_deadline_ms: float = math.inf) -> None:
+        while (request := self.peek()) and request.deadline_ms <= max_deadline_ms:
+            target.push(*self.take_batch(1))
 
     def _release_request(self, request: Request) -> None:
         self._requests.remove(request)

@@ -27,7 +27,8 @@ from venire.protocol.limits import MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.messages import TaskReply
 from venire.transport.rates import TokenBucket
 
-# A batch is given up after this time, or after the shorter one if a committee lacks members.
+# A batch is given up after this time without a claim, draw or vote, or after the shorter one if
+# a committee lacks members. Timing it from its start would let no batch finish on a slow pool.
 BATCH_TIMEOUT_MS: Final = 5_000
 _EXHAUSTED_TIMEOUT_MS: Final = 2_000
 # Batches that start within this many round trips are in transit, and do not indicate slow nodes.
@@ -38,8 +39,15 @@ _PACING_ROUND_TRIP_COUNT: Final = 16
 _RETRY_INTERVAL_MS: Final = 100
 # From this round trip on, batches are kept small and paced.
 _DISTANT_ROUND_TRIP_MS: Final = 15
-# Without a settlement for this long, other gateways take over the pending requests.
-_STALL_TIMEOUT_MS: Final = 3_000
+# Without a settlement for this multiple of the last settled batch's duration, other gateways
+# take over the pending requests. On a slow pool, an earlier takeover only duplicates the work.
+_STALL_DURATION_FACTOR: Final = 3
+_MIN_STALL_TIMEOUT_MS: Final = 3_000
+_MAX_STALL_TIMEOUT_MS: Final = 6_000
+# After a batch that took longer than this, requests are deferred unless they have a multiple of
+# its duration left. Otherwise a backlog fills every batch with requests that expire during it.
+_MIN_DEFERRAL_DURATION_MS: Final = 1_000
+_DEFERRAL_DURATION_FACTOR: Final = 1.5
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
 # A tenant with fewer requests at this gateway is admitted even while others are shed.
 _TENANT_RESERVE_SIZE: Final = 128
@@ -77,11 +85,22 @@ class _Lane:
     limits: _LaneLimits
     window: Window
     queue: RequestQueue = field(default_factory=RequestQueue)
+    deferred_queue: RequestQueue = field(default_factory=RequestQueue)
+    last_duration_ms: float = 0.0
     batches: list[Batch] = field(default_factory=list)
     last_start_ms: float = float("-inf")
 
     def compute_free_size(self) -> int:
         return self.window.size - sum([batch.weight for batch in self.batches])
+
+    def defer_expiring_requests(self, log_time_ms: int) -> None:
+        """Defer the requests that are unlikely to finish, unless the lane has no other work."""
+        if self.last_duration_ms <= _MIN_DEFERRAL_DURATION_MS:
+            return
+        min_deadline_ms = log_time_ms + _DEFERRAL_DURATION_FACTOR * self.last_duration_ms
+        self.queue.move_requests(self.deferred_queue, max_deadline_ms=min_deadline_ms)
+        if not self.queue and not self.batches:
+            self.deferred_queue.move_requests(self.queue)
 
 
 def _create_lane(config: SchedulingConfig, limits: _LaneLimits) -> _Lane:
@@ -128,6 +147,7 @@ class Scheduler:
         self.requests: dict[bytes, Request] = {}
         self._tenant_request_counts: Counter[bytes] = Counter()
         self._log_time_ms = 0
+        self._settled_duration_ms = 0.0
         self._progress_time_ms = self._retry_time_ms = self._resume_time_ms = now_ms
 
     def take_effects(self) -> list[Effect]:
@@ -141,7 +161,11 @@ class Scheduler:
     def is_stalled(self, *, now_ms: float) -> bool:
         transit_ms = _TRANSIT_ROUND_TRIP_COUNT * self._context.round_trip_ms
         idle_ms = now_ms - self._progress_time_ms
-        return bool(self.requests) and idle_ms > _STALL_TIMEOUT_MS + transit_ms
+        timeout_ms = max(
+            _MIN_STALL_TIMEOUT_MS + transit_ms,
+            min(_STALL_DURATION_FACTOR * self._settled_duration_ms, _MAX_STALL_TIMEOUT_MS),
+        )
+        return bool(self.requests) and idle_ms > timeout_ms
 
     def has_capacity(self, tenant_id: bytes, *, is_bulk: bool, now_ms: float) -> bool:
         lane = self._lanes[is_bulk]
@@ -152,15 +176,17 @@ class Scheduler:
                 return False
         head = lane.queue.peek()
         batch_limit = lane.window.compute_batch_limit(self._context.round_trip_ms)
-        if head is None or len(lane.queue) < min(self._context.config.max_batch_size, batch_limit):
+        queue_length = len(lane.queue) + len(lane.deferred_queue)
+        if queue_length < min(self._context.config.max_batch_size, batch_limit):
             return True
         fill = max(
-            len(lane.queue) / lane.limits.max_queue_length,
-            lane.queue.size_bytes / _MAX_QUEUE_SIZE_BYTES,
+            queue_length / lane.limits.max_queue_length,
+            (lane.queue.size_bytes + lane.deferred_queue.size_bytes) / _MAX_QUEUE_SIZE_BYTES,
         )
         if has_reserve:
             return fill < 2
-        return fill < 1 and now_ms - head.arrival_time_ms < lane.limits.max_queue_time_ms
+        queue_time_ms = now_ms - head.arrival_time_ms if head else 0
+        return fill < 1 and queue_time_ms < lane.limits.max_queue_time_ms
 
     def record_rejection(self, *, is_bulk: bool, now_ms: float) -> None:
         if not is_bulk:
@@ -180,7 +206,9 @@ class Scheduler:
         for key in request_keys:
             if request := self.requests.pop(key, None):
                 request.is_active = False
-                self._lanes[request.is_bulk].queue.discard(request)
+                lane = self._lanes[request.is_bulk]
+                lane.queue.discard(request)
+                lane.deferred_queue.discard(request)
                 self._tenant_request_counts[request.tenant_id] -= 1
 
     def set_node_models(
@@ -262,6 +290,7 @@ class Scheduler:
     ) -> None:
         if logged.is_valid and isinstance(logged.entry, Settle):
             self._progress_time_ms = self._context.now_ms
+            self._settled_duration_ms = self._context.now_ms - batch.start_time_ms
             batch.handle_settlement(logged.entry.evidence, logged.position)
             self._close_batch(batch)
         elif logged.is_valid and batch.get_commitment() in completed.commitments:
@@ -286,7 +315,9 @@ class Scheduler:
                 continue
             timeout_ms = BATCH_TIMEOUT_MS if batch.retry_asks() else _EXHAUSTED_TIMEOUT_MS
             timeout_ms += round(transit_ms)
-            if age_ms > timeout_ms or not any(request.is_active for request in batch.requests):
+            is_needed = any(request.is_active for request in batch.requests)
+            has_failed = age_ms > _EXHAUSTED_TIMEOUT_MS + transit_ms and batch.has_failed()
+            if not is_needed or has_failed or batch.measure_idle_time_ms() > timeout_ms:
                 self._abandon_batch(batch)
 
     def _abandon_batch(self, batch: Batch) -> None:
@@ -296,9 +327,11 @@ class Scheduler:
 
     def _close_batch(self, batch: Batch) -> None:
         lane = self._lanes[batch.requests[0].is_bulk]
+        lane.last_duration_ms = self._context.now_ms - batch.start_time_ms
+        lane.deferred_queue.move_requests(lane.queue)
         lane.window.record_batch(
             weight=batch.weight,
-            duration_ms=self._context.now_ms - batch.start_time_ms,
+            duration_ms=lane.last_duration_ms,
             vote_time_ms=batch.measure_vote_time_ms(),
             round_trip_ms=self._context.round_trip_ms,
         )
@@ -314,6 +347,7 @@ class Scheduler:
             return
         for lane in self._lanes:
             self._drop_expiring_requests(lane)
+            lane.defer_expiring_requests(self._log_time_ms)
             while lane.queue.peek() and (batch_size := self._choose_batch_size(lane)):
                 requests = lane.queue.take_batch(batch_size)
                 if requests[0].model_id not in context.epoch.manifests:

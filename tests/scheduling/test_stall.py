@@ -1,0 +1,76 @@
+"""A slow or paused pool. The times are virtual, so they do not depend on the machine."""
+
+import pytest
+
+from tests.scheduling.stalls import LoadedCluster, count_certified
+from venire.gateway.scheduling.effects import AppendEntry
+from venire.protocol.entries import Commit
+
+
+def test_starved_pool_keeps_certifying_a_share_of_its_load():
+    with LoadedCluster(node_count=10) as cluster:
+        with cluster.starve_nodes(task_time_s=0.1):
+            cluster.apply_load(duration_s=10, requests_per_second=25)
+            operations = cluster.apply_load(duration_s=8, requests_per_second=25)
+            cluster.apply_load(duration_s=10, requests_per_second=25)
+        assert count_certified(operations) > len(operations) / 4
+        assert cluster.count_suspensions() == 0
+
+
+@pytest.mark.parametrize("paused_count", [12, 20])
+def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
+    with LoadedCluster(node_count=20) as cluster:
+        for process in cluster.nodes[:paused_count]:
+            process.is_paused = True
+        operations = cluster.apply_load(duration_s=5)
+        for process in cluster.nodes:
+            process.resume()
+        cluster.apply_load(duration_s=1)
+        assert count_certified(operations) == len(operations)
+        assert cluster.count_suspensions() == 0
+
+
+def settle_with_delays(network, *, claim_delay_ms, vote_delay_ms):
+    def delay_reply(node, task):
+        due_time_ms = network.now_ms + (vote_delay_ms if task.draw else claim_delay_ms)
+        tasks.setdefault(due_time_ms, []).append((node, task))
+        return []
+
+    tasks = {}
+    network.set_behavior(network.nodes, delay_reply)
+    request_id = network.submit("text")
+    while network.scheduler.requests:
+        network.run_for(5)
+        for node, task in tasks.pop(network.now_ms, ()):
+            [reply] = network.compute_reply(node, task)
+            network.scheduler.handle_reply(node.public_key, reply, now_ms=network.now_ms)
+    network.assert_certified([network.get_reply(request_id)])
+
+
+def test_slow_batch_is_not_abandoned_while_replies_arrive(create_network):
+    network = create_network()
+    settle_with_delays(network, claim_delay_ms=800, vote_delay_ms=1_500)
+    assert sum(isinstance(item.entry, Commit) for item in network.list_effects(AppendEntry)) == 1
+
+
+@pytest.mark.parametrize(
+    ("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (200, 4_300), (800, 6_000)]
+)
+def test_stall_timeout_follows_the_batch_duration(
+    create_network, reply_delay_ms, expected_timeout_ms
+):
+    network = create_network()
+    settle_with_delays(network, claim_delay_ms=reply_delay_ms, vote_delay_ms=reply_delay_ms)
+    network.submit("text")
+    stall_time_ms = network.now_ms + expected_timeout_ms
+    assert not network.scheduler.is_stalled(now_ms=stall_time_ms - 200)
+    assert network.scheduler.is_stalled(now_ms=stall_time_ms + 200)
+
+
+def test_idle_lane_runs_a_request_with_less_time_than_the_last_batch_took(create_network):
+    network = create_network()
+    settle_with_delays(network, claim_delay_ms=200, vote_delay_ms=200)
+    network.behaviors.clear()
+    request_id = network.submit("text", deadline_ms=500)
+    network.run_until_idle()
+    network.assert_certified([network.get_reply(request_id)])
