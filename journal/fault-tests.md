@@ -76,6 +76,56 @@ requests were not certified, all outside the service windows.
   request is refused.
 - The list of promises omitted most of those that a history cannot show. It now names their tests.
 
+## Congestion collapse on starved nodes
+
+A 30-minute soak at 3a2f339 (100 nodes, 1,500 requests/min) failed three service windows, at 334,
+368 and 396 s, on a machine with a load average of about 200. The first guess, that suspensions had
+removed the quorum, was wrong: from 330 to 420 s the roster had 83 to 86 members at each 10 s mark,
+3 to 6 of them dishonest, with no ban and one key per absence report. The public log shows:
+
+| Log time, s | Commits | Settlements | Median time between them, per 10 s | Requests settled in time | After their deadline |
+| --- | --- | --- | --- | --- | --- |
+| 280 to 340 | 262 | 261 | 0.3 to 1.6 s | 1,250 | 41 |
+| 350 to 410 | 91 | 14 | 1.6 to 3.2 s | 36, all bulk | 244 |
+| 570 to 630 | 692 | 683 | 0.05 to 0.2 s | 1,489 | 20 |
+
+The nodes were slow, but they still checked batches of 64 in 2.2 to 4.1 s. The history has no CPU
+samples, so starvation as the trigger is inferred. The scheduler turned it into an outage:
+
+1. **Earliest deadline first.** Every interactive batch that settled from 345 to 414 s held only
+   expired requests. Requests with less than 1.5 times the last batch's duration left are now
+   deferred. They are not dropped, because after a pause that duration is far too long.
+2. **Timeouts by age.** A batch was abandoned 5 s after its start, or 2 s once most of a committee
+   was late. Both now count from its latest reply.
+3. **Takeover after 3 s,** less than one batch took. Already from 280 to 340 s, 22% of the settled
+   leaves were duplicates. The timeout is now 3 times the last batch's duration, from 3 to 6 s.
+4. **With no gateway serving, each executed every request.** Each now keeps its own.
+
+`tests/scheduling/stalls.py` reproduces it in the simulator. With 30 nodes and 25 requests/s, these
+of 1,250 requests were certified, by a node's time for the smallest task (seeds 0 / 1 / 2, or 1):
+
+| Changes | 80 ms | 120 ms | 160 ms | 300 ms |
+| --- | --- | --- | --- | --- |
+| None | 1,226 / 832 / 1,173 | 1 / 28 / 2 | 0 / 0 / 1 | 0 / 0 / 1 |
+| Only 1 | 1,227 | 511 | 325 | 24 |
+| Only 2 | 1,167 | 110 | 71 | 2 |
+| Only 3, without the 6 s limit | 1,111 | 253 | 0 | 0 |
+| Only 4 | 854 | 112 | 96 | 0 |
+| 1, 2 and 3 | 1,225 / 1,223 / 1,139 | 784 / 761 / 766 | 426 / 392 / 396 | 9 / 59 / 45 |
+| All | 1,225 / 1,223 / 1,139 | 784 / 761 / 766 | 426 / 392 / 400 | 113 / 79 / 88 |
+
+The first version recovered from a 5 s pause of all nodes in 1.3 s instead of 0.4 s: resumed nodes
+declined most of a batch's tasks, and the remaining replies restarted its timeout. A batch older
+than 2 s now also ends once a segment lacks replies that cannot arrive.
+
+Pauses of 52 to 100 of 100 simulated nodes for 3.5 to 7 s caused no absence report in 24 runs, and
+every request was certified at most 0.3 s after the pause. That depends on the outage detector's
+limit of half the pool: without it, a 5 s pause of 12 of 20 nodes suspends all 12.
+
+Costs: a late reply can postpone the retry of a lost commit or settlement by up to 4 s, and a gateway
+that loses its nodes just after a slow batch is taken over up to 3 s later. The window still halves
+after each batch of over 2.5 s, although smaller batches cost more per request.
+
 ## Measured and left
 
 - Catch-up from an old or empty disk is linear in the history. Late in the soak, with about 75,000
