@@ -199,7 +199,7 @@ class NetworkLoop(SimulatedLoop):
         self._add_listener(lambda endpoint: endpoint.attach(protocol_factory()), host, port)
         return SimpleNamespace(close=lambda: None)
 
-    def open_server_sockets(self, address):
+    def open_server_sockets(self, address, **options):
         backlog = Backlog()
         self._add_listener(backlog.put_nowait, *parse_address(address))
         return [nullcontext(backlog)]

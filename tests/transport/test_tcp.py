@@ -11,7 +11,8 @@ from venire.transport.tcp import connect_tcp
 
 @pytest.mark.skipif(sys.platform != "linux", reason="TCP_CONGESTION is specific to Linux")
 async def test_both_ends_of_a_connection_are_unpaced():
-    (server_socket,), connection = open_server_sockets("127.0.0.1:0"), RecordingConnection()
+    [server_socket] = open_server_sockets("127.0.0.1:0", is_unpaced=True)
+    connection = RecordingConnection()
     with server_socket:
         await connect_tcp(connection, "localhost", server_socket.getsockname()[1])
         peer_socket, _ = await asyncio.get_running_loop().sock_accept(server_socket)
@@ -20,6 +21,15 @@ async def test_both_ends_of_a_connection_are_unpaced():
             name = end.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
             assert name.rstrip(b"\0") in (b"cubic", b"reno")
     connection.abort()
+
+
+def test_other_ports_keep_the_congestion_control_of_the_host(monkeypatch):
+    changed_sockets = []
+    monkeypatch.setattr(
+        "venire.transport.accepting.select_congestion_control", changed_sockets.append
+    )
+    with next(open_server_sockets("127.0.0.1:0")):
+        assert changed_sockets == []
 
 
 async def test_refused_connection_raises_its_cause():

@@ -245,7 +245,7 @@ def fork_relays(
     def run_relay(parent_socket: socket.socket) -> None:
         run_service(serve(parent_socket), name=f"{config.name}/relay")
 
-    server_sockets = list(open_server_sockets(config.node_listen_address))
+    server_sockets = list(open_server_sockets(config.node_listen_address, is_unpaced=True))
     with ExitStack() as stack:
         for server_socket in server_sockets:
             stack.enter_context(server_socket)

@@ -110,15 +110,19 @@ class Listener:
                 connection.abort()
 
 
-def open_server_sockets(address: str) -> Iterator[socket.socket]:
+def open_server_sockets(address: str, *, is_unpaced: bool = False) -> Iterator[socket.socket]:
     """Yield a listening socket for each IP address of `address`.
 
     Processes share a port by inheriting these sockets. With SO_REUSEPORT, a paused process would
     still be assigned connections, and so would another gateway with the same address.
+
+    `is_unpaced` replaces the host's congestion control. That speeds up short messages, but slows
+    long transfers over a lossy link.
     """
     results = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
     for family, *_, socket_address in dict.fromkeys(results):
         server_socket = socket.create_server(socket_address, family=family, backlog=BACKLOG_SIZE)
         server_socket.setblocking(False)
-        select_congestion_control(server_socket)
+        if is_unpaced:
+            select_congestion_control(server_socket)
         yield server_socket
