@@ -42,8 +42,10 @@ class VerifyingFollower(Follower):
                 self._start_checks(record.position, decode_record(record.data)[0])
         await super()._handle_records(records)
 
-    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
-        entries = super()._get_round_entries(proposal)
+    def _get_round_entries(
+        self, proposal: Proposal, after_position: int
+    ) -> list[tuple[LoggedEntry, bytes]] | None:
+        entries = super()._get_round_entries(proposal, after_position)
         verdicts = [
             verdict
             for logged, _ in entries or ()

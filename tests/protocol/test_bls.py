@@ -6,7 +6,7 @@ from tests.vectors.generate import INFINITY_SIGNATURE, add_torsion_point
 from tests.vectors.issuer import BEACON_SECRET, GENESIS, compute_share, derive_secret_key
 from venire.protocol import bls
 from venire.protocol.errors import InvalidPointError
-from venire.protocol.threshold import are_shares_of_key, combine_shares, recover_signature
+from venire.protocol.threshold import are_shares_of_key, combine_shares, recover_signatures
 
 FIELD_MODULUS = int(
     "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf"
@@ -108,7 +108,15 @@ def test_any_three_shares_and_no_two_give_the_beacon_signature(share_count):
 @pytest.mark.parametrize("bad_share", [SHARES[1], INFINITY_SIGNATURE, bytes(48)])
 def test_recovery_names_the_invalid_shares(bad_share):
     shares = {0: bad_share, 2: SHARES[2], 4: bad_share}
-    assert recover_signature(GENESIS.beacon_key, SHARE_KEYS, MESSAGE, shares) == [0, 4]
+    assert recover_signatures(GENESIS.beacon_key, SHARE_KEYS, [(MESSAGE, shares)]) == ([], [0, 4])
+
+
+@pytest.mark.parametrize(("last_share", "expected_count"), [(SHARES[4], 3), (SHARES[1], 1)])
+def test_recovery_of_several_messages_returns_only_verified_signatures(last_share, expected_count):
+    shares = {index: SHARES[index] for index in (0, 2, 4)}
+    signings = [(MESSAGE, shares), (MESSAGE, shares), (MESSAGE, shares | {4: last_share})]
+    expected = expected_count * [bls.sign_message(BEACON_SECRET, MESSAGE)]
+    assert recover_signatures(GENESIS.beacon_key, SHARE_KEYS, signings) == (expected, [])
 
 
 def test_share_keys_match_the_beacon_key_only_complete_and_in_order():

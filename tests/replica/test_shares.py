@@ -19,9 +19,9 @@ def test_agreement_needs_three_distinct_listed_signers_with_equal_verdicts():
     for name in ("signer-0", "signer-0", "signer-2", "gateway-0"):
         collector.add_share(name, build_share())
     collector.add_share("signer-3", build_share(invalid_positions=(1,)))
-    assert collector.find_agreement(SIGNERS, now_s=0) is None
+    assert collector.find_agreement(1, SIGNERS, now_s=0) is None
     collector.add_share("signer-4", build_share())
-    proposal, shares = collector.find_agreement(SIGNERS, now_s=0)
+    proposal, shares = collector.find_agreement(1, SIGNERS, now_s=0)
     assert (proposal, list(shares)) == (build_share().proposal, [0, 2, 4])
 
 
@@ -30,8 +30,8 @@ def test_exclusion_of_a_signer_expires():
     collector.exclude_signers(["signer-0"], now_s=0)
     for signer in SIGNERS[:3]:
         collector.add_share(signer.name, build_share())
-    assert collector.find_agreement(SIGNERS, now_s=0) is None
-    assert collector.find_agreement(SIGNERS, now_s=600) is not None
+    assert collector.find_agreement(1, SIGNERS, now_s=0) is None
+    assert collector.find_agreement(1, SIGNERS, now_s=600) is not None
 
 
 def test_one_signer_occupies_one_share_per_round_of_the_window():

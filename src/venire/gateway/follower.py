@@ -109,13 +109,17 @@ class Follower(Replica):
         self._progress_event.set()
         await self.wait_until(lambda: len(self._records) < _MAX_BUFFERED_RECORD_COUNT)
 
-    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
+    def _get_round_entries(
+        self, proposal: Proposal, after_position: int
+    ) -> list[tuple[LoggedEntry, bytes]] | None:
         if not self._records or self._records[-1].position < proposal.header.log_position:
             return None
         entries = []
         for record in self._records:
             if record.position > proposal.header.log_position:
                 break
+            if record.position <= after_position:
+                continue
             entry, payload = decode_record(record.data)
             is_valid = record.position not in proposal.invalid_positions
             entries.append((LoggedEntry(record.position, entry, is_valid), payload))

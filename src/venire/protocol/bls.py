@@ -128,6 +128,8 @@ def verify_signature(
 
 def verify_each_signature(public_key: bytes, pairs: Sequence[tuple[bytes, bytes]]) -> bool:
     """Return whether each (message, signature) in `pairs` is valid, using two pairings in all."""
+    if len(pairs) == 1:
+        return verify_signature(public_key, *pairs[0])
     message_total = signature_total = _G1_INFINITY
     try:
         for message, signature in pairs:

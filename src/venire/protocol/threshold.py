@@ -1,6 +1,7 @@
 """Threshold BLS. The share of the signer at `signer_index` is the polynomial at that index + 1."""
 
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from math import prod
 
 from venire.protocol import bls
@@ -43,17 +44,23 @@ def combine_shares(shares: Mapping[int, bytes]) -> bytes:
     )
 
 
-def recover_signature(
-    public_key: bytes, share_keys: Sequence[bytes], message: bytes, shares: Mapping[int, bytes]
-) -> bytes | list[int]:
-    """Return the verified group signature, or else the signer indices of the invalid shares."""
-    try:
-        signature = combine_shares(shares)
-        if bls.verify_signature(public_key, message, signature):
-            return signature
-    except InvalidPointError:
-        pass
-    return [
+def recover_signatures(
+    public_key: bytes,
+    share_keys: Sequence[bytes],
+    signings: Sequence[tuple[bytes, Mapping[int, bytes]]],
+) -> tuple[list[bytes], list[int]]:
+    """Return the verified group signatures of a prefix of the (message, shares) in `signings`.
+
+    If that prefix is empty, also return the signer indices of the first message's invalid shares.
+    """
+    with suppress(InvalidPointError):
+        pairs = [(message, combine_shares(shares)) for message, shares in signings]
+        if bls.verify_each_signature(public_key, pairs):
+            return [signature for _, signature in pairs], []
+    if len(signings) > 1:
+        return recover_signatures(public_key, share_keys, signings[:1])
+    [(message, shares)] = signings
+    return [], [
         index
         for index, share in shares.items()
         if not bls.verify_signature(share_keys[index], message, share)

@@ -5,9 +5,10 @@ import logging
 import math
 import shutil
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import aclosing, suppress
-from typing import Any, Final
+from itertools import islice
+from typing import Any, Final, NamedTuple
 
 from venire.errors import VenireError
 from venire.ledger.history import StoredRound
@@ -19,7 +20,7 @@ from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, encode_record
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.policy import Policy, SignerSpec, decode_genesis
-from venire.protocol.threshold import recover_signature
+from venire.protocol.threshold import recover_signatures
 from venire.replica import messages
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
@@ -38,6 +39,9 @@ _TRANSFER_INTERVAL_S: Final = 0.025
 # Replaying fewer rounds costs less than reloading the ledger.
 _MIN_INSTALLED_ROUND_COUNT: Final = 16
 _REPLAYED_ROUNDS_PER_LOOP_ITERATION: Final = 32
+# Rounds that arrive during one recovery share the next. With one round per job and loop
+# iteration, a busy replica falls behind the beacon.
+_MAX_RECOVERED_ROUND_COUNT: Final = 8
 # Longer than the idle heartbeat plus an election of the log's leader.
 _STALL_TIMEOUT_S: Final = 2.5
 _SYNC_INTERVAL_S: Final = 2.0
@@ -53,6 +57,12 @@ class LogContradictionError(VenireError):
             f"the log contradicts the header of round {header.round} "
             f"at log_position={header.log_position}; it has lost or changed entries"
         )
+
+
+class _AgreedRound(NamedTuple):
+    header: Header
+    shares: dict[int, bytes]  # Unverified, by signer index.
+    entries: list[tuple[LoggedEntry, bytes]]
 
 
 class VerifierPools:
@@ -94,7 +104,9 @@ class Replica(ABC):
     async def _handle_records(self, records: list[LogRecord]) -> None: ...
 
     @abstractmethod
-    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
+    def _get_round_entries(
+        self, proposal: Proposal, after_position: int
+    ) -> list[tuple[LoggedEntry, bytes]] | None:
         """Return the entries and payloads that the ledger lacks, or None if not yet received."""
 
     @abstractmethod
@@ -249,24 +261,37 @@ class Replica(ABC):
             await self._progress_event.wait()
             self._progress_event.clear()
             signers = self.get_signers_after(self.signed_header)
-            agreement = self._shares.find_agreement(signers, now_s=self._loop.time())
-            if agreement is None or (entries := self._get_round_entries(agreement[0])) is None:
+            if not (
+                rounds := list(islice(self._iterate_agreed_rounds(), _MAX_RECOVERED_ROUND_COUNT))
+            ):
                 continue
-            proposal, shares = agreement
-            result = await self.pools.beacon.submit(
-                recover_signature,
+            signatures, invalid_indices = await self.pools.beacon.submit(
+                recover_signatures,
                 self.ledger.genesis.beacon_key,
                 [signer.share_key for signer in signers],
-                proposal.header.compute_hash(),
-                shares,
+                [(agreed.header.compute_hash(), agreed.shares) for agreed in rounds],
             )
-            if isinstance(result, bytes):
-                self._apply_signed_round(SignedHeader(proposal.header, result), entries)
-            else:
-                names = [signers[index].name for index in result]
+            for agreed, signature in zip(rounds, signatures, strict=False):
+                self._apply_signed_round(SignedHeader(agreed.header, signature), agreed.entries)
+            if invalid_indices:
+                names = [signers[index].name for index in invalid_indices]
                 logger.warning("invalid beacon shares", extra={"signers": names})
                 self._shares.exclude_signers(names, now_s=self._loop.time())
                 self._progress_event.set()
+
+    def _iterate_agreed_rounds(self) -> Iterator[_AgreedRound]:
+        """End with the first round of a new epoch, after which the signers may differ."""
+        previous, signers = self.signed_header, self.get_signers_after(self.signed_header)
+        while previous.epoch == self.signed_header.epoch and (
+            agreement := self._shares.find_agreement(
+                previous.round + 1, signers, now_s=self._loop.time()
+            )
+        ):
+            proposal, shares = agreement
+            if (entries := self._get_round_entries(proposal, previous.log_position)) is None:
+                return
+            yield _AgreedRound(proposal.header, shares, entries)
+            previous = proposal.header
 
     async def _maintain_store(self) -> None:
         pruned_round = 0

@@ -34,13 +34,13 @@ class ShareCollector:
             self._excluded_until_s[name] = now_s + _EXCLUSION_S
 
     def find_agreement(
-        self, signers: Sequence[SignerSpec], *, now_s: float
+        self, round_number: int, signers: Sequence[SignerSpec], *, now_s: float
     ) -> tuple[Proposal, dict[int, bytes]] | None:
-        """Return the next round's proposal with a threshold of shares, by signer index.
+        """Return the proposal for `round_number` with a threshold of shares, by signer index.
 
         One of those signers is honest, so the proposal's verdicts are right.
         """
-        shares = self._shares.get(self._signed_round + 1, {})
+        shares = self._shares.get(round_number, {})
         threshold = compute_threshold(len(signers))
         groups: dict[Proposal, dict[int, bytes]] = {}
         for signer_index, signer in enumerate(signers):

@@ -116,7 +116,9 @@ class Signer(Replica):
         super()._advance_signed_header(header, completed)
         self._signature_event.set()
 
-    def _get_round_entries(self, proposal: Proposal) -> list[tuple[LoggedEntry, bytes]] | None:
+    def _get_round_entries(
+        self, proposal: Proposal, after_position: int
+    ) -> list[tuple[LoggedEntry, bytes]] | None:
         return [] if self.ledger.position >= proposal.header.log_position else None
 
     def _handle_new_round(self, completed: CompletedRound) -> None:
