@@ -3,6 +3,8 @@
 import contextlib
 import socket
 
+import psutil
+
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
     fetch_status,
@@ -110,6 +112,10 @@ class Deployment:
 
     def get_address(self, purpose, index):
         return ports.format_address(self._first_port, purpose, index)
+
+    def find_child(self, name, child_name):
+        children = psutil.Process(self._processes[name].pid).children()
+        return next(child for child in children if child.name() == child_name)
 
     def get_url(self, index):
         return f"https://{self.get_address('gateway-api', index)}"

@@ -39,6 +39,20 @@ def find_error_type(network, reply, **client_options):
     return None
 
 
+def test_gateway_is_not_ready_while_a_tls_proxy_is_paused(network):
+    def fetch_error():
+        return fetch_status(network.config_path, network.get_url(0)).readiness_error or ""
+
+    proxy = network.find_child("gateway-0", "https")
+    proxy.suspend()
+    try:
+        wait_until(lambda: "child process" in fetch_error())
+        assert certify_clause(network.config_path).status == "certified"
+    finally:
+        proxy.resume()
+    wait_until(lambda: not fetch_error())
+
+
 def test_api_key_rotation_keeps_the_tenant_and_its_answers(network):
     def run_key_command(arguments):
         return network.run_admin(f"key {arguments} --tenants {network.tenants_path}")

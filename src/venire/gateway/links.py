@@ -1,22 +1,16 @@
 """The gateway's end of its relays: which node is on which link, and delivery to them."""
 
-import socket
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
 
-from venire.gateway.relay import CloseLink, Deliver, LinkOpened, Ping, RelayEvents
+from venire.gateway.children import ChildConnection
+from venire.gateway.relay import CloseLink, Deliver, LinkOpened, RelayEvents
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
-from venire.replica.processes import (
-    CHILD_TICK_INTERVAL_S,
-    CHILD_TIMEOUT_TICK_COUNT,
-    MAX_CHILD_BUFFER_SIZE_BYTES,
-    ChildExitedError,
-)
-from venire.transport.messaging import MessageConnection, encode_message
+from venire.transport.messaging import encode_message
 
 
 @dataclass(slots=True, eq=False)
@@ -50,39 +44,15 @@ def deliver_message(message: messages.GatewayMessage, links: Iterable[Link]) -> 
         relay.send_message(Deliver(relay_link_ids, frame))
 
 
-class RelayConnection(MessageConnection[RelayEvents]):
+class RelayConnection(ChildConnection[RelayEvents]):
     decoder = msgspec.msgpack.Decoder(RelayEvents)
 
     def __init__(self, listener: LinkListener) -> None:
-        super().__init__(
-            max_frame_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
-            max_buffer_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
-        )
+        super().__init__("relay")
         self._listener = listener
         self._links: dict[int, Link] = {}
-        self._silent_tick_count = 0
-
-    async def run(self, relay_socket: socket.socket) -> None:
-        await self._loop.create_unix_connection(lambda: self, sock=relay_socket)
-        self._send_pings()
-        try:
-            await self.wait_closed()
-        finally:
-            self.abort()
-        raise ChildExitedError("a relay process exited")
-
-    def is_responsive(self) -> bool:
-        return self._silent_tick_count <= CHILD_TIMEOUT_TICK_COUNT
-
-    def _send_pings(self) -> None:
-        if self.is_open:
-            if not self._silent_tick_count:
-                self.send_message(Ping())
-            self._silent_tick_count += 1
-            self._loop.call_later(CHILD_TICK_INTERVAL_S, self._send_pings)
 
     def handle_message(self, message: RelayEvents) -> None:
-        self._silent_tick_count = 0
         events = []
         for link_id, node_message in message:
             if isinstance(node_message, LinkOpened):

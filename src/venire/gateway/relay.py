@@ -17,6 +17,7 @@ import msgspec
 
 from venire.clock import read_clock_ms
 from venire.gateway.batch_verifier import BatchVerifier
+from venire.gateway.children import Ping, ProcessConnection
 from venire.gateway.config import GatewayConfig
 from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES, get_model_path
 from venire.protocol import messages
@@ -25,7 +26,7 @@ from venire.protocol.limits import (
     MAX_MODEL_COUNT,
 )
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BYTES, NodeMessage
-from venire.replica.processes import MAX_CHILD_BUFFER_SIZE_BYTES, fork_child
+from venire.replica.processes import fork_child
 from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import AnonymousConnection, Listener, open_server_sockets
@@ -59,10 +60,6 @@ class Deliver(messages.Message, frozen=True):
 
 class CloseLink(messages.Message, frozen=True):
     link_id: int
-
-
-class Ping(messages.Message, frozen=True):
-    """The relay answers with its events, even if it has none."""
 
 
 class LinkOpened(messages.Message, frozen=True):
@@ -142,7 +139,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         relay.add_event(self._link_id, LinkOpened(hello, read_round_trip_ms(self.transport)))
 
 
-class Relay(MessageConnection[RelayCommand]):
+class Relay(ProcessConnection[RelayCommand]):
     """The relay's end of its socket to the gateway."""
 
     decoder = msgspec.msgpack.Decoder(RelayCommand)
@@ -150,10 +147,7 @@ class Relay(MessageConnection[RelayCommand]):
     def __init__(
         self, config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes
     ) -> None:
-        super().__init__(
-            max_frame_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
-            max_buffer_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
-        )
+        super().__init__()
         self.config = config
         self.network_id = network_id
         self._shipped_model_id = shipped_model_id

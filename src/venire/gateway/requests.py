@@ -1,8 +1,8 @@
 """Admission of requests and linearizable reads of their state, independent of HTTP."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
-from typing import Final, NamedTuple
+from collections.abc import Iterable
+from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
@@ -10,10 +10,10 @@ from venire.clock import read_clock_ms
 from venire.gateway import errors
 from venire.gateway.acceptor import Acceptor
 from venire.gateway.answers import AnswerReader, Input
+from venire.gateway.children import ChildConnection
 from venire.gateway.dispatcher import Dispatcher
 from venire.gateway.follower import Follower
 from venire.gateway.keyring import Keyring
-from venire.gateway.links import RelayConnection
 from venire.gateway.takeover import BULK_DEADLINE_MS, Takeover, build_request
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import Outcome, PendingRequest
@@ -44,9 +44,10 @@ class RequestService:
         dispatcher: Dispatcher,
         keyring: Keyring,
         tasks: BackgroundTasks,
-        children: Sequence[ProcessPool | RelayConnection],
+        children: list[ProcessPool | ChildConnection[Any]],
     ) -> None:
-        self._children = children
+        # The gateway serves only while all of these respond.
+        self.children = children
         self._follower = follower
         self._ledger = follower.ledger
         self._dispatcher = dispatcher
@@ -144,7 +145,7 @@ class RequestService:
     def _find_serving_error(self) -> str | None:
         if not self._follower.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
-        if not all(child.is_responsive() for child in self._children):
+        if not all(child.is_responsive() for child in self.children):
             return "a child process of the gateway is not responding"
         node_count = len(self._dispatcher.registrar.links)
         for name, status in self._serving_peers.items():

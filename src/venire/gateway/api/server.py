@@ -66,7 +66,7 @@ async def serve_api(
     )
     listeners = await start_listeners(server, sockets)
     try:
-        monitors = [proxies.run()] if proxies else []
+        monitors = [proxies.run(gateway.requests)] if proxies else []
         await run_together(maintain_server(), public_log.run_barriers(), *monitors)
     finally:
         for listener in listeners:

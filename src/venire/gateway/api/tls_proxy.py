@@ -11,8 +11,12 @@ from contextlib import suppress
 from functools import partial
 from typing import Final
 
+import msgspec
+
 from venire.gateway.api.https import HttpsContext
-from venire.replica.processes import ChildExitedError, fork_child
+from venire.gateway.children import ChildConnection, Ping, ProcessConnection
+from venire.gateway.requests import RequestService
+from venire.replica.processes import fork_child
 from venire.runtime import BackgroundTasks, run_together
 from venire.service import run_service
 from venire.transport.accepting import (
@@ -160,6 +164,20 @@ class TlsProxy:
             client.abort()
 
 
+class _ParentConnection(ProcessConnection[Ping]):
+    decoder = msgspec.msgpack.Decoder(Ping)
+
+    def handle_message(self, message: Ping) -> None:
+        self.send_message(message)
+
+
+class _ProxyConnection(ChildConnection[Ping]):
+    decoder = _ParentConnection.decoder
+
+    def handle_message(self, message: Ping) -> None:
+        pass
+
+
 class TlsProxyPool:
     """The gateway's end of its proxies. Create it before any thread or event loop exists."""
 
@@ -173,9 +191,12 @@ class TlsProxyPool:
 
         async def serve(parent_socket: socket.socket) -> None:
             proxy = TlsProxy(https, self.backend_socket.getsockname())
+            _, parent = await asyncio.get_running_loop().create_unix_connection(
+                _ParentConnection, sock=parent_socket
+            )
             async with asyncio.TaskGroup() as group:
                 server = group.create_task(proxy.run(server_sockets))
-                await _wait_for_close(parent_socket)
+                await parent.wait_closed()
                 server.cancel()
 
         def run_proxy(parent_socket: socket.socket) -> None:
@@ -185,14 +206,7 @@ class TlsProxyPool:
         for server_socket in server_sockets:
             server_socket.close()
 
-    async def run(self) -> None:
-        async def watch_child(child_socket: socket.socket) -> None:
-            await _wait_for_close(child_socket)
-            raise ChildExitedError("an HTTPS process exited")
-
-        await run_together(*map(watch_child, self._child_sockets))
-
-
-async def _wait_for_close(silent_socket: socket.socket) -> None:
-    silent_socket.setblocking(False)
-    await asyncio.get_running_loop().sock_recv(silent_socket, 1)
+    async def run(self, requests: RequestService) -> None:
+        connections = {_ProxyConnection("TLS proxy"): end for end in self._child_sockets}
+        requests.children += connections
+        await run_together(*(connection.run(end) for connection, end in connections.items()))
