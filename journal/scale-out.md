@@ -4,7 +4,7 @@
 
 The goal was 300,000 answers a minute on 32 machines with 10,000 nodes, at 80% of linear. Two limits
 were expected: every node connects to every gateway, and every replica replays every request. The
-goal is missed. The figures are in [the manual](../docs/performance-distributed.md).
+current figures are in [the manual](../docs/performance-distributed.md).
 
 ## Following the bottleneck
 
@@ -29,8 +29,51 @@ Offered 240,000/min for 10 s at cd0bc70, the network certified 180,000/min with 
 Eight gateways with larger batches cut CPU per answer from 33 to 23 ms, but at 110,000/min the check
 stage doubled to 232 ms and p99 rose to 1.8 s. The four gateway machines dropped were among the slowest.
 
-Not built: moving the ledger and HTTPS out of the gateway's loop, and sharding request keys over
-several logs so that a gateway follows only a part.
+That pointed to sharding the log, which was a wrong guess: most of the loop's load was per wake-up,
+not per request, and the real limits were the ones below.
+
+## From 100,000 to 300,000 a minute
+
+All rows are single runs on the same 32 machines, with 12 gateways, over 10,000 nodes and the `mixed`
+strategy. Each includes the dishonest nodes' turn, so a short run's p99 is worse than a long one's.
+Rows are cumulative, except those marked as dropped. They were not alternated.
+
+| Change | Rate | Timed s | Certified | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| None (db3eda7) | 150,000 | 25 | 60.5% | 4,994 | ∞ |
+| CUBIC on the hosts instead of BBR; dropped | 150,000 | 25 | 64.5% | 4,246 | ∞ |
+| **HTTPS in child processes**, 48 batches a second instead of 36 | 200,000 | 25 | 99.96% | 580 | 2,341 |
+| One signer per machine | 270,000 | 36 | 98.7% | 657 | ∞ |
+| `malloc` keeps freed memory; dropped | 270,000 | 36 | 99.2% | 676 | 3,344 |
+| **Compressed tasks** (absent from the next two rows) | 270,000 | 36 | 99.96% | 542 | 1,930 |
+| A cheaper [ledger](replicas.md), [TLS](connections.md) and [log client](log-access.md), together | 270,000 | 36 | 100% | 538 | 1,982 |
+| Clients choose the gateway with the fewest calls in progress | 270,000 | 36 | 100% | 543 | 1,693 |
+| Compression again; 160 nodes on each gateway's machine | 300,000 | 36 | 100% | 478 | 1,919 |
+| 72 batches a second, and a larger window | 300,000 | 36 | 100% | 403 | 1,872 |
+| 60 batches a second; 27 load generators instead of 12, dropped | 300,000 | 36 | 99.99% | 467 | 2,250 |
+| **Bans and eviction proofs paced for the whole network** | 300,000 | 36 | 100% | 439 | 1,195 |
+| The choice of gateway also weighted by latency; dropped | 300,000 | 36 | 100% | 452 | 1,170 |
+| None | 300,000 | 300 | 100% | 454 | 1,128 |
+| No nodes on the gateways' machines | 300,000 | 60 | 100% | 418 | 938 |
+| **One job recovers up to 8 beacon signatures** | 300,000 | 60 | 100% | 415 | 850 |
+| None that affects this load (7012317) | 300,000 | 300 | 100% | 401 | 724 |
+
+- **Handshakes.** Any rise in latency makes an open-loop client open connections. OpenSSL then took
+  60% of a gateway's loop, which raised latency further. The same run certified 200,000/min once its
+  connections were open. Two child processes now terminate TLS and forward to a Unix socket. The
+  relays were not used for this, because handshakes would have delayed tasks instead.
+- **Unequal gateways.** The same load took 0.39 to 1.02 cores on different machines, and round-robin
+  overloaded the slowest. Weighting by latency as well made no measurable difference; it is
+  `experiments/scale_out/latency_weighted_balancer.patch`, against 53f3a3c.
+- **The turn.** Sanctions were paced per gateway, and each ban cut a round. Twelve gateways thus caused
+  299 rounds in one second, and draw and settle each took over 400 ms. They now peak near 120 ms.
+- **The beacon.** A replica needed one job and one loop iteration per round, at 122 rounds a second.
+  Recovering the waiting rounds together cut the mean draw from 45 to 37 ms.
+- **More gateways lose.** Under `withhold`, 18 gateways at the same batch rate gave p99 1,724 ms against
+  1,188 for 12. Requests wait longer for a batch, and each gateway adds its own replay of the log.
+
+The next limit is again the gateway's loop, at 0.6 to 0.9 cores, of which about a third applies other
+gateways' rounds. Not built: the ledger in its own process, and request keys sharded over several logs.
 
 ## Alternatives
 

@@ -126,6 +126,21 @@ Wrong guess: that a fast estimate would now win. A gateway finds most silent nod
 estimate then counts them a second time. The surplus tasks queue on the uplink, and late votes cause
 further extensions. [Scheduling](scheduling.md) describes the early reports.
 
+### On separate machines, the volunteers' CPU was the limit
+
+Each row is one 40 s cut at 30,000/min with 1,500-byte packets, and none violated a promise.
+
+| Commit | Volunteer machines | Gateways | Not certified | Surviving volunteer machines during the cut |
+| --- | --- | --- | --- | --- |
+| Draft of 30ddc22 | 6 | 8 | 8,583 of 74,896 | 7.3 of 8 cores busy |
+| fb08508, without CUBIC on the API port | 12 | 10 | 0 of 75,382 | Not sampled; at most 3.5 over the run |
+| 7012317 | 12 | 10 | 0 of 74,834 | Not sampled; at most 3.7 over the run |
+
+A roster of 2,200 still has to tolerate 801 dishonest nodes, so quorums grow while a third of the
+machines is gone. The second row changed both machine counts, so their effects are not separated.
+The first run also showed that CUBIC on the API port made a log export over the lossy link take
+minutes. Only the node port selects it now.
+
 ### Real processes: small batches cost CPU
 
 ```sh
