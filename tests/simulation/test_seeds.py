@@ -9,7 +9,8 @@ from tests.simulation.scenario import Scenario, generate_scenario, run_scenario
 from venire.cluster.dishonest import STRATEGY_NAMES
 
 
-@pytest.mark.parametrize("seed", range(6))
+# In seed 1902, a stage's timeout backs off six times.
+@pytest.mark.parametrize("seed", [*range(6), 1902])
 def test_generated_scenario_violates_nothing(seed):
     result = run_scenario(generate_scenario(seed))
     assert result.violations == {}

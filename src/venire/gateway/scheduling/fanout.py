@@ -20,6 +20,8 @@ _REPLY_GRACE_MS: Final = 1_000
 # a busy machine honest nodes are often late, and avoiding them all would enlarge every quorum.
 _OVERDUE_FACTOR: Final = 2.5
 _OVERDUE_MARGIN_MS: Final = 25
+# Timeouts back off exponentially, and a task's inputs stay in memory while any node is awaited.
+_MAX_OVERDUE_TIME_MS: Final = 10_000
 # One lost packet can delay a distant node by a retransmission timeout, which is not its fault.
 _LOSS_ROUND_TRIP_COUNT: Final = 4
 
@@ -120,8 +122,9 @@ class TaskFanout(ABC):
                     node.mark_silent(now_ms)
             self._handle_failures()
         if self._late:
-            cutoff_ms = now_ms - _OVERDUE_FACTOR * timeout_ms - _OVERDUE_MARGIN_MS
-            cutoff_ms -= 2 * self._estimate_loss_delay_ms()
+            overdue_ms = _OVERDUE_FACTOR * timeout_ms + _OVERDUE_MARGIN_MS
+            overdue_ms += 2 * self._estimate_loss_delay_ms()
+            cutoff_ms = now_ms - min(overdue_ms, _MAX_OVERDUE_TIME_MS)
             for node, ask_time_ms in _take_expired(self._late, cutoff_ms).items():
                 # A task that was lost with an earlier connection gets no reply to clear the flag.
                 if node.connect_time_ms <= ask_time_ms:
