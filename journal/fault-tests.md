@@ -68,9 +68,9 @@ requests were not certified, all outside the service windows.
 - **Both 30-minute soaks failed `recovery`,** with and without the cycles, at the same fault of seed
   0 (1,583 s and 1,675 s): signer-4 was not ready 90 s after a start from an empty disk. The previous
   such fault and its recovery took about 80 s, so linear catch-up is the likely cause; the signer's
-  log was not read, and the histories were not checked. This is not fixed. Sampled every 20 s, the
-  gateway's peaks per 10 minutes were 352, 378 and 403 MiB with the cycles, and 299, 331 and 336
-  without.
+  log was not read, and the histories were not checked. [Installing rows](replicas.md) fixed it.
+  Sampled every 20 s, the gateway's peaks per 10 minutes were 352, 378 and 403 MiB with the cycles,
+  and 299, 331 and 336 without.
 - **A removed node.** Its test paused the node, so it showed only that the roster omits the key. In
   the new one, two nodes certify an answer alone, are revoked, and keep reconnecting. The next
   request is refused.
@@ -126,10 +126,44 @@ Costs: a late reply can postpone the retry of a lost commit or settlement by up 
 that loses its nodes just after a slow batch is taken over up to 3 s later. The window still halves
 after each batch of over 2.5 s, although smaller batches cost more per request.
 
+## The check after the catch-up and log redesigns
+
+No run was discarded, and no limit, workload or seed was changed. The runs shared one machine and its
+disk, on separate cores.
+
+| Commit | Run | Violations | Figures |
+| --- | --- | --- | --- |
+| a73bfdd | 30-minute soak | 0 | 368 faults; all 34,734 timed requests certified, p99 1.07 s; slowest recovery 18.3 s; gateway 292, 307 and 319 MiB |
+| 7012317 | 30-minute soak, and all 11 scenarios | 0 | In the manual |
+| 7012317 | `mass-failure`, 200 nodes and 1,800 IDs a minute | 0 | Answers resumed after 0.48 s. |
+| 7012317 | Simulator, seeds 0 to 1999 | 1 | Seed 1902, below |
+| 7012317 | Simulator, seeds 0 to 399, with distant nodes | 0 | |
+| a17d62e | The scenarios except `no-quorum`, which was not run | 0 | Longest `single-failure` delay 0.64 s; resumption after 0.34 s |
+| a17d62e | Peak load | 0 | In the manual. Its p99 was 1.34 s, against 0.70 s in the previous check; one run each, and the cause was not examined. |
+
+Comparing the documented promises with the tests showed three things that no fault test reached: the
+HTTPS processes, a log member's monitor under client load, and the scheduling for distant nodes,
+because simulated sockets report a round trip of 0. The 400 seeds above ran with `read_round_trip_ms`
+replaced by 80 ms. The other two ran on a local cluster with HTTPS, 10 nodes and 40 requests a second.
+Pausing a monitor, or killing one or an HTTPS process, left every request under 0.55 s.
+
+| Defect | Cause | Fix | After |
+| --- | --- | --- | --- |
+| With one HTTPS process paused for 3 s, the slowest requests took 1.89, 1.74 and 1.77 s in three trials. That is up to 1.63 s above the median; the limit is 1.5 s. | The other process kept answering, so the gateway was never silent, and clients waited for their 1.5 s hedge delay. | a17d62e applies the 0.6 s rule for silent children. | 1.20, 0.97 and 1.37 s |
+| Seed 1902 violated `memory`: an idle scheduler held one task for over 15 s. It was gone 60 s later. | A stage awaited a late node for 2.5 times its timeout, which had backed off six times. | 8325016 limits that wait to 10 s. | The seed is part of the test suite. |
+
+A separate script that imports nothing of venire checked these 25 histories for P2, P3, bindings, a
+certificate in every outcome, and linearizability. For the last, it computes the earliest possible
+times of each ID's binding and outcome, and requires every response to end after the one that it
+shows. It found no violation, and detected four planted in each history. Its first version reported
+P3 for the 7 IDs of `gateway-steps`, because it also required a read from the killed gateway.
+
 ## Measured and left
 
-- Catch-up from an old or empty disk is linear in the history. Late in the soak, with about 75,000
-  rounds and one verifier process, recovery took up to 87 s.
+- Catch-up from an old or empty disk is linear in the history. The slowest recovery in each third of
+  the last soak took 5.1, 7.9 and 9.1 s.
+- In `outages` at 7012317, the readiness wait took 5.8 s after two log members resumed. Answers and
+  every replica's `/readyz` returned within about 1 s, so it waited for a log member. The cause is unknown.
 - At peak, read barriers cut 50 to 80 rounds a second, against 15 to 30 for commits and settlements.
   That run shared its machine and was over capacity: p50 was 3.4 s.
 - A gateway that receives nothing from its nodes delays requests by 3.2 s, its stall timeout.
