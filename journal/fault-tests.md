@@ -150,7 +150,7 @@ Pausing a monitor, or killing one or an HTTPS process, left every request under 
 | Defect | Cause | Fix | After |
 | --- | --- | --- | --- |
 | With one HTTPS process paused for 3 s, the slowest requests took 1.89, 1.74 and 1.77 s in three trials. That is up to 1.63 s above the median; the limit is 1.5 s. | The other process kept answering, so the gateway was never silent, and clients waited for their 1.5 s hedge delay. | a17d62e applies the 0.6 s rule for silent children. | 1.20, 0.97 and 1.37 s |
-| Seed 1902 violated `memory`: an idle scheduler held one task for over 15 s. It was gone 60 s later. | A stage awaited a late node for 2.5 times its timeout, which had backed off six times. | 8325016 limits that wait to 10 s. | The seed is part of the test suite. |
+| Seed 1902 violated `memory`: an idle scheduler held one task for over 15 s. It was gone 60 s later. | A stage awaited a late node for 2.5 times its timeout, which had backed off six times. | 8325016 limits that wait to 10 s. | Seeds 0 to 1999 and the peak-load test pass at 8325016. The seed is part of the test suite. |
 
 A separate script that imports nothing of venire checked these 25 histories for P2, P3, bindings, a
 certificate in every outcome, and linearizability. For the last, it computes the earliest possible

@@ -83,3 +83,32 @@ that table also times the other changes alone.
 
 At 10,000 nodes, a batch of 46 requests costs the scheduler 6.4 ms, of which 3.7 ms is for its 225
 replies. That is 2% of a loop that starts 3 batches a second, so we left it unchanged.
+
+## Toward 90,000 a minute
+
+Single runs at 8325016, with 4,000 nodes on one machine under `withhold`. Each certified every request.
+
+| Rate | Settings | Timed s | p50 ms | p99 ms | Honest nodes suspended |
+| --- | --- | --- | --- | --- | --- |
+| 78,000 | Defaults | 40 | 311 | 866 | 16 |
+| 90,000 | Defaults | 30 | 516 | 1,923 | |
+| 90,000 | `outage_timeout_ms=3000` | 24 | 455 | 1,569 | 60 |
+| 90,000 | `batches_per_second=18`, `max_partial_batch_count=4`, `max_spare_count=3` | 24 | 457 | 1,173 | 6 |
+| 90,000 | The same | 300 | 327 | 1,119 | 31 |
+
+The last run's worst seconds were near 285 s, long after the turn. Their cause was not examined.
+
+## What the higher rates cost at 30,000 a minute
+
+p99 over 5 minutes under `delay` rose from 250 ms at a2f9bec to 304 ms at 8325016, hours apart on a
+host of varying speed. Three consecutive runs of 25 s show that a part of it is the code:
+
+| Variant | p50 ms | p99 ms | Mean queue ms | Draw and settle ms |
+| --- | --- | --- | --- | --- |
+| db3eda7 | 167 | 246 | 52 | 35 |
+| 8325016 | 192 | 265 | 66 | 38 |
+| 8325016 with `batches_per_second=39` | 178 | 274 | 39 | 46 |
+
+Most of the difference is in the queue. The likely cause, not isolated, is the client's choice of the
+gateway with the fewest calls in progress: that one has just finished a batch and started the next, so
+it has the longest wait. The next thing to try is round-robin until a gateway has well over the mean.
