@@ -61,7 +61,7 @@ class HttpServer(web.Server):
         expiry_time_s = self._loop.time() - _IDLE_TIMEOUT_S
         while self._idle_times_s and (
             len(self._idle_times_s) > _MAX_IDLE_CONNECTION_COUNT
-            or next(iter(self._idle_times_s.values())) < expiry_time_s
+            or next(iter(self._idle_times_s.values())) <= expiry_time_s
         ):
             handler, _ = self._idle_times_s.popitem(last=False)
             self._transports[handler].abort()
