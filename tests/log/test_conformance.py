@@ -160,7 +160,11 @@ async def test_exceeded_quota_stops_appends_until_a_trim(backend, tmp_path):
         assert [record.data for record in records if record.data not in unconfirmed] == acknowledged
         await retry_until_available(log.trim, records[-1].position)
         await retry_until_available(log.append, b"resumed")
-        assert (await read_records(log, records[-1].position))[-1].data == b"resumed"
+        # An unconfirmed append may take effect at any later time, but at most once.
+        new_payloads = [record.data for record in await read_records(log, records[-1].position)]
+        assert set(new_payloads) - unconfirmed == {b"resumed"}
+        all_payloads = [record.data for record in records] + new_payloads
+        assert max(map(all_payloads.count, unconfirmed)) <= 1
 
 
 async def test_client_with_a_certificate_of_another_authority_is_rejected(cluster, tmp_path):
