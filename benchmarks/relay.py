@@ -16,9 +16,9 @@ import click
 import psutil
 import uvloop
 
-from tests.log.harness import allocate_address
 from tests.support.fakes import FAKE_MANIFEST
 from tests.support.keys import NetworkKeys
+from tests.support.ports import allocate_address
 from venire.gateway.links import RelayConnection, deliver_message
 from venire.gateway.relay import fork_relays
 from venire.node.session import Session

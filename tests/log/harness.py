@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import itertools
-import random
-import socket
 import subprocess
 import sys
 
 import psutil
 
+from tests.support.ports import allocate_address
 from tests.support.waiting import wait_until_async
 from venire.config import write_config
 from venire.log.client import LogClient
@@ -22,15 +21,6 @@ from venire.transport.dialing import parse_address
 from venire.transport.tls import create_client_context
 
 TIMEOUT_S = 40
-# Below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
-_PORTS = itertools.count(random.randrange(10_000, 18_000))
-
-
-def allocate_address():
-    while True:
-        with socket.socket() as listener, contextlib.suppress(OSError):
-            listener.bind(("127.0.0.1", next(_PORTS)))
-            return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 async def retry_until_available(operation, *arguments):
@@ -105,8 +95,10 @@ class LogCluster:
             await retry_until_available(self.log.get_end_position)
             if self.backend == "etcd":
                 await self.wait_for_voters(*self.indices)
-        except BaseException:
+        except BaseException as error:
             await self.__aexit__()
+            for index in self.indices:
+                error.add_note(f"output of log-{index}: {self.read_output(index)[-3000:]}")
             raise
         return self
 

@@ -5,6 +5,7 @@ import socket
 
 import psutil
 
+from tests.support.ports import reserve_port_block
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
     fetch_status,
@@ -37,10 +38,8 @@ class Deployment:
         self.tenants_path = directory / "tenants.json"
         self.fleet = LocalCluster(directory / "fleet")
         self._processes = {}
-        for self._first_port in filter(ports.is_block_unused, ports.iterate_blocks()):
-            with contextlib.suppress(OSError):
-                self._port_reservation = ports.bind_port(self._first_port)
-                break
+        self._port_reservation = reserve_port_block()
+        _, self._first_port = self._port_reservation.getsockname()
 
     def start_network(self):
         self.run_admin("init")

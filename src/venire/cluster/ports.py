@@ -13,7 +13,7 @@ from typing import Final
 from venire.cluster.layout import ClusterError
 
 HOST: Final = "127.0.0.1"
-_BLOCK_SIZE: Final = 128
+BLOCK_SIZE: Final = 128
 _BLOCK_COUNT: Final = 100
 # Offsets within the block, by process index.
 _OFFSETS: Final = {
@@ -46,8 +46,8 @@ def iterate_blocks() -> Iterator[int]:
     low, high = _DEFAULT_FIRST_EPHEMERAL_PORT, 65535
     if _EPHEMERAL_RANGE_PATH.exists():
         low, high = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
-    starts = range(2048, 65536, _BLOCK_SIZE)
-    blocks = [port for port in starts if port + _BLOCK_SIZE <= low][-_BLOCK_COUNT:]
+    starts = range(2048, 65536, BLOCK_SIZE)
+    blocks = [port for port in starts if port + BLOCK_SIZE <= low][-_BLOCK_COUNT:]
     blocks = blocks or [port for port in starts if port > high]
     yield from random.SystemRandom().sample(blocks, len(blocks))
 
@@ -55,7 +55,7 @@ def iterate_blocks() -> Iterator[int]:
 def is_block_unused(first_port: int) -> bool:
     """Return whether every port after `first_port` can be bound."""
     try:
-        for port in range(first_port + 1, first_port + _BLOCK_SIZE):
+        for port in range(first_port + 1, first_port + BLOCK_SIZE):
             bind_port(port).close()
     except OSError:
         return False
