@@ -4,6 +4,7 @@ import http.client
 import json
 import socket
 from contextlib import closing
+from types import MappingProxyType
 from typing import NamedTuple
 from urllib.parse import quote, urlsplit
 from uuid import uuid4
@@ -38,7 +39,8 @@ def assert_problem(response, status, detail=""):
 class Caller:
     def __init__(self, url, api_key=None):
         self.address = urlsplit(url)
-        self.headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
+        # Read-only, because tests share a caller and tritonclient modifies its `headers` argument.
+        self.headers = MappingProxyType({"Authorization": f"Bearer {api_key}"} if api_key else {})
 
     def send_request(self, method, path, body=None, headers=None):
         if isinstance(body, dict):

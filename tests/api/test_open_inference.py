@@ -23,7 +23,9 @@ def build_input(name, values, **options):
 
 def test_default_client_gets_certificates_that_verify(triton_client, caller, verify_documents):
     texts = [CLAUSE, "Le présent contrat\0 est régi par le droit français.", ""]
-    result = triton_client.infer("venire", [build_input("text", texts)], headers=caller.headers)
+    result = triton_client.infer(
+        "venire", [build_input("text", texts)], headers=dict(caller.headers)
+    )
     replies = verify_documents(result.as_numpy("reply"))
     assert [reply.text for reply in replies] == texts
     assert list(result.as_numpy("label")) == [reply.output.label.encode() for reply in replies]
@@ -51,7 +53,7 @@ def test_errors_reach_the_client_with_their_cause(triton_client, caller):
     with pytest.raises(triton.InferenceServerException, match=r"^\[401\] the Authorization"):
         triton_client.infer("venire", inputs)
     with pytest.raises(triton.InferenceServerException, match=r"^\[409\] the request ID"):
-        triton_client.infer("venire", inputs, headers=caller.headers)
+        triton_client.infer("venire", inputs, headers=dict(caller.headers))
 
 
 def test_health_and_metadata(triton_client):
