@@ -1,14 +1,17 @@
 """The load generator against mock gateways on loopback."""
 
 import asyncio
+import selectors
 import time
 from collections import Counter
 from contextlib import AsyncExitStack
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from tests.support.substitution import substitute
 from venire.client.config import ClientConfig
 from venire.cluster.bench.generator import LoadConfig, LoadGenerator
 from venire.cluster.bench.results import Outcome, Samples, iterate_results
@@ -16,6 +19,29 @@ from venire.cluster.bench.schedule import Phase, Schedule
 
 PHASE = Phase(name="test", duration_s=0.105, rate_per_minute=6000, is_poisson=False)
 REQUEST_COUNT = 10
+
+
+class IdleTimeSelector(selectors.DefaultSelector):
+    """Sums the timeouts that expired without an event."""
+
+    idle_time_s = 1000.0
+
+    def select(self, timeout=None):
+        events = super().select(timeout)
+        if timeout and not events:
+            self.idle_time_s += timeout
+        return events
+
+
+def run_with_idle_clock(coroutine):
+    """Run on a monotonic clock that excludes garbage collection and preemption of this process."""
+    selector = IdleTimeSelector()
+    loop = asyncio.SelectorEventLoop(selector)
+    loop.time = lambda: selector.idle_time_s
+    start_time_s = time.time()
+    clocks = SimpleNamespace(monotonic=loop.time, time=lambda: start_time_s)
+    with substitute((time, clocks)), asyncio.Runner(loop_factory=lambda: loop) as runner:
+        return runner.run(coroutine)
 
 
 def create_handler(behavior, submissions):
@@ -86,11 +112,11 @@ async def test_latency_includes_the_lag_of_the_generator(tmp_path):
     assert min(samples.latencies_s) > min(samples.lags_s) > 2
 
 
-async def test_gateway_that_sheds_is_not_considered_silent(tmp_path, monkeypatch):
+def test_gateway_that_sheds_is_not_considered_silent(tmp_path, monkeypatch):
     phase = Phase(name="test", duration_s=1.5, rate_per_minute=6000, is_poisson=False)
     monkeypatch.setattr(f"{__name__}.PHASE", phase)
-    samples, _ = await run_generator(
-        tmp_path, ["overloaded", "overloaded"], silence_timeout_s=1, hedge_delay_s=10
+    samples, _ = run_with_idle_clock(
+        run_generator(tmp_path, ["overloaded"] * 2, silence_timeout_s=1, hedge_delay_s=10)
     )
     assert samples.outcomes.count(Outcome.CERTIFIED) == 2
     assert samples.retry_count == 0
