@@ -29,3 +29,19 @@ def test_concurrent_retries_of_one_id_cost_one_execution(cluster, clients):
     assert {retry.get_status() for retry in retries} == {"certified"}
     assert retries[0].reply.certificate.input_path == ()
     assert cluster.read_tables("gateway-0").counters[0].commit_count == commit_count + 1
+
+
+def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, clients):
+    def record_task(source, _, task):
+        if task.draw:
+            checking_gateways.add(source.name)
+        return [task]
+
+    checking_gateways, gateways = set(), cluster.list_machines("gateway")
+    cluster.loop.run_for(1)
+    cluster.loop.intercept_messages(Task, record_task)
+    retries = [clients.start_operation(gateway, "id", "text") for gateway in gateways]
+    clients.wait_for_results(retries)
+    cluster.loop.run_for(1)
+    assert {retry.get_status() for retry in retries} == {"certified"}
+    assert len(checking_gateways) == 1

@@ -50,10 +50,17 @@ class Takeover:
         Return the requests to add to the scheduler.
         """
         is_changed, self._serving_names = names != self._serving_names, names
-        return self.reconcile_requests(self._ledger.requests.pending if is_changed else ())
+        request_keys = self._ledger.requests.pending if is_changed else ()
+        return self.reconcile_requests(request_keys, is_new_binding=False)
 
-    def reconcile_requests(self, request_keys: Iterable[bytes]) -> Iterator[Request]:
-        """Drop scheduled requests that lost their binding, and yield those to add."""
+    def reconcile_requests(
+        self, request_keys: Iterable[bytes], *, is_new_binding: bool = True
+    ) -> Iterator[Request]:
+        """Drop scheduled requests that lost their binding, and yield those to add.
+
+        A retry that arrives before its binding is admitted as a new request, and is dropped when
+        a serving gateway turns out to have bound it. A takeover continues if that gateway returns.
+        """
         names, pending_requests = self._serving_names, self._ledger.requests.pending
         for key in request_keys:
             state = pending_requests.get(key)
@@ -61,7 +68,8 @@ class Takeover:
                 continue
             if scheduled := self._scheduler.requests.get(key):
                 binding = (state.input_commitment, state.model_id)
-                if binding == (scheduled.input_commitment, scheduled.model_id):
+                is_duplicate = is_new_binding and self._is_serving_peer(state.gateway)
+                if binding == (scheduled.input_commitment, scheduled.model_id) and not is_duplicate:
                     continue
                 self._scheduler.remove_requests([key])
             if names is None:
@@ -81,3 +89,6 @@ class Takeover:
                     deadline_ms=state.deadline_ms,
                     time_ms=self._ledger.time_ms,
                 )
+
+    def _is_serving_peer(self, gateway_name: str) -> bool:
+        return gateway_name != self._gateway_name and gateway_name in (self._serving_names or ())
