@@ -5,6 +5,7 @@ import pytest
 from venire.gateway import registrar
 from venire.node.status import read_status
 from venire.protocol import epochs
+from venire.protocol.authorization import sign_join
 from venire.protocol.entries import encode_record
 
 
@@ -40,3 +41,23 @@ def test_registrar_follows_a_join_a_suspension_and_revocations(cluster):
     cluster.loop.run_for(1)
     wait_for_roster_size(cluster, 9)
     assert all("revoked" in str(machine.process.exit_error) for machine in (active, suspended))
+
+
+def test_reuse_of_an_invite_does_not_disconnect_its_member(cluster, monkeypatch):
+    def list_member_links():
+        registrars = [gateway.dispatcher.registrar for gateway in cluster.gateways.values()]
+        return [registrar.links[member.public_key] for registrar in registrars]
+
+    member, other = cluster.machines["node-0"].node_keys, cluster.keys.create_node()
+    join = sign_join(
+        other.secret_key,
+        member.join.invite,
+        network_id=cluster.keys.network_id,
+        invite_secret=member.invite_secret,
+    )
+    monkeypatch.setattr(cluster.keys, "create_node", lambda: other._replace(join=join))
+    cluster.loop.run_for(1)
+    links, machine = list_member_links(), cluster.add_node()
+    cluster.loop.run_for(1)
+    assert "another node has used the invite" in str(machine.process.exit_error)
+    assert [link.is_open for link in links] == [True] * 3

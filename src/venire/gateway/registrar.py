@@ -50,7 +50,7 @@ class Registrar:
         self._serving_counts: Counter[bytes] = Counter()
         self._sorted_round_trips_ms: list[float] = []
         # By invite key: links admitted before their join. Their holder can create any number of
-        # keys, so each invite keeps only its latest.
+        # keys, so each invite keeps only its latest, unless the earlier one has joined.
         self._joining_links: dict[bytes, Link] = {}
         self._epoch = self._ledger.membership.epoch
         self._roster_keys = set(self._epoch.roster)
@@ -127,7 +127,9 @@ class Registrar:
         elif link.is_open:
             self._drop_link(self.links.get(public_key))
             if not is_member:
-                self._drop_link(self._joining_links.get(invite_key))
+                previous = self._joining_links.get(invite_key)
+                if previous and previous.join.public_key not in self._ledger.membership.members:
+                    self._drop_link(previous)
                 self._joining_links[invite_key] = link
             self.links[public_key] = link
             insort(self._sorted_round_trips_ms, link.round_trip_ms)
