@@ -109,7 +109,8 @@ class NodeRecord:
         if self.failing_since_ms is None or self.failing_since_ms > cutoff_ms:
             return False
         is_silent = self.is_overdue and self.overdue_time_ms <= cutoff_ms
-        return not self.model_ids or (
+        is_disconnected = not self.model_ids and self.overdue_time_ms <= cutoff_ms
+        return is_disconnected or (
             self.has_failed_in_roster and (is_silent or self.penalty == _MAX_PENALTY)
         )
 
