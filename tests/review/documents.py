@@ -1,15 +1,6 @@
-"""A sample contract, and builders of the files that hold it."""
+"""A sample contract and its clauses."""
 
 import textwrap
-
-import docx
-from docx.opc.constants import CONTENT_TYPE, RELATIONSHIP_TYPE
-from docx.opc.packuri import PackURI
-from docx.opc.part import Part
-from docx.oxml.ns import nsdecls
-from docx.oxml.parser import parse_xml
-
-from venire.review.document import read_document
 
 # One list of expected clauses for each paragraph.
 _CONTRACT = [
@@ -50,29 +41,3 @@ TEXT = "\n\n".join(PARAGRAPHS) + "\n"
 
 def wrap_text(width):
     return "\n\n".join(textwrap.fill(paragraph, width) for paragraph in PARAGRAPHS)
-
-
-def read_clauses(path, content, **options):
-    path.write_bytes(content.encode() if isinstance(content, str) else content)
-    return read_document(path, **options).clauses
-
-
-def wrap_xml(tag, content):
-    compatibility = 'xmlns:mc="http://schemas.openxmlformats.org/markup-compatibility/2006"'
-    return f"<{tag} {nsdecls('w')} {compatibility}>{content}</{tag}>"
-
-
-def read_word_clauses(directory, body, *, numbering="", styles="", footnotes=""):
-    """Save a .docx with these WordprocessingML fragments and return its clauses."""
-    document = docx.Document()
-    document.element.body[:] = parse_xml(wrap_xml("w:body", body))
-    document.part.numbering_part.element[:] = parse_xml(wrap_xml("w:numbering", numbering))
-    document.styles.element.extend(parse_xml(wrap_xml("w:styles", styles)))
-    footnotes_part = Part(
-        PackURI("/word/footnotes.xml"),
-        CONTENT_TYPE.WML_FOOTNOTES,
-        wrap_xml("w:footnotes", footnotes).encode(),
-    )
-    document.part.relate_to(footnotes_part, RELATIONSHIP_TYPE.FOOTNOTES)
-    document.save(directory / "contract.docx")
-    return read_document(directory / "contract.docx").clauses

@@ -1,10 +1,12 @@
 import asyncio
 import json
+import os
 import shutil
 import socket
 
 import docx
 import pytest
+from docx.oxml import OxmlElement
 
 from tests.review.bundles import VECTOR_DIRECTORY
 from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT
@@ -39,27 +41,43 @@ def test_directory_review_verifies_and_survives_bad_file(
     document = docx.Document()
     for paragraph in PARAGRAPHS:
         document.add_paragraph(paragraph)
+    document.add_paragraph()._p.append(OxmlElement("w:subDoc"))
     document.save(word_path)
     for name in ("damaged.pdf", "legacy.doc", "logo.png", "~$rvices.docx"):
         contract_path.with_name(name).write_text("x")
+    os.mkfifo(contract_path.with_name("pipe.txt"))
+    contract_path.with_name("linked").symlink_to(word_path.parent)
+    # The names of this file's outputs exceed the file system's limit.
+    long_name = f"{'x' * 250}.txt"
+    for name in (long_name, "resumed.txt"):
+        shutil.copy(contract_path, contract_path.with_name(name))
+    (tmp_path / "review").mkdir()
+    (tmp_path / "review" / "resumed.txt.checkpoint.json").write_text("{")
 
     result = invoke_command("review", "contracts", "--config", config_path)
 
     assert result.exit_code == 1
     assert [line.partition(":")[0] for line in result.stderr.splitlines()] == [
+        "WARNING review/signed/services.docx.html",
         "SKIPPED contracts/logo.png",
         "FAILED contracts/damaged.pdf",
         "FAILED contracts/legacy.doc",
+        "FAILED contracts/linked",
+        "FAILED contracts/pipe.txt",
+        "FAILED contracts/resumed.txt",
+        f"FAILED contracts/{long_name}",
         "Error",
     ]
-    for name in ("services.txt", "signed/services.docx"):
+    word_notices = ["[Not reviewed: a linked document.]"]
+    for name, notices in (("services.txt", []), ("signed/services.docx", word_notices)):
         paths = get_output_paths(tmp_path / "review" / name)
-        assert read_bundle(paths.bundle).list_clauses() == CLAUSES
+        assert read_bundle(paths.bundle).list_clauses() == CLAUSES + notices
         options = ("--document", f"contracts/{name}", "--write-report", "verified")
         result = invoke_command(
             "verify", paths.bundle, "--genesis", shared_cluster.genesis_path, *options
         )
         assert result.exit_code == 0
+        assert result.stdout.count("not reviewed: a linked document") == len(notices)
         for path in (paths.report, paths.spreadsheet):
             assert (tmp_path / "verified" / path.name).read_bytes() == path.read_bytes()
 

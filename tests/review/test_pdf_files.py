@@ -1,8 +1,10 @@
+import zlib
 from html import escape
 
 import pypdfium2
 import pytest
 from PIL import Image
+from reportlab.lib.pdfencrypt import StandardEncryption
 from reportlab.lib.styles import getSampleStyleSheet
 from reportlab.lib.utils import ImageReader
 from reportlab.pdfbase.pdfdoc import PDFDictionary, PDFObjectReference
@@ -10,8 +12,57 @@ from reportlab.pdfgen.canvas import Canvas
 from reportlab.platypus import Paragraph, SimpleDocTemplate
 
 from tests.review.documents import CLAUSES, PARAGRAPHS
+from tests.review.pdf_files import (
+    FIRST_PAGE_TEXT,
+    FLATE,
+    build_nested_forms,
+    build_pdf,
+    build_stream,
+    draw_lines,
+)
 from venire.review.document import read_document
 from venire.review.errors import DocumentError
+from venire.review.extraction.clauses import extract_clauses
+
+HEADING = draw_lines("Exhibit A")
+# By name: a file, the text of its second page, and the description in its notice.
+INCOMPLETE_FILES = {
+    "missing_content": (build_pdf(b"null"), [], "blank or unreadable content on page 2"),
+    "deep_forms": (
+        build_pdf(build_stream(b"/X Do"), *build_nested_forms(depth=300, call_count=1)),
+        [],
+        "blank or unreadable content on page 2",
+    ),
+    "truncated_stream": (
+        build_pdf(build_stream(zlib.compress(HEADING + draw_lines("Tax too."), 0)[:-40], FLATE)),
+        ["Exhibit A"],
+        "damaged parts of the file",
+    ),
+    "scan_in_strips": (
+        build_pdf(
+            build_stream(HEADING + b"600 0 0 30 0 0 cm " + b"/X Do 1 0 0 1 0 1 cm " * 20),
+            build_stream(b"0", b"/Subtype/Image/Width 1/Height 1/ImageMask true"),
+        ),
+        ["Exhibit A"],
+        "an image on page 2",
+    ),
+    "annotation_without_appearance": (
+        build_pdf(
+            build_stream(HEADING),
+            page_entries=b"/Annots[<</Subtype/FreeText/Rect[72 600 300 620]/Contents(Tax)>>]",
+        ),
+        ["Exhibit A"],
+        "a typed annotation on page 2",
+    ),
+    "font_without_unicode": (
+        build_pdf(
+            build_stream(b"BT /F 12 Tf 72 700 Td <00040005> Tj ET"),
+            font=b"/Subtype/Type0/Encoding/Identity-H/DescendantFonts[<</Subtype/CIDFontType2>>]",
+        ),
+        ["\ufffd\ufffd"],
+        "text in an unreadable font on page 2",
+    ),
+}
 
 
 @pytest.fixture
@@ -84,6 +135,26 @@ def test_scan_without_ocr_is_recorded(lines, has_notice, pdf_path):
     canvas.save()
     notices = ["[Not reviewed: an image on page 2.]"] * has_notice
     assert read_document(pdf_path).clauses == ["Fees are due monthly.", *lines, *notices]
+
+
+@pytest.mark.parametrize("name", INCOMPLETE_FILES)
+def test_content_outside_text_layer_is_recorded(name):
+    content, lines, description = INCOMPLETE_FILES[name]
+    expected = [FIRST_PAGE_TEXT, *lines, f"[Not reviewed: {description}.]"]
+    assert extract_clauses(content, suffix=".pdf", encoding="") == expected
+
+
+def test_dynamic_form_is_rejected():
+    entries = b"/NeedsRendering true/AcroForm<</XFA 7 0 R>>"
+    content = build_pdf(build_stream(HEADING), build_stream(b"<xdp/>"), catalog_entries=entries)
+    with pytest.raises(DocumentError, match="XFA"):
+        extract_clauses(content, suffix=".pdf", encoding="")
+
+
+def test_encrypted_file_without_user_password_is_read():
+    canvas = Canvas(None, encrypt=StandardEncryption("", "owner", canModify=0, strength=128))
+    canvas.drawString(72, 700, "Fees apply.")
+    assert extract_clauses(canvas.getpdfdata(), suffix=".pdf", encoding="") == ["Fees apply."]
 
 
 def test_attached_file_is_recorded(pdf_path):

@@ -39,6 +39,36 @@ WORDS = [
             ["Section 4. Notices go to John Q. Public.", "They are in writing."],
             id="initial",
         ),
+        pytest.param(
+            ["Section 1001. Payment. See Section 1002. SECTION 2001. Notices.", "1003. Agents."],
+            [
+                "Section 1001. Payment.",
+                "See Section 1002.",
+                "SECTION 2001. Notices.",
+                "1003. Agents.",
+            ],
+            id="indenture_sections",
+        ),
+        pytest.param(
+            [
+                "It ends on May 1,",
+                "2025. The cap is, in dollars,",
+                "5000. Mail Suite 1001. Year: 1999. End.",
+            ],
+            [
+                "It ends on May 1, 2025.",
+                "The cap is, in dollars, 5000.",
+                "Mail Suite 1001.",
+                "Year: 1999.",
+                "End.",
+            ],
+            id="years_and_amounts",
+        ),
+        pytest.param(
+            ["It is signed by", "[Not reviewed: an image.]", "for the Buyer."],
+            ["It is signed by", "[Not reviewed: an image.]", "for the Buyer."],
+            id="omission_notice",
+        ),
         pytest.param(["7.", "Fees are due."], ["7. Fees are due."], id="number_on_own_line"),
         pytest.param(
             ['It is the "Product." Fees are due.'],

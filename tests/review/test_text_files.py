@@ -1,8 +1,10 @@
 import pytest
 
-from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT, read_clauses, wrap_text
+from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT, wrap_text
+from venire.review.document import read_document
 from venire.review.errors import DocumentError
-from venire.review.limits import MAX_CHARACTER_COUNT, MAX_CLAUSE_COUNT
+from venire.review.extraction.clauses import extract_clauses
+from venire.review.limits import MAX_CHARACTER_COUNT, MAX_CLAUSE_COUNT, MAX_PAGE_COUNT
 
 VARIANTS = {
     "plain": TEXT,
@@ -16,14 +18,23 @@ VARIANTS = {
 }
 
 
+def encode_content(content):
+    return content.encode() if isinstance(content, str) else content
+
+
+def extract_text_clauses(content, encoding="utf-8"):
+    return extract_clauses(encode_content(content), suffix=".txt", encoding=encoding)
+
+
 @pytest.mark.parametrize("name", VARIANTS)
 def test_saved_form_does_not_change_clauses(name, tmp_path):
-    assert read_clauses(tmp_path / "a.TXT", VARIANTS[name]) == CLAUSES
+    (tmp_path / "a.TXT").write_bytes(encode_content(VARIANTS[name]))
+    assert read_document(tmp_path / "a.TXT").clauses == CLAUSES
 
 
-def test_wrap_width_does_not_change_clauses(tmp_path):
+def test_wrap_width_does_not_change_clauses():
     for width in range(40, 133):
-        assert read_clauses(tmp_path / "a.txt", wrap_text(width)) == CLAUSES, f"{width=}"
+        assert extract_text_clauses(wrap_text(width)) == CLAUSES, f"{width=}"
 
 
 @pytest.mark.parametrize(
@@ -38,14 +49,14 @@ def test_wrap_width_does_not_change_clauses(tmp_path):
         ("{body}\n\n        {number}\n\n", []),
     ],
 )
-def test_pagination_does_not_change_body_clauses(page_template, running_lines, tmp_path):
+def test_pagination_does_not_change_body_clauses(page_template, running_lines):
     lines = wrap_text(50).split("\n")
     for page_length in range(14, 30):
         text = "".join(
             page_template.format(body="\n".join(lines[start : start + page_length]), number=number)
             for number, start in enumerate(range(0, len(lines), page_length), start=1)
         )
-        assert read_clauses(tmp_path / "a.txt", text) == CLAUSES + running_lines, f"{page_length=}"
+        assert extract_text_clauses(text) == CLAUSES + running_lines, f"{page_length=}"
 
 
 @pytest.mark.parametrize(
@@ -57,18 +68,31 @@ def test_pagination_does_not_change_body_clauses(page_template, running_lines, t
         "The fee in dollars is\n500\n\fand the deposit in dollars is\n90\n",
         "Schedule A\nThe Buyer pays.\nApples.\n\fSchedule B\nThe Buyer pays.\nPears.",
         "Schedule A\nThe Buyer shall pay.\n\fSchedule B\nThe Buyer shall pay.",
+        "The fee in dollars is\n500\n\fand the deposit in dollars is\n500\n",
+        "Prices for 2025\nApples cost $5.\n\fPrices for 2026\nApples cost $6.",
+        "The number of licenses is\n1\n",
     ],
-    ids=["table_cells", "years", "schedules", "amounts", "repeated_body", "repeated_last_sentence"],
+    ids=[
+        "table_cells",
+        "years",
+        "schedules",
+        "amounts",
+        "repeated_body",
+        "repeated_last_sentence",
+        "equal_amounts",
+        "consecutive_years",
+        "single_page",
+    ],
 )
-def test_content_that_resembles_pagination_is_kept(text, tmp_path):
-    assert " ".join(read_clauses(tmp_path / "a.txt", text)).split() == text.split()
+def test_content_that_resembles_pagination_is_kept(text):
+    assert " ".join(extract_text_clauses(text)).split() == text.split()
 
 
-def test_named_encoding_is_used(tmp_path):
+def test_named_encoding_is_used():
     content = TEXT.encode("cp1252")
-    assert read_clauses(tmp_path / "a.txt", content, encoding="windows-1252") == CLAUSES
+    assert extract_text_clauses(content, encoding="windows-1252") == CLAUSES
     with pytest.raises(DocumentError, match="not a known encoding"):
-        read_clauses(tmp_path / "a.txt", content, encoding="ansi")
+        extract_text_clauses(content, encoding="ansi")
 
 
 @pytest.mark.parametrize(
@@ -79,6 +103,7 @@ def test_named_encoding_is_used(tmp_path):
         ("a.txt", "\ufeff \r\n", "no text"),
         ("a.txt", "Fees apply. " * (MAX_CLAUSE_COUNT + 1), "MAX_CLAUSE_COUNT"),
         ("a.txt", "x" * (MAX_CHARACTER_COUNT + 1), "MAX_CHARACTER_COUNT"),
+        ("a.txt", "x\f" * (MAX_PAGE_COUNT + 1), "MAX_PAGE_COUNT"),
         ("a.doc", TEXT, "'.doc' is unsupported"),
         ("a.docx", TEXT, "not a .docx"),
         ("a.docx", bytes.fromhex("d0cf11e0a1b11ae1") + bytes(504), "password-protected"),
@@ -88,5 +113,6 @@ def test_named_encoding_is_used(tmp_path):
     ids=lambda value: value if len(value) < 30 else "content",
 )
 def test_unusable_file_is_rejected_with_cause(name, content, message, tmp_path):
+    (tmp_path / name).write_bytes(encode_content(content))
     with pytest.raises(DocumentError, match=message):
-        read_clauses(tmp_path / name, content)
+        read_document(tmp_path / name)

@@ -1,59 +1,34 @@
-import zipfile
+from io import BytesIO
 
 import docx
 import pytest
 from docx.oxml.ns import nsdecls
 
-from tests.review.documents import read_word_clauses
-from venire.review.document import read_document
+from tests.review.word_files import (
+    NUMBERING,
+    STYLES,
+    build_archive,
+    build_list_reference,
+    build_paragraph,
+    build_parts,
+    build_row,
+    build_run,
+)
 from venire.review.errors import DocumentError
+from venire.review.extraction.clauses import extract_clauses
+from venire.review.extraction.numbering import MAX_STYLE_DEPTH
 from venire.review.limits import MAX_FILE_SIZE_BYTES
 
 
-def build_run(text, properties=""):
-    return f'<w:r><w:rPr>{properties}</w:rPr><w:t xml:space="preserve">{text}</w:t></w:r>'
+def read_archive_clauses(members):
+    return extract_clauses(build_archive(members), suffix=".docx", encoding="")
 
 
-def build_paragraph(text, properties=""):
-    return f"<w:p><w:pPr>{properties}</w:pPr>{build_run(text)}</w:p>"
+def read_word_clauses(body, **fragments):
+    return read_archive_clauses(build_parts(body, **fragments).items())
 
 
-def build_row(*cells, properties=""):
-    content = "".join(f"<w:tc>{cell}</w:tc>" for cell in cells)
-    return f"<w:tr><w:trPr>{properties}</w:trPr>{content}</w:tr>"
-
-
-def build_list_reference(list_id, level_index):
-    return f'<w:numPr><w:ilvl w:val="{level_index}"/><w:numId w:val="{list_id}"/></w:numPr>'
-
-
-def build_level(index, number_format, template, extra=""):
-    return (
-        f'<w:lvl w:ilvl="{index}"><w:start w:val="1"/><w:numFmt w:val="{number_format}"/>'
-        f'{extra}<w:lvlText w:val="{template}"/></w:lvl>'
-    )
-
-
-NUMBERING = f"""
-<w:abstractNum w:abstractNumId="0">
-  {build_level(0, "upperRoman", "Article %1")}
-  {build_level(1, "decimal", "%1.%2", '<w:pStyle w:val="Clause"/><w:isLgl/>')}
-  {build_level(2, "lowerLetter", "(%3)")}
-  {build_level(3, "bullet", "&#xF0B7;")}
-</w:abstractNum>
-<w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>
-<w:num w:numId="2"><w:abstractNumId w:val="0"/>
-  <w:lvlOverride w:ilvl="0"><w:startOverride w:val="49"/></w:lvlOverride></w:num>
-"""
-STYLES = """
-<w:style w:type="paragraph" w:styleId="Clause">
-  <w:pPr><w:numPr><w:numId w:val="1"/></w:numPr></w:pPr></w:style>
-<w:style w:type="paragraph" w:styleId="Derived"><w:basedOn w:val="Clause"/></w:style>
-<w:style w:type="paragraph" w:styleId="Cyclic"><w:basedOn w:val="Cyclic"/></w:style>
-"""
-
-
-def test_automatic_numbers_are_rendered(tmp_path):
+def test_automatic_numbers_are_rendered():
     labels = [
         (build_list_reference(1, 0), "Article I "),
         (build_list_reference(1, 1), "1.1 "),
@@ -70,11 +45,11 @@ def test_automatic_numbers_are_rendered(tmp_path):
         (build_list_reference(2, 0), "Article L "),
     ]
     body = "".join(build_paragraph("Fees apply.", properties) for properties, _ in labels)
-    clauses = read_word_clauses(tmp_path, body, numbering=NUMBERING, styles=STYLES)
+    clauses = read_word_clauses(body, numbering=NUMBERING, styles=STYLES)
     assert clauses == [f"{label}Fees apply." for _, label in labels]
 
 
-def test_tracked_changes_are_accepted(tmp_path):
+def test_tracked_changes_are_accepted():
     numbered = build_list_reference(1, 1)
     body = f"""
     <w:p><w:pPr>{numbered}</w:pPr>{build_run("The Buyer may ")}
@@ -86,14 +61,14 @@ def test_tracked_changes_are_accepted(tmp_path):
     <w:p><w:pPr>{numbered}</w:pPr><w:moveTo>{build_run("Fees apply.")}</w:moveTo></w:p>
     {build_paragraph("Unnumbered now.", f"<w:pPrChange><w:pPr>{numbered}</w:pPr></w:pPrChange>")}
     """
-    assert read_word_clauses(tmp_path, body, numbering=NUMBERING) == [
+    assert read_word_clauses(body, numbering=NUMBERING) == [
         "1.1 The Buyer may freely assign.",
         "1.2 Fees apply.",
         "Unnumbered now.",
     ]
 
 
-def test_table_rows_are_clauses_in_document_order(tmp_path):
+def test_table_rows_are_clauses_in_document_order():
     nested_table = f"<w:tbl>{build_row(build_paragraph('$5'), build_paragraph('net'))}</w:tbl>"
     rows = [
         build_row(build_paragraph("Item"), "<w:p/>", build_paragraph("Price")),
@@ -104,7 +79,7 @@ def test_table_rows_are_clauses_in_document_order(tmp_path):
         ),
     ]
     body = f"{build_paragraph('Prices:')}<w:tbl>{''.join(rows)}</w:tbl>{build_paragraph('End.')}"
-    assert read_word_clauses(tmp_path, body) == [
+    assert read_word_clauses(body) == [
         "Prices:",
         "Item | Price",
         "apples | $5 | net",
@@ -114,7 +89,7 @@ def test_table_rows_are_clauses_in_document_order(tmp_path):
     ]
 
 
-def test_printed_text_is_read_once(tmp_path):
+def test_printed_text_is_read_once():
     text_box = f"<w:txbxContent>{build_paragraph('Boxed text.')}</w:txbxContent>"
     body = f"""
     <w:sdt><w:sdtContent><w:p>{build_run("Se")}{build_run("e ")}
@@ -127,14 +102,14 @@ def test_printed_text_is_read_once(tmp_path):
     </w:p></w:sdtContent></w:sdt>
     """
     footnotes = f"<w:footnote>{build_paragraph('A footnote.')}</w:footnote>"
-    assert read_word_clauses(tmp_path, body, footnotes=footnotes) == [
+    assert read_word_clauses(body, footnotes=footnotes) == [
         "See the non-compete terms.",
         "Boxed text.",
         "A footnote.",
     ]
 
 
-def test_form_fields_and_ruby_base_are_read(tmp_path):
+def test_form_fields_and_ruby_base_are_read():
     fields = [
         '<w:checkBox><w:default w:val="0"/><w:checked/></w:checkBox>',
         '<w:checkBox><w:default w:val="1"/><w:checked w:val="0"/></w:checkBox>',
@@ -148,17 +123,17 @@ def test_form_fields_and_ruby_base_are_read(tmp_path):
     )
     ruby = f"<w:rt>{build_run('guide')}</w:rt><w:rubyBase>{build_run('law')}</w:rubyBase>"
     body = f"<w:p>{runs}<w:r><w:ruby>{ruby}</w:ruby></w:r></w:p>"
-    assert read_word_clauses(tmp_path, body) == ["☒ ☐ Utah law"]
+    assert read_word_clauses(body) == ["☒ ☐ Utah law"]
 
 
-def test_unreadable_content_is_recorded(tmp_path):
+def test_unreadable_content_is_recorded():
     image = f"<w:r><w:drawing><pic:pic {nsdecls('pic')}/></w:drawing></w:r>"
     body = f"""
     <w:p>{build_run("The fee is ")}<m:oMath {nsdecls("m")}/>{build_run(".")}</w:p>
     <w:p><w:r><w:object/><w:drawing><dgm:relIds {nsdecls("dgm")}/></w:drawing></w:r></w:p>
     <w:p>{image}<w:del>{image}</w:del></w:p>
     """
-    assert read_word_clauses(tmp_path, body) == [
+    assert read_word_clauses(body) == [
         "The fee is [equation].",
         "[Not reviewed: an equation.]",
         "[Not reviewed: an embedded object.]",
@@ -166,45 +141,87 @@ def test_unreadable_content_is_recorded(tmp_path):
         "[Not reviewed: an image.]",
     ]
     with pytest.raises(DocumentError, match="run OCR"):
-        read_word_clauses(tmp_path, f"<w:p>{image}</w:p>")
+        read_word_clauses(f"<w:p>{image}</w:p>")
 
 
-def test_headers_and_footers_are_read_once_without_page_numbers(tmp_path):
+def test_headers_and_footers_are_read_once_without_page_numbers():
     document = docx.Document()
     document.add_paragraph("Fees apply.")
     section = document.sections[0]
     section.header.add_paragraph("Page 1 of 3")
     for footer in (section.footer, section.first_page_footer):
         footer.add_paragraph("All sales are final.")
-    document.save(tmp_path / "order.docx")
-    assert read_document(tmp_path / "order.docx").clauses == ["Fees apply.", "All sales are final."]
+    document.save(buffer := BytesIO())
+    clauses = extract_clauses(buffer.getvalue(), suffix=".docx", encoding="")
+    assert clauses == ["Fees apply.", "All sales are final."]
 
 
-def test_strict_open_xml_is_read(tmp_path):
+def test_strict_open_xml_is_read():
     body = build_paragraph("Fees apply.", build_list_reference(1, 1))
-    read_word_clauses(tmp_path, body, numbering=NUMBERING)
-    with (
-        zipfile.ZipFile(tmp_path / "contract.docx") as source,
-        zipfile.ZipFile(tmp_path / "strict.docx", "w") as target,
-    ):
-        for name in source.namelist():
-            content = source.read(name)
-            for schema in (b"wordprocessingml", b"officeDocument"):
-                content = content.replace(
-                    b"schemas.openxmlformats.org/%s/2006" % schema, b"purl.oclc.org/ooxml/" + schema
+    parts = build_parts(body, numbering=NUMBERING)
+    for name in parts:
+        for schema in (b"wordprocessingml", b"officeDocument"):
+            parts[name] = parts[name].replace(
+                b"schemas.openxmlformats.org/%s/2006" % schema, b"purl.oclc.org/ooxml/" + schema
+            )
+    assert read_archive_clauses(parts.items()) == ["1.1 Fees apply."]
+
+
+@pytest.mark.parametrize(
+    ("fragment", "expected"),
+    [
+        pytest.param(build_paragraph("Do <!-- -->not <?a b?>pay."), "Do not pay.", id="comment"),
+        pytest.param(f"<w:ins>{build_run('Tax too.')}</w:ins>", "Tax too.", id="block_level_run"),
+        pytest.param(
+            "<w:p><w:r><mc:AlternateContent><mc:Choice><w:symEx/></mc:Choice>"
+            "<mc:Fallback><w:t>☑</w:t></mc:Fallback></mc:AlternateContent></w:r></w:p>",
+            "☑",
+            id="emoji",
+        ),
+        pytest.param("<w:p><a:p><a:r><a:t>Tax</a:t></a:r></a:p></w:p>", "Tax", id="shape_text"),
+        pytest.param("<w:p><w14:contentPart/></w:p>", "[Not reviewed: handwriting.]", id="ink"),
+        pytest.param("<w:p><w:subDoc/></w:p>", "[Not reviewed: a linked document.]", id="link"),
+        pytest.param(
+            '<w:p><w:r><w:endnoteReference w:id="2"/></w:r></w:p>',
+            "[Not reviewed: a missing footnote or endnote.]",
+            id="missing_note",
+        ),
+    ],
+)
+def test_uncommon_content_is_read_or_recorded(fragment, expected):
+    assert read_word_clauses(build_paragraph("Fees apply.") + fragment) == ["Fees apply.", expected]
+
+
+@pytest.mark.parametrize(
+    ("fragments", "message"),
+    [
+        ({"footnotes": "<w:altChunk/>"}, "unconverted content"),
+        ({"footnotes": "<w:tbl>" * 300 + "</w:tbl>" * 300}, "Excessive depth"),
+        ({"numbering": NUMBERING.replace("49", "9" * 4000)}, "1 to 10 digits"),
+        (
+            {
+                "styles": "".join(
+                    f'<w:style w:styleId="{index}"><w:basedOn w:val="{index + 1}"/></w:style>'
+                    for index in range(MAX_STYLE_DEPTH + 1)
                 )
-            target.writestr(name, content)
-    assert read_document(tmp_path / "strict.docx").clauses == ["1.1 Fees apply."]
+            },
+            "MAX_STYLE_DEPTH",
+        ),
+    ],
+)
+def test_unusable_part_is_rejected_with_cause(fragments, message):
+    with pytest.raises(DocumentError, match=message):
+        read_word_clauses(build_paragraph("Fees apply.", '<w:pStyle w:val="0"/>'), **fragments)
 
 
-def test_unconverted_content_is_rejected(tmp_path):
-    with pytest.raises(DocumentError, match="unconverted content"):
-        read_word_clauses(tmp_path, build_paragraph("Fees apply.") + "<w:altChunk/>")
+@pytest.mark.filterwarnings("ignore:Duplicate name")
+def test_archive_with_two_bodies_is_rejected():
+    members = [*build_parts(build_paragraph("Pay $9.")).items()]
+    members += build_parts(build_paragraph("Pay $5.")).items()
+    with pytest.raises(DocumentError, match="same name"):
+        read_archive_clauses(members)
 
 
-def test_archive_that_expands_past_limit_is_rejected(tmp_path):
-    path = tmp_path / "large.docx"
-    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
-        archive.writestr("word/document.xml", bytes(MAX_FILE_SIZE_BYTES + 1))
+def test_archive_that_expands_past_limit_is_rejected():
     with pytest.raises(DocumentError, match="expands to more than"):
-        read_document(path)
+        read_archive_clauses([("word/document.xml", bytes(MAX_FILE_SIZE_BYTES + 1))])

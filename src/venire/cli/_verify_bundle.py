@@ -7,6 +7,7 @@ import click
 from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.errors import BundleError
+from venire.review.omissions import list_omissions
 from venire.review.outputs import BUNDLE_SUFFIX, get_output_paths, write_reports
 
 
@@ -39,6 +40,8 @@ def verify_bundle_file(
         click.echo(f"The hash and the clauses match {click.format_filename(document_path)}.")
     else:
         click.echo("The clauses were not compared with the original file: pass --document.")
+    if omissions := list_omissions(bundle.list_clauses()):
+        click.echo(f"Part of the document was not reviewed: {', '.join(omissions)}.")
     if report_directory:
         # The document's name is the sender's choice, so it must not become a path.
         paths = get_output_paths(report_directory / bundle_path.name.removesuffix(BUNDLE_SUFFIX))

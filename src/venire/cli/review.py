@@ -102,7 +102,7 @@ def _print_results(batch: ReviewBatch) -> None:
         if result.omissions:
             omissions = ", ".join(result.omissions)
             click.echo(f"WARNING {report_name}: not reviewed: {omissions}", err=True)
-    for path in batch.skipped_paths:
+    for path in sorted(batch.skipped_paths):
         click.echo(f"SKIPPED {click.format_filename(path)}: not .txt, .docx or .pdf", err=True)
     for path, cause in sorted(batch.failures.items()):
         click.echo(f"FAILED {click.format_filename(path)}: {cause}", err=True)

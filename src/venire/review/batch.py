@@ -1,24 +1,27 @@
 """Review of a file or a directory, in which one file's failure does not stop the others."""
 
 import asyncio
+import os
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from venire.client import AsyncClient
+from venire.files import InvalidFileError
 from venire.review.certification import certify_document
-from venire.review.discovery import list_files
-from venire.review.document import DOCUMENT_SUFFIXES, Document, read_document
+from venire.review.discovery import select_files
+from venire.review.document import Document, read_document
 from venire.review.errors import DocumentError, IncompleteReviewError
+from venire.review.omissions import list_omissions
 from venire.review.outputs import OutputPaths, get_output_paths, write_reports
-from venire.review.structure import list_omissions
 from venire.runtime import run_together
 
 # Enough short contracts to fill the network's batches. It bounds the replies held in memory.
 _CONCURRENT_DOCUMENT_COUNT: Final = 16
-# Such a file is probably a contract, so it fails the command instead of being skipped.
-_UNSUPPORTED_SUFFIXES: Final = (".doc", ".docm", ".odt", ".pages", ".rtf", ".wpd")
+# Each extraction process can use MAX_EXTRACTION_MEMORY_BYTES.
+_EXTRACTION_PROCESS_COUNT: Final = min(4, os.cpu_count() or 1)
 
 
 class ReviewResult(NamedTuple):
@@ -41,20 +44,21 @@ class ReviewBatch:
 
     def read_documents(self, source_path: Path, *, encoding: str) -> None:
         """Split the file at `source_path`, or each supported file under it."""
-        root, paths = source_path.parent, [source_path]
-        if source_path.is_dir():
-            root, paths = source_path, []
-            for path in list_files(root):
-                is_document = path.suffix.lower() in DOCUMENT_SUFFIXES + _UNSUPPORTED_SUFFIXES
-                (paths if is_document else self.skipped_paths).append(path)
-        if not paths:
+        root, paths, self.skipped_paths, self.failures = select_files(source_path)
+        if not paths and not self.failures:
             raise DocumentError(f"{source_path} holds no .txt, .docx or .pdf file")
-        for path in paths:
+
+        def read_or_record_failure(path: Path) -> Document | None:
             try:
-                document = read_document(path, encoding=encoding)
+                return read_document(path, encoding=encoding)
             except (DocumentError, OSError) as error:
                 self.failures[path] = str(error)
-            else:
+                return None
+
+        with ThreadPoolExecutor(_EXTRACTION_PROCESS_COUNT) as executor:
+            documents = list(executor.map(read_or_record_failure, paths))
+        for path, document in zip(paths, documents, strict=True):
+            if document is not None:
                 output_paths = get_output_paths(self._output_directory / path.relative_to(root))
                 self._pending.append((path, document, output_paths))
                 self.clause_count += len(document.clauses)
@@ -80,12 +84,12 @@ class ReviewBatch:
                     deadline_ms=self._deadline_ms,
                     advance_progress=advance_progress,
                 )
-            except IncompleteReviewError as error:
+                findings = await asyncio.to_thread(
+                    write_reports, bundle, output_paths, min_confidence=self._min_confidence
+                )
+            except (IncompleteReviewError, InvalidFileError, OSError) as error:
                 self.failures[path] = str(error)
                 continue
-            findings = await asyncio.to_thread(
-                write_reports, bundle, output_paths, min_confidence=self._min_confidence
-            )
             self.results.append(
                 ReviewResult(
                     report_path=output_paths.report,

@@ -10,7 +10,7 @@ import jinja2
 from venire.protocol.epochs import EpochHistory
 from venire.review.bundle import Bundle
 from venire.review.findings import Finding
-from venire.review.structure import list_omissions
+from venire.review.omissions import list_omissions
 
 # The summary links a category that was not identified to its closest clause of at least this
 # confidence. With the shipped model about half of these links are right.

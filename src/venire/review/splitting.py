@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from typing import Final
 
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.review.omissions import is_omission_notice
 from venire.review.structure import (
     CELL_SEPARATOR,
     FUNCTION_WORD,
@@ -35,6 +36,8 @@ _INVISIBLE: Final = re.compile(
 )
 _HYPHEN: Final = re.compile(r"[\u2010\u2011]")
 _LIGATURE: Final = re.compile(r"[\ufb00-\ufb06]")
+# NFC takes quadratic time in the number of consecutive combining marks, which this bounds.
+_COMPOSABLE_RUN: Final = re.compile(r".?[^\x00-\x7f]{1,256}")
 # These two look behind only after their first character, so that `re` can scan for it.
 _HORIZONTAL_RULE: Final = re.compile(r"[-=](?<!\S.)[-=]{3,}(?!\S)")
 _SPACE_AFTER_HYPHEN: Final = re.compile(r"-(?<=\w-) (?!(?:and|or) )(?=\w)")
@@ -55,13 +58,13 @@ _INITIAL: Final = re.compile(r"[A-Z]\.")
 def split_clauses(paragraphs: Iterable[str]) -> Iterator[str]:
     """Yield the clauses in order. Together they hold every word of `paragraphs`."""
     words: list[str] = []
-    paragraph_ends, row_boundaries = set(), set()
+    paragraph_ends, forced_boundaries = set(), set()
     for paragraph in map(_normalize_text, paragraphs):
         start_index = len(words)
         words += _WORD.findall(paragraph)
         paragraph_ends.add(len(words))
-        if CELL_SEPARATOR in paragraph:
-            row_boundaries |= {start_index, len(words)}
+        if CELL_SEPARATOR in paragraph or is_omission_notice(paragraph):
+            forced_boundaries |= {start_index, len(words)}
     clause: list[str] = []
     length = 0
     for end_index, word in enumerate(words, start=1):
@@ -76,7 +79,7 @@ def split_clauses(paragraphs: Iterable[str]) -> Iterator[str]:
         next_words = words[end_index : end_index + _LOOKAHEAD_WORD_COUNT]
         if (
             not next_words
-            or end_index in row_boundaries
+            or end_index in forced_boundaries
             or length >= (_LONG_CLAUSE_LENGTH if word.endswith(";") else _MAX_CLAUSE_LENGTH)
             or _is_punctuated_boundary(clause, next_words)
             or (end_index in paragraph_ends and _is_paragraph_boundary(clause, next_words))
@@ -90,7 +93,9 @@ def _normalize_text(text: str) -> str:
     text = _HYPHEN.sub("-", text)
     # NFKC on all text would change amounts: it turns a superscript into a digit.
     text = _LIGATURE.sub(lambda match: unicodedata.normalize("NFKC", match[0]), text)
-    return _SPACE_AFTER_HYPHEN.sub("-", " ".join(unicodedata.normalize("NFC", text).split()))
+    if not unicodedata.is_normalized("NFC", text):
+        text = _COMPOSABLE_RUN.sub(lambda match: unicodedata.normalize("NFC", match[0]), text)
+    return _SPACE_AFTER_HYPHEN.sub("-", " ".join(text.split()))
 
 
 def _is_punctuated_boundary(clause: list[str], next_words: list[str]) -> bool:
@@ -133,13 +138,14 @@ def _can_start_sentence(word: str) -> bool:
 
 
 def _is_sentence(words: list[str]) -> bool:
-    """Return False if the last full stop belongs to an initial or an enumerator."""
+    """Return False if the last full stop belongs to an initial, enumerator or section number."""
     word = words[-1]
+    ending = " ".join(words[-2:])
+    if parse_section_number(ending) == ending[:-1]:
+        # "Section 4." starts a heading, but ends the sentence "See Section 4."
+        return len(words) > 2
     if not _ENUMERATOR.fullmatch(word):
         return True
     if len(words) == 1 or words[-2] == CELL_SEPARATOR.strip() or _precedes_list_item(words[-3:-1]):
         return False
-    if parse_section_number(f"{words[-2]} {word}"):
-        # "Section 4." starts a heading, but ends the sentence "See Section 4."
-        return len(words) > 2
     return not _INITIAL.fullmatch(word)

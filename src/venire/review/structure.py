@@ -1,4 +1,4 @@
-"""Recognition of section numbers, headings, table rows and notices from their text alone."""
+"""Recognition of section numbers, headings and table rows from their text alone."""
 
 import re
 from typing import Final
@@ -10,16 +10,18 @@ FUNCTION_WORD: Final = re.compile(
 )
 ATTACHMENT_KINDS: Final = ("schedule", "exhibit", "annex", "appendix", "attachment")
 _DIVISION_PATTERN: Final = (
-    rf"(?i:article|section|clause|part|{'|'.join(ATTACHMENT_KINDS)})"
+    # An indenture numbers the sections of its tenth article from 1001.
+    r"(?i:article|section|clause) \d{4}(?:\.\d{1,3})*"
+    rf"|(?i:article|section|clause|part|{'|'.join(ATTACHMENT_KINDS)})"
     r" (?:\d{1,3}(?:\.\d{1,3})*|[IVXL]{1,7}|[A-Z](?:-\d{1,2})?)"
 )
-_DECIMAL_PATTERN: Final = r"\d{1,3}(?:\.\d{1,3})+|\d{1,3}(?=\.)"
+# Without a keyword, "2025." is a year, and "5000." and "1250.50" are amounts.
+_DECIMAL_PATTERN: Final = r"\d{1,3}(?:\.\d{1,3})+|(?:\d{1,3}|(?!0|19|20|\d\d00)\d{4})(?=\.)"
 # The capital distinguishes "Section 3 Fees" from the reference in "Section 3 survives".
 _SECTION_NUMBER: Final = re.compile(
     rf"({_DIVISION_PATTERN}|{_DECIMAL_PATTERN})[.:]?"
     r"(?:$| (?:[-\u2013\u2014|] |\(\w\) )?[\"\u201c\u2018'\[]?[A-Z])"
 )
-_OMISSION_NOTICE: Final = re.compile(r"\[Not reviewed: ([a-z\d ]{1,60})\.\]")
 MAX_HEADING_WORD_COUNT: Final = 12
 # Distinguishes a short sentence in capitals from a heading.
 _VERB: Final = re.compile(r"\b(?:shall|will|may|must|is|are|waives?|disclaims?)\b", re.IGNORECASE)
@@ -40,21 +42,3 @@ def is_heading(text: str) -> bool:
         and not _VERB.search(text)
         and all(not word[0].islower() or FUNCTION_WORD.fullmatch(word) for word in words)
     )
-
-
-def format_omission_notice(description: str) -> str:
-    """Return the clause that stands for unreadable content, so that the bundle records the gap."""
-    return f"[Not reviewed: {description}.]"
-
-
-def is_omission_notice(text: str) -> bool:
-    return _OMISSION_NOTICE.fullmatch(text) is not None
-
-
-def list_omissions(clauses: list[str]) -> list[str]:
-    """Return the description in each notice, with its clause number."""
-    return [
-        f"{description} (clause {clause_number})"
-        for clause_number, clause in enumerate(clauses, start=1)
-        for description in _OMISSION_NOTICE.findall(clause)
-    ]

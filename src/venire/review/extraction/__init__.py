@@ -1,1 +1,1 @@
-"""Extraction of paragraphs from text, Word and PDF files."""
+"""Extraction of clauses from text, Word and PDF files."""

@@ -4,30 +4,21 @@ import re
 from collections import defaultdict
 from itertools import islice
 from string import ascii_lowercase
-from typing import Any, Final, NamedTuple, TypeAlias
+from typing import Final, NamedTuple
 
-from docx.oxml.ns import nsmap, qn
+from docx.oxml.ns import qn
 
-# An lxml element. lxml ships no type annotations.
-Element: TypeAlias = Any
+from venire.review.errors import DocumentError
+from venire.review.extraction.elements import Element, get_value, is_enabled, parse_integer
 
-_NAMESPACES: Final = {"w": nsmap["w"]}
-_VALUE: Final = qn("w:val")
 _PLACEHOLDER: Final = re.compile(r"%([1-9])")
 _LEVEL_COUNT: Final = 9
 _ROMAN_DIGITS: Final = ("", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix")
 # These two bound the length of a label. A larger number is written in decimal.
 _MAX_NON_DECIMAL_NUMBER: Final = 999
 _MAX_TEMPLATE_LENGTH: Final = 100
-
-
-def get_value(parent: Element, path: str) -> str | None:
-    element = parent.find(path, _NAMESPACES)
-    return None if element is None else str(element.get(_VALUE, ""))
-
-
-def is_enabled(parent: Element, path: str) -> bool:
-    return get_value(parent, path) not in (None, "0", "false", "off")
+# Every paragraph visits each of its base styles. A longer chain raises DocumentError.
+MAX_STYLE_DEPTH: Final = 64
 
 
 class _Level(NamedTuple):
@@ -79,9 +70,11 @@ class ParagraphNumbering:
 
     def _find_list_level(self, paragraph: Element) -> tuple[_List, int] | None:
         """Resolve the list and level index through the paragraph's style and its base styles."""
-        styles = {}
+        styles: dict[str | None, Element] = {}
         style_id = get_value(paragraph, "w:pPr/w:pStyle")
         while style_id in self._styles and style_id not in styles:
+            if len(styles) == MAX_STYLE_DEPTH:
+                raise DocumentError(f"a style inherits through more than {MAX_STYLE_DEPTH=} styles")
             styles[style_id] = self._styles[style_id]
             style_id = get_value(styles[style_id], "w:basedOn")
 
@@ -94,7 +87,9 @@ class ParagraphNumbering:
             return None
         levels = numbered_list.levels
         linked_indices = (index for index, level in levels.items() if level.style_id in styles)
-        index = int(get_inherited_value("w:pPr/w:numPr/w:ilvl") or max(linked_indices, default=0))
+        index = parse_integer(
+            get_inherited_value("w:pPr/w:numPr/w:ilvl"), default=max(linked_indices, default=0)
+        )
         return (numbered_list, index) if index in levels else None
 
 
@@ -113,7 +108,7 @@ def _parse_lists(definitions: Element) -> dict[str, _List]:
         if list_style_id := get_value(abstract, "w:numStyleLink"):
             abstract = list_styles.get(list_style_id, abstract)
         start_overrides = {
-            int(override.get(qn("w:ilvl"), 0)): int(start)
+            parse_integer(override.get(qn("w:ilvl"))): parse_integer(start)
             for override in instance.iter(qn("w:lvlOverride"))
             if (start := get_value(override, "w:startOverride"))
         }
@@ -124,13 +119,13 @@ def _parse_lists(definitions: Element) -> dict[str, _List]:
 
 def _parse_levels(parent: Element) -> dict[int, _Level]:
     return {
-        int(level.get(qn("w:ilvl"), 0)): _Level(
-            start=int(get_value(level, "w:start") or 0),
+        parse_integer(level.get(qn("w:ilvl"))): _Level(
+            start=parse_integer(get_value(level, "w:start")),
             number_format=get_value(level, ".//w:numFmt") or "decimal",
             template=(get_value(level, "w:lvlText") or "")[:_MAX_TEMPLATE_LENGTH],
             style_id=get_value(level, "w:pStyle"),
             is_legal=is_enabled(level, "w:isLgl"),
-            restart_limit=int(get_value(level, "w:lvlRestart") or _LEVEL_COUNT),
+            restart_limit=parse_integer(get_value(level, "w:lvlRestart"), default=_LEVEL_COUNT),
         )
         for level in islice(parent.iter(qn("w:lvl")), _LEVEL_COUNT)
     }

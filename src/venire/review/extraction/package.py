@@ -27,6 +27,8 @@ def open_word_document(content: bytes) -> Document:
     with zipfile.ZipFile(BytesIO(content)) as archive:
         if sum(member.file_size for member in archive.infolist()) > MAX_FILE_SIZE_BYTES:
             raise DocumentError(f"the file expands to more than {MAX_FILE_SIZE_BYTES=}")
+        if len(set(archive.namelist())) < len(archive.namelist()):
+            raise DocumentError("the file is damaged: two of its parts have the same name")
         is_strict = _STRICT_URI.search(archive.read("_rels/.rels"))
         return docx.Document(_convert_strict_package(archive) if is_strict else BytesIO(content))
 
@@ -34,6 +36,6 @@ def open_word_document(content: bytes) -> Document:
 def _convert_strict_package(archive: zipfile.ZipFile) -> BytesIO:
     buffer = BytesIO()
     with zipfile.ZipFile(buffer, "w") as converted:
-        for name in dict.fromkeys(archive.namelist()):
+        for name in archive.namelist():
             converted.writestr(name, _STRICT_URI.sub(_TRANSITIONAL_URI, archive.read(name)))
     return buffer

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from typing import Final, TypeAlias
 
+from venire.review.limits import check_page_count
 from venire.review.structure import parse_section_number
 
 Page: TypeAlias = list[str]
@@ -26,6 +27,8 @@ _MIN_PAGE_CHARACTER_COUNT: Final = 200
 # A header or a footer has at most this many lines, each of at most this length.
 _MAX_RUNNING_LINE_COUNT: Final = 3
 _MAX_RUNNING_LINE_LENGTH: Final = 300
+# An excerpt can start at any page, but a larger number that rises with the pages is a year.
+_MAX_FIRST_PAGE_NUMBER: Final = 999
 # A few schedules may end with the same provision, so a sentence must be on more pages.
 _MIN_SENTENCE_REPEAT_COUNT: Final = 5
 
@@ -37,7 +40,9 @@ def split_pages(text: str) -> list[Page]:
     text = _ISOLATED_PAGE_NUMBER.sub(
         lambda match: "\f" if match.start() in page_number_offsets else match[0], text
     )
-    return [page.splitlines() for page in _PAGE_BREAK.split(text) if page.strip()]
+    page_texts = list(filter(str.strip, _PAGE_BREAK.split(text)))
+    check_page_count(len(page_texts))
+    return [page_text.splitlines() for page_text in page_texts]
 
 
 def separate_running_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
@@ -80,8 +85,9 @@ def _strip_leading_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
 
     def is_body_line(line: str, page_index: int) -> bool:
         match = _PAGE_NUMBER.fullmatch(line.strip())
-        if not line.strip() or (match and int(match[1]) == page_index + 1):
-            return False
+        if match and int(match[1]) == page_index + 1:
+            # On the only page, a bare "1" is as likely a quantity or a section number.
+            return len(pages) == 1 and match[0].isdigit()
         repeat_count = _MIN_SENTENCE_REPEAT_COUNT if line.rstrip().endswith(".") else 2
         min_page_count = max(repeat_count, len(pages) // 2 + 1)
         return all(page_counts[key] < min_page_count for key in _list_line_keys(line, page_index))
@@ -89,8 +95,13 @@ def _strip_leading_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
     stripped_pages, running_lines = [], []
     seen_keys: set[_LineKey] = set()
     for page_index, page in enumerate(pages):
-        indices = (index for index, line in enumerate(page) if is_body_line(line, page_index))
-        body_index = next(indices, len(page))
+        line_indices = (index for index, line in enumerate(page) if line.strip())
+        body_indices = (
+            index
+            for line_count, index in enumerate(line_indices, start=1)
+            if line_count > _MAX_RUNNING_LINE_COUNT or is_body_line(page[index], page_index)
+        )
+        body_index = next(body_indices, len(page))
         stripped_pages.append(page[body_index:])
         for line in filter(str.strip, page[:body_index]):
             keys = _list_line_keys(line, page_index)
@@ -105,11 +116,15 @@ def _list_line_keys(line: str, page_index: int) -> list[_LineKey]:
     text = " ".join(line.split())
     if len(text) > _MAX_RUNNING_LINE_LENGTH:
         return []
-    keys: list[_LineKey] = [text]
+    # A number that several pages repeat unchanged is content.
+    keys: list[_LineKey] = [] if is_page_number(text) else [text]
     # A document may start "Schedule 1" on one page, "Schedule 2" on the next, and so on.
     if parse_section_number(text) is None:
+        # A page number is near an end of its line, which bounds the number of keys.
+        matches = list(_NUMBER.finditer(text))
         keys += [
             (text[: match.start()], int(match[0]) - page_index, text[match.end() :])
-            for match in _NUMBER.finditer(text)
+            for match in matches[:2] + matches[-2:]
+            if int(match[0]) - page_index <= _MAX_FIRST_PAGE_NUMBER
         ]
     return keys

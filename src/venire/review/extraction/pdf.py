@@ -1,77 +1,58 @@
 """Paragraphs of a PDF file's text layer."""
 
-from contextlib import closing
-from typing import Final, NamedTuple
-
 import pypdfium2
 
 from venire.review.errors import DocumentError
 from venire.review.extraction.pagination import separate_running_lines
+from venire.review.extraction.pdf_page import PageContent, read_page
+from venire.review.extraction.pdf_streams import has_damaged_stream
 from venire.review.extraction.wrapping import unwrap_lines
-from venire.review.limits import check_character_count
-from venire.review.structure import format_omission_notice
-
-# An image may be a scan without OCR if it covers this share of its page and fewer characters.
-_MIN_SCAN_AREA_RATIO: Final = 0.1
-_MIN_OCR_CHARACTER_COUNT: Final = 200
-
-
-class _PageContent(NamedTuple):
-    text: str
-    has_image: bool
-    has_scan: bool
+from venire.review.limits import check_character_count, check_page_count
+from venire.review.omissions import format_omission_notice
 
 
 def extract_pdf_paragraphs(content: bytes) -> list[str]:
-    """Return the paragraphs, with a notice for each scanned image and for attached files."""
-    contents = []
-    character_count = 0
+    """Return the paragraphs, with a notice for each part that the text layer lacks."""
+    notices = []
     try:
         with pypdfium2.PdfDocument(content) as document:
-            document.init_forms()
-            has_attachment = document.count_attachments() > 0
-            for page_index in range(len(document)):
-                contents.append(_read_page(document, page_index))
-                character_count += len(contents[-1].text)
-                check_character_count(character_count)
+            _prepare_document(document)
+            if has_damaged_stream(document):
+                notices.append(format_omission_notice("damaged parts of the file"))
+            if document.count_attachments() > 0:
+                notices.append(format_omission_notice("an attached file"))
+            contents = _read_pages(document)
     except pypdfium2.PdfiumError as error:
+        if error.err_code == pypdfium2.raw.FPDF_ERR_PASSWORD:
+            message = "the file is password-protected: save a copy without a password"
+            raise DocumentError(message) from error
         raise DocumentError(f"the file is damaged, encrypted or not a PDF: {error}") from error
     pages, running_lines = separate_running_lines([item.text.splitlines() for item in contents])
     if not any(pages) and (not running_lines or any(item.has_image for item in contents)):
-        raise DocumentError("the PDF has no text layer: run OCR on a scanned document first")
+        raise DocumentError("the PDF is damaged or has no text layer: run OCR on a scan first")
     for page_number, (page, item) in enumerate(zip(pages, contents, strict=True), start=1):
-        if item.has_scan or (item.has_image and not page):
-            page.extend(["", format_omission_notice(f"an image on page {page_number}"), ""])
-    notices = [format_omission_notice("an attached file")] if has_attachment else []
+        omissions = item.omissions
+        if not page and not omissions:
+            # Text drawn as outlines and a missing content stream both read as a blank page.
+            omissions = ["an image" if item.has_image else "blank or unreadable content"]
+        for description in omissions:
+            page.extend(["", format_omission_notice(f"{description} on page {page_number}"), ""])
     return unwrap_lines(pages) + notices + running_lines
 
 
-def _read_page(document: pypdfium2.PdfDocument, page_index: int) -> _PageContent:
-    # Flattening moves form values and typed annotations into the text layer of the reloaded page.
-    # `PdfPage.flatten` refuses a document without a form.
-    with closing(document[page_index]) as page:
-        status = pypdfium2.raw.FPDFPage_Flatten(page, pypdfium2.raw.FLAT_NORMALDISPLAY)
-        if status == pypdfium2.raw.FLATTEN_FAIL:
-            raise DocumentError(f"the annotations of page {page_index + 1} are unreadable")
-    with closing(document[page_index]) as page:
-        text_page = page.get_textpage()
-        images = list(page.get_objects(filter=[pypdfium2.raw.FPDF_PAGEOBJ_IMAGE]))
-        return _PageContent(
-            # PDFium replaces a hyphen and the line break after it with U+FFFE.
-            text=text_page.get_text_range().replace("\ufffe", "-\n"),
-            has_image=bool(images),
-            has_scan=any(_is_scan(image, text_page) for image in images),
-        )
+def _prepare_document(document: pypdfium2.PdfDocument) -> None:
+    check_page_count(len(document))
+    # The pages of such a form hold only a request to use another viewer.
+    if document.get_formtype() == pypdfium2.raw.FORMTYPE_XFA_FULL:
+        raise DocumentError("the PDF is a dynamic XFA form: print it to a new PDF in Adobe Reader")
+    document.init_forms()
 
 
-def _is_scan(image: pypdfium2.PdfObject, text_page: pypdfium2.PdfTextPage) -> bool:
-    bounds, container = image.get_bounds(), image.container
-    # The bounds of an image in a form XObject are in the coordinates of that form.
-    while container is not None:
-        bounds, container = container.get_matrix().on_rect(*bounds), container.container
-    left, bottom, right, top = bounds
-    page_width, page_height = image.page.get_size()
-    return bool(
-        (right - left) * (top - bottom) >= _MIN_SCAN_AREA_RATIO * page_width * page_height
-        and len(text_page.get_text_bounded(*bounds)) < _MIN_OCR_CHARACTER_COUNT
-    )
+def _read_pages(document: pypdfium2.PdfDocument) -> list[PageContent]:
+    contents = []
+    character_count = 0
+    for page_index in range(len(document)):
+        contents.append(read_page(document, page_index))
+        character_count += len(contents[-1].text)
+        check_character_count(character_count)
+    return contents

@@ -1,8 +1,9 @@
 """Paragraphs of a .docx file, as it prints with every tracked change accepted."""
 
+import lzma
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 from docx.document import Document
@@ -11,74 +12,106 @@ from docx.oxml.ns import qn
 from docx.oxml.parser import parse_xml
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.numbering import Element, ParagraphNumbering, get_value, is_enabled
+from venire.review.extraction.elements import Element, get_value, is_enabled, parse_integer
+from venire.review.extraction.numbering import ParagraphNumbering
 from venire.review.extraction.package import open_word_document
 from venire.review.extraction.pagination import is_page_number
 from venire.review.limits import check_character_count
-from venire.review.structure import CELL_SEPARATOR, format_omission_notice
+from venire.review.omissions import format_omission_notice
+from venire.review.structure import CELL_SEPARATOR
 
 _PARAGRAPH, _RUN, _TEXT, _ROW, _CELL = map(qn, ("w:p", "w:r", "w:t", "w:tr", "w:tc"))
-_TEXT_BOX, _EQUATION, _RUBY, _FORM_FIELD = map(
-    qn, ("w:txbxContent", "m:oMath", "w:ruby", "w:ffData")
-)
+_TEXT_BOX, _EQUATION, _FORM_FIELD = map(qn, ("w:txbxContent", "m:oMath", "w:ffData"))
+_UNCONVERTED_CONTENT, _DRAWING_PARAGRAPH = map(qn, ("w:altChunk", "a:p"))
 _VML: Final = "{urn:schemas-microsoft-com:vml}"
-# Content that can hold terms and is not read. A notice follows its paragraph.
-_OMISSIONS: Final = {
-    _EQUATION: "an equation",
-    qn("w:object"): "an embedded object",
-    qn("c:chart"): "a chart",
-    qn("dgm:relIds"): "a diagram",
-    qn("pic:pic"): "an image",
-    f"{_VML}imagedata": "an image",
-    "{http://schemas.microsoft.com/office/drawing/2014/chartex}chart": "a chart",
-}
+_COMPATIBILITY: Final = "{http://schemas.openxmlformats.org/markup-compatibility/2006}"
+_ALTERNATE_CONTENT: Final = f"{_COMPATIBILITY}AlternateContent"
 # WordArt and watermarks.
 _TEXT_PATH: Final = f"{_VML}textpath"
+_IMAGE_TAGS: Final = (qn("pic:pic"), qn("a:blip"), f"{_VML}imagedata")
+# A run or an equation outside any paragraph is read as a paragraph.
+_BLOCK_TAGS: Final = (_PARAGRAPH, _ROW, _RUN, _TEXT, _EQUATION, _UNCONVERTED_CONTENT)
+# Content that can hold terms and is not read. A notice follows its paragraph.
+_OMISSIONS: Final = {
+    **dict.fromkeys(_IMAGE_TAGS, "an image"),
+    **dict.fromkeys(map(qn, ("w:contentPart", "w14:contentPart")), "handwriting"),
+    _EQUATION: "an equation",
+    qn("w:object"): "an embedded object",
+    qn("w:subDoc"): "a linked document",
+    qn("c:chart"): "a chart",
+    qn("dgm:relIds"): "a diagram",
+    "{http://schemas.microsoft.com/office/drawing/2014/chartex}chart": "a chart",
+}
+_DRAWING_TAGS: Final = {_TEXT_BOX, _TEXT_PATH, _DRAWING_PARAGRAPH, *_OMISSIONS}
 _SKIPPED_TAGS: Final = {
     *map(qn, ("w:del", "w:moveFrom", "w:pPr", "w:rPr")),
+    # A pronunciation guide.
+    qn("w:rt"),
     # A second copy of a text box, for older readers.
-    "{http://schemas.openxmlformats.org/markup-compatibility/2006}Fallback",
+    f"{_COMPATIBILITY}Fallback",
 }
-_CHARACTERS: Final = {
+_SUBSTITUTES: Final = {
     **dict.fromkeys(map(qn, ("w:tab", "w:ptab", "w:br", "w:cr")), " "),
     qn("w:noBreakHyphen"): "-",
+    _EQUATION: "[equation]",
     # A symbol's code has a meaning only in its font.
     qn("w:sym"): "\N{REPLACEMENT CHARACTER}",
 }
+# The `code` of the syntax error with which lxml reports a failed allocation.
+_XML_ERR_NO_MEMORY: Final = 2
 # What zipfile, lxml (SyntaxError) and python-docx raise for malformed input.
 _PARSE_ERRORS: Final = (
+    lzma.LZMAError,
     zipfile.BadZipFile,
     zlib.error,
     AttributeError,
     EOFError,
     KeyError,
+    OSError,
     RuntimeError,
     SyntaxError,
+    TypeError,
     ValueError,
 )
 
 
 def extract_word_paragraphs(content: bytes) -> list[str]:
     """Return the paragraphs and table rows of the body, then notes, headers and footers."""
+    paragraphs = []
+    character_count = 0
     try:
-        paragraphs = list(_read_document(open_word_document(content)))
+        for paragraph in filter(None, _read_document(open_word_document(content))):
+            paragraphs.append(paragraph)
+            character_count += len(paragraph)
+            check_character_count(character_count)
     except _PARSE_ERRORS as error:
-        raise DocumentError(f"the file is damaged, encrypted or not a .docx: {error}") from error
-    check_character_count(sum(map(len, paragraphs)))
+        if getattr(error, "code", None) == _XML_ERR_NO_MEMORY:
+            raise MemoryError from error
+        # The cause can quote a part's name, which must not control a terminal.
+        message = f"the file is damaged, encrypted or not a .docx: {str(error)!r:.300}"
+        raise DocumentError(message) from error
     return paragraphs
 
 
 def _read_document(document: Document) -> Iterator[str]:
-    if document.element.find(f".//{qn('w:altChunk')}") is not None:
-        raise DocumentError("the file embeds unconverted content: open it in Word and save it")
     numbering = ParagraphNumbering(
         definitions=_parse_part(document, RELATIONSHIP_TYPE.NUMBERING),
         styles=_parse_part(document, RELATIONSHIP_TYPE.STYLES),
     )
     yield from _read_blocks(document.element, numbering)
-    for relationship_type in (RELATIONSHIP_TYPE.FOOTNOTES, RELATIONSHIP_TYPE.ENDNOTES):
-        yield from _read_blocks(_parse_part(document, relationship_type), numbering)
+    yield from _read_notes(document, RELATIONSHIP_TYPE.FOOTNOTES, "w:footnote", numbering)
+    yield from _read_notes(document, RELATIONSHIP_TYPE.ENDNOTES, "w:endnote", numbering)
     yield from dict.fromkeys(_read_running_paragraphs(document, numbering))
+
+
+def _read_notes(
+    document: Document, relationship_type: str, tag: str, numbering: ParagraphNumbering
+) -> Iterator[str]:
+    root = _parse_part(document, relationship_type)
+    yield from _read_blocks(root, numbering)
+    referenced_ids = {item.get(qn("w:id")) for item in document.element.iter(qn(f"{tag}Reference"))}
+    if referenced_ids - {note.get(qn("w:id")) for note in root.iter(qn(tag))}:
+        yield format_omission_notice("a missing footnote or endnote")
 
 
 def _read_running_paragraphs(document: Document, numbering: ParagraphNumbering) -> Iterator[str]:
@@ -88,7 +121,7 @@ def _read_running_paragraphs(document: Document, numbering: ParagraphNumbering) 
     ):
         root = parse_xml(part.blob)
         # A logo needs no notice.
-        for image in list(root.iter(qn("pic:pic"), f"{_VML}imagedata")):
+        for image in list(root.iter(*_IMAGE_TAGS)):
             image.getparent().remove(image)
         yield from (text for text in _read_blocks(root, numbering) if not is_page_number(text))
 
@@ -101,22 +134,24 @@ def _parse_part(document: Document, relationship_type: str) -> Element:
         return parse_xml("<empty/>")
 
 
-def _find_outermost(parent: Element, *tags: str) -> Iterator[Element]:
-    """Yield descendants with one of `tags`, through links, insertions and content controls."""
-    for child in parent:
+def _find_outermost(elements: Iterable[Element], *tags: str) -> Iterator[Element]:
+    """Search `elements` for `tags`, through links, insertions and content controls."""
+    for child in elements:
         if child.tag in tags:
             yield child
         elif child.tag not in _SKIPPED_TAGS:
             yield from _find_outermost(child, *tags)
 
 
-def _read_blocks(parent: Element, numbering: ParagraphNumbering) -> Iterator[str]:
+def _read_blocks(elements: Iterable[Element], numbering: ParagraphNumbering) -> Iterator[str]:
     fragments: list[str] = []
-    for block in _find_outermost(parent, _PARAGRAPH, _ROW):
+    for block in _find_outermost(elements, *_BLOCK_TAGS):
+        if block.tag == _UNCONVERTED_CONTENT:
+            raise DocumentError("the file embeds unconverted content: open it in Word and save it")
         if block.tag == _ROW:
             yield from _read_row(block, numbering)
             continue
-        fragments += map(_read_run, _find_outermost(block, _RUN, _EQUATION))
+        fragments.append(_read_inline_text(block))
         # A paragraph whose mark is deleted merges into the next and takes no number.
         if not any(is_enabled(block, f"w:pPr/w:rPr/w:{tag}") for tag in ("del", "moveFrom")):
             yield f"{numbering.assign_label(block)} {''.join(fragments)}".strip()
@@ -127,11 +162,13 @@ def _read_blocks(parent: Element, numbering: ParagraphNumbering) -> Iterator[str
 
 
 def _read_drawings(paragraph: Element, numbering: ParagraphNumbering) -> Iterator[str]:
-    for element in _find_outermost(paragraph, _TEXT_BOX, _TEXT_PATH, *_OMISSIONS):
+    for element in _find_outermost([paragraph], *_DRAWING_TAGS):
         if element.tag == _TEXT_BOX:
             yield from _read_blocks(element, numbering)
         elif element.tag == _TEXT_PATH:
             yield element.get("string", "")
+        elif element.tag == _DRAWING_PARAGRAPH:
+            yield "".join(element.itertext(qn("a:t"), with_tail=False))
         else:
             yield format_omission_notice(_OMISSIONS[element.tag])
 
@@ -141,8 +178,8 @@ def _read_row(row: Element, numbering: ParagraphNumbering) -> Iterator[str]:
         return
     # A cell's first paragraph continues the row. Its other paragraphs stay separate.
     texts: list[str] = []
-    for cell in _find_outermost(row, _CELL):
-        for index, paragraph in enumerate(filter(None, _read_blocks(cell, numbering))):
+    for cell in _find_outermost(row, _CELL, *_BLOCK_TAGS):
+        for index, paragraph in enumerate(filter(None, _read_blocks([cell], numbering))):
             if index > 0:
                 yield CELL_SEPARATOR.join(texts)
                 texts = []
@@ -150,21 +187,22 @@ def _read_row(row: Element, numbering: ParagraphNumbering) -> Iterator[str]:
     yield CELL_SEPARATOR.join(texts)
 
 
-def _read_run(run: Element) -> str:
-    if is_enabled(run, "w:rPr/w:vanish"):
+def _read_inline_text(element: Element) -> str:
+    tag = element.tag
+    if tag == _TEXT:
+        # `text` ends at the first XML comment or entity reference.
+        return str(element.xpath("string()")) if len(element) else element.text or ""
+    if tag in _SUBSTITUTES:
+        return _SUBSTITUTES[tag]
+    if tag == _FORM_FIELD:
+        return _read_form_field(element)
+    if tag == _ALTERNATE_CONTENT:
+        # Word stores the text of an emoji, such as a check mark, only in the fallback.
+        return next(filter(None, ("".join(map(_read_inline_text, item)) for item in element)), "")
+    is_hidden = tag == _RUN and is_enabled(element, "w:rPr/w:vanish")
+    if is_hidden or tag in _SKIPPED_TAGS or tag in _DRAWING_TAGS:
         return ""
-    return "[equation]" if run.tag == _EQUATION else "".join(map(_read_run_child, run))
-
-
-def _read_run_child(child: Element) -> str:
-    if child.tag == _TEXT:
-        return child.text or ""
-    if child.tag == _RUBY:
-        # The other child is a pronunciation guide.
-        return "".join(map(_read_run, child.iterfind(f"{qn('w:rubyBase')}//{_RUN}")))
-    if (field := child.find(_FORM_FIELD)) is not None:
-        return _read_form_field(field)
-    return _CHARACTERS.get(child.tag, "")
+    return "".join(map(_read_inline_text, element))
 
 
 def _read_form_field(field: Element) -> str:
@@ -174,4 +212,4 @@ def _read_form_field(field: Element) -> str:
         return "\N{BALLOT BOX WITH X}" if is_enabled(box, path) else "\N{BALLOT BOX}"
     entries = [str(entry.get(qn("w:val"), "")) for entry in field.iter(qn("w:listEntry"))]
     index = get_value(field, "w:ddList/w:result") or get_value(field, "w:ddList/w:default")
-    return dict(enumerate(entries)).get(int(index or 0), "")
+    return dict(enumerate(entries)).get(parse_integer(index), "")

@@ -1,0 +1,67 @@
+"""Extraction in a child process with limited memory and CPU time.
+
+A PDF of 3 KB can make PDFium allocate without bound or abort, and no check of the input predicts
+that. The child is this module: it reads the file from stdin and writes JSON to stdout, either the
+list of clauses or an error message.
+"""
+
+import json
+import resource
+import signal
+import subprocess
+import sys
+
+from venire.review.errors import DocumentError
+from venire.review.extraction.clauses import extract_clauses
+from venire.review.limits import MAX_EXTRACTION_CPU_TIME_S, MAX_EXTRACTION_MEMORY_BYTES
+
+
+def extract_clauses_in_child(
+    content: bytes,
+    *,
+    suffix: str,
+    encoding: str,
+    max_memory_bytes: int = MAX_EXTRACTION_MEMORY_BYTES,
+    max_cpu_time_s: int = MAX_EXTRACTION_CPU_TIME_S,
+) -> list[str]:
+    arguments = json.dumps([suffix, encoding, max_memory_bytes, max_cpu_time_s])
+    # -P keeps the working directory, which may hold a counterparty's files, out of `sys.path`.
+    command = [sys.executable, "-P", "-m", __name__, arguments]
+    child = subprocess.run(command, input=content, capture_output=True, check=False)
+    if child.returncode == -signal.SIGXCPU:
+        raise DocumentError(f"the file is too complex to read within {max_cpu_time_s=}")
+    if child.returncode != 0:
+        last_line = child.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+        cause = signal.strsignal(-child.returncode) if child.returncode < 0 else last_line
+        raise DocumentError(
+            f"the file is damaged or needs more than {max_memory_bytes=}: "
+            f"its parser ended with {cause!r:.200}"
+        )
+    result: list[str] | str = json.loads(child.stdout)
+    if isinstance(result, str):
+        raise DocumentError(result)
+    return result
+
+
+def _run_child() -> None:
+    suffix, encoding, max_memory_bytes, max_cpu_time_s = json.loads(sys.argv[1])
+    _lower_limit(resource.RLIMIT_AS, max_memory_bytes)
+    _lower_limit(resource.RLIMIT_CPU, max_cpu_time_s)
+    # A core dump would hold the contract.
+    _lower_limit(resource.RLIMIT_CORE, 0)
+    result: list[str] | str
+    try:
+        result = extract_clauses(sys.stdin.buffer.read(), suffix=suffix, encoding=encoding)
+    except DocumentError as error:
+        result = str(error)
+    json.dump(result, sys.stdout)
+
+
+def _lower_limit(resource_id: int, limit: int) -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource_id)
+    if soft_limit == resource.RLIM_INFINITY or limit < soft_limit:
+        resource.setrlimit(resource_id, (limit, hard_limit))
+
+
+if __name__ == "__main__":
+    _run_child()
