@@ -9,6 +9,8 @@ import jsonpatch
 import msgspec
 import pytest
 
+from tests.review.bundles import certify_document
+from tests.support.network import InMemoryNetwork
 from tests.vectors.generate import VECTOR_DIRECTORY
 from tests.vectors.issuer import issue_answer
 from tests.web.inputs import (
@@ -19,6 +21,8 @@ from tests.web.inputs import (
     build_bundle_inputs,
     write_inputs,
 )
+from venire.review.document import read_document
+from venire.review.omissions import format_omission_notice
 from web.build import run_node_command
 
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("google-chrome")
@@ -32,6 +36,15 @@ def build_issued_inputs(**options):
     return build_answer_inputs(BASE) | {"evidence": msgspec.json.encode(issue_answer(**options))}
 
 
+def build_omission_inputs():
+    network, document = InMemoryNetwork(), read_document(BUNDLE_DIRECTORY / "contract.txt")
+    document.clauses.append(format_omission_notice("an image"))
+    return {
+        "genesis": msgspec.json.encode(network.genesis),
+        "evidence": msgspec.json.encode(certify_document(network, document)),
+    }
+
+
 def build_step_inputs():
     answer = build_answer_inputs(BASE)
     markup = build_issued_inputs(text=MARKUP, request_id=MARKUP)
@@ -43,6 +56,7 @@ def build_step_inputs():
         "many": answer | {"evidence": (answer["evidence"] + "\n") * 1000 + "{}"},
         "bundle": build_bundle_inputs(BUNDLE)
         | {"document": (BUNDLE_DIRECTORY / "contract.txt").read_bytes()},
+        "omission": build_omission_inputs(),
         "edited bundle": build_bundle_inputs(jsonpatch.apply_patch(BUNDLE, label_patch)),
         "other document": build_bundle_inputs(BUNDLE) | {"document": "LEASE"},
         "report": build_bundle_inputs(BUNDLE) | {"evidence": MARKUP},
@@ -82,12 +96,14 @@ def test_page_states_each_verdict(observations):
         "no epochs": "Not verified yet: add the epoch files",
         "many": "Not verified: 1 of 1,001 replies failed",
         "bundle": "Verified: the review of 4 clauses is unaltered",
+        "omission": "Verified: the review of 5 clauses is unaltered",
         "edited bundle": "Not verified: do not rely on this bundle",
         "other document": "Not verified: this is a different document",
         "report": "Not verified: a file cannot be read",
     }
     assert "did not compare the clauses" in verdicts["bundle"]
     assert "clause 4. The stated category is not the one" in verdicts["edited bundle"]
+    assert [name for name in verdicts if "was not reviewed" in verdicts[name]] == ["omission"]
     assert observations["errors"] == []
 
 

@@ -21,6 +21,8 @@ function stopVerification(...children) {
   worker?.terminate();
   worker = null;
   result.replaceChildren(...children);
+  // On a phone, the four boxes fill the screen.
+  result.querySelector(".verdict")?.scrollIntoView({ block: "nearest" });
 }
 
 function showError(heading, message) {

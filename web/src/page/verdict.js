@@ -85,6 +85,14 @@ function renderInvalidBundle({ failure }) {
   ];
 }
 
+function renderOmissionWarning(rows) {
+  const noticeCount = rows.filter((row) => row.text.includes("[Not reviewed: ")).length;
+  const text =
+    "Part of the document could not be read and was not reviewed. Search below for " +
+    `“Not reviewed” to find the ${formatCount(noticeCount, "notice")}.`;
+  return noticeCount > 0 ? [createElement("p", {}, createElement("strong", {}, text))] : [];
+}
+
 function renderBundle({ rows, reviewId, documentName, documentHash, networkId, hasDocument }) {
   return [
     renderVerdict(
@@ -99,6 +107,7 @@ function renderBundle({ rows, reviewId, documentName, documentHash, networkId, h
           ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording."
           : "No original document was given. Put it in box 3 to compare its fingerprint.",
       ),
+      ...renderOmissionWarning(rows),
     ),
     createDefinitionList({
       Document: documentName,

@@ -64,7 +64,8 @@ const computeSegmentMean = (sample, name) =>
 
 /** `series` maps each of two labels to a function of a sample. */
 function drawChart(id, series) {
-  const [left, right, top, bottom] = [56, 552, 26, 168];
+  const chart = document.getElementById(id);
+  const [left, right, top, bottom] = [56, chart.getBoundingClientRect().width - 8, 26, 168];
   const lines = Object.values(series).map((readValue) => samples.map(readValue));
   const peak = Math.max(4, ...lines.flat().filter(Number.isFinite));
   const magnitude = 10 ** Math.floor(Math.log10(peak / 4));
@@ -94,7 +95,7 @@ function drawChart(id, series) {
       createShape("text", { x: left + 130 * seriesIndex, y: 12, class: className }, `— ${label}`),
     );
   });
-  document.getElementById(id).replaceChildren(...shapes);
+  chart.replaceChildren(...shapes);
 }
 
 function renderTiles(status) {
@@ -115,7 +116,7 @@ function renderTiles(status) {
   fillTile("roster", formatNumber(status.roster_size), `${members} members, ${connected} serving`);
   fillTile("quorum", formatNumber(status.quorum_size), `if ${dishonest} nodes are dishonest`);
   fillTile("round", formatNumber(status.round), `${roundRate} a second, epoch ${status.epoch}`);
-  fillTile("risk", `${riskPercent} %`, `${draws} committees drawn since genesis`);
+  fillTile("risk", `${riskPercent}%`, `${draws} committees drawn since genesis`);
 }
 
 function renderStages(status) {
