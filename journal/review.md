@@ -150,6 +150,49 @@ numbers in 25 fixtures equal LibreOffice's. Seven PDFs with text that Word expor
 pdfplumber and pypdf) lose none of their 17,894 words. Three more PDF gaps were found by reading the
 code: typed annotations in a file without a form, attached files, and a scan under a heading.
 
+## Malformed and expanding files
+
+Of 38 files written to probe the extractors, 9 gave no result within 10 s and 4 GiB, and 15 lost text
+without a notice.
+
+| Found | Change |
+| --- | --- |
+| Nested PDF forms that draw 10^12 times, a 900 MiB stream, 20 million empty Word paragraphs | A child process with memory and CPU limits |
+| A list that starts at a number of 4,000 digits, 20,000 base styles, 400,000 combining marks, millions of pages | A bound on each. All end within 1 s |
+| A truncated or missing PDF stream, outlined text, an unmapped font, a scan in strips, an annotation without appearance, an XFA form | A notice, or an error for XFA |
+| Word text after an XML comment or entity ("shall not pay" became "shall"), outside a paragraph, or in an emoji's fallback | Read |
+| The same amount at the end of two pages, and "Prices for 2026" a page after "Prices for 2025", were taken for page numbers | Kept |
+| A PDF whose page tree understates its page count | None: PDFium does not expose the other pages |
+
+No check of the input bounds PDFium, so the limits are the kernel's. A fork or a persistent worker
+would avoid the new process's 0.1 to 0.2 s per file; neither was built. A fork is unsafe in a caller
+with threads, and a worker carries one file's heap corruption into the next.
+
+PDFium reports no stream errors. Its saved copy of a file is decrypted and uniform, so zlib can check
+each stream there without a second PDF library. On pdfplumber's 84 fixtures the first version gave
+one false notice, for an encrypted file's cross-reference stream. Five of them gain a notice for
+a page without text or for several images, and none loses a word. The clauses of 62 Word fixtures
+(mammoth, python-docx) and of the three contracts in each format are unchanged.
+
+The seeded fuzzer then found two more silent losses: footnotes whose relationship is missing, and a
+stream truncated to nothing. 30,000 seeds of each format now pass. It cannot judge lost text where a
+mutation gives a valid file with other text, and there checks only for crashes.
+
+A contract of 7.7 million characters takes 1.7 s as text, 5.8 s and 374 MiB as `.docx`, and 12.5 s as
+PDF. The slowest probe, 2.6 million isolated numbers, is rejected after 20 s.
+
+## Four-digit section numbers
+
+The three contracts have none, so their 617 headings were renumbered from 301 and from 1301.
+
+| Heading | Clauses that differ between the two, before | After | Sections recognized, before | After |
+| --- | --- | --- | --- | --- |
+| `Section 1301.` | 1,221 | 0 | 0 | 617 |
+| `1301.` | 1,221 | 8 | 0 | 613 |
+
+The enumerator pattern keeps three digits, because a fourth would join "Year: 1999." to the next
+sentence.
+
 ## Time
 
 With 40 local nodes, a contract of 41 clauses took 0.87 s and three with 1,438 clauses 1.75 to

@@ -22,7 +22,7 @@ def has_damaged_stream(document: pypdfium2.PdfDocument) -> bool:
         dictionary, _, remainder = pdf_object.partition(b">>stream\r\n")
         data = remainder.removesuffix(b"\r\nendstream")
         match = _FLATE_FILTER.search(dictionary)
-        if match and data and not _TEXTLESS_STREAM.search(dictionary):
+        if match and not _TEXTLESS_STREAM.search(dictionary):
             try:
                 zlib.decompress(base64.a85decode(data.strip(), adobe=True) if match[1] else data)
             except (ValueError, zlib.error):
