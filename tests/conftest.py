@@ -3,12 +3,18 @@
 import pytest
 
 from venire.cluster.launcher import LocalCluster
+from venire.runtime import tune_garbage_collector
 
 
 def pytest_collection_modifyitems(items):
     """Run the users of `shared_cluster` last, so that its processes do not slow the other tests."""
     paths = {item.path for item in items if "shared_cluster" in item.fixturenames}
     items.sort(key=lambda item: item.path in paths)
+
+
+def pytest_collection_finish():
+    """By default, full collections take a seventh of the CPU time and pause a test for 0.4 s."""
+    tune_garbage_collector()
 
 
 def create_running_cluster(directory, node_count, **options):
