@@ -70,8 +70,11 @@ class Caller:
     def get_status(self):
         return self.send_request("GET", "/v1/status").decode_json()
 
-    def count_bound_requests(self):
+    def wait_for_barrier(self):
         assert self.send_request("GET", "/v1/log/head").decode_json()["is_current"]
+
+    def count_bound_requests(self):
+        self.wait_for_barrier()
         status = self.get_status()
         return status["pending_count"] + status["certified_count"] + status["refused_count"]
 

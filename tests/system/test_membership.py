@@ -3,6 +3,7 @@ import time
 
 import pytest
 
+from tests.api.harness import Caller
 from tests.conftest import create_running_cluster
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
@@ -48,6 +49,8 @@ def start_volunteer(tmp_path):
 
 
 def count_members(cluster):
+    """Read linearizably: a node can learn of a round before the first gateway has applied it."""
+    Caller(cluster.gateway_urls[0]).wait_for_barrier()
     return fetch_status(cluster.config_path).member_count
 
 
