@@ -2,6 +2,8 @@ PYTHON ?= python3
 TEST_WORKERS ?= 2
 BIN := .venv/bin
 UV_VERSION := 0.14.1
+# These need two cores to meet their request deadlines, so no other test runs beside them.
+EXCLUSIVE_TESTS := tests/chaos/test_gateway_steps.py
 
 .PHONY: install demo verifier test lock
 
@@ -26,7 +28,9 @@ test: install verifier
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder \
+		$(addprefix --ignore=,$(EXCLUSIVE_TESTS))
+	$(BIN)/pytest $(EXCLUSIVE_TESTS)
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes --no-header \
