@@ -13,7 +13,7 @@ def count_calls(latencies_ms, *, interval_ms):
         for gateway in ends.pop(now_ms, ()):
             balancer.record_end(gateway)
         if now_ms % interval_ms == 0:
-            gateway = balancer.rank_gateways(list(latencies_ms))[0]
+            gateway = balancer.rank_by_load(list(latencies_ms))[0]
             balancer.record_start(gateway)
             ends[now_ms + latencies_ms[gateway]].append(gateway)
             call_counts[gateway] += 1

@@ -88,7 +88,8 @@ class ChunkSubmitter:
         distrusted: set[Endpoint] = set()
         has_logged = False
         while self.pending:
-            endpoint = next(e for e in self.pool.order_endpoints() if e not in distrusted)
+            endpoints = self.pool.order_endpoints(is_bulk=True)
+            endpoint = next(item for item in endpoints if item not in distrusted)
             pending_count = len(self.pending)
             try:
                 await self._call_gateway(endpoint)

@@ -84,6 +84,7 @@ class Dispatcher:
     def _handle_round(self, completed: CompletedRound) -> None:
         ledger = self._follower.ledger
         signature = ledger.tables.signatures[completed.header.round]
+        self.scheduler.set_log_time(self._follower.estimate_log_time_ms(), now_ms=read_clock_ms())
         self.scheduler.handle_round(
             completed, signature, ledger.membership.epoch, now_ms=read_clock_ms()
         )

@@ -17,6 +17,7 @@ from venire.gateway.keyring import Keyring
 from venire.gateway.takeover import BULK_DEADLINE_MS, Takeover, build_request
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import Outcome, PendingRequest
+from venire.protocol.api import BatchHint
 from venire.protocol.certificate import Reply
 from venire.protocol.requests import compute_request_key
 from venire.replica.messages import Status
@@ -74,6 +75,9 @@ class RequestService:
 
     def is_known(self, key: bytes) -> bool:
         return key in self._scheduler.requests or self._ledger.requests.get_state(key) is not None
+
+    def create_batch_hint(self) -> BatchHint | None:
+        return self._scheduler.create_batch_hint(now_ms=read_clock_ms())
 
     def require_capacity(self, tenant_id: bytes, deadline_ms: int) -> None:
         """Raise the error that rejects a request with a new ID, if there is one."""

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 from httptools import HttpParserError, HttpResponseParser
 
 from venire.client.failover import DRAIN_TIMEOUT_S
+from venire.protocol.api import BATCH_HINT_HEADER, BatchHint, parse_batch_hint
 from venire.transport.tls_stream import connect_tls
 
 # The status with which a connection error is reported.
@@ -18,6 +19,7 @@ CONNECTION_ERROR: Final = 0
 # Connecting costs several requests' CPU time, so without a bound one stall causes a longer one.
 _MAX_CONNECTING_COUNT: Final = 32
 _HANDSHAKE_TIMEOUT_S: Final = 10.0
+_BATCH_HINT_HEADER: Final = BATCH_HINT_HEADER.lower().encode()
 
 ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 
@@ -25,10 +27,11 @@ ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 class Exchange:
     """One request. `handle_response` is called once, unless the exchange is cancelled first."""
 
-    __slots__ = ("handle_response", "message", "send_time_s", "transport")
+    __slots__ = ("batch_hint", "handle_response", "message", "send_time_s", "transport")
 
     def __init__(self, message: bytes, handle_response: ResponseHandler) -> None:
         self.message = message
+        self.batch_hint: BatchHint | None = None
         self.send_time_s = float("inf")  # On the monotonic clock.
         self.handle_response: ResponseHandler | None = handle_response
         self.transport: asyncio.Transport | None = None
@@ -70,6 +73,10 @@ class _Connection(asyncio.Protocol):
             self._parser.feed_data(data)
         except HttpParserError:
             self.transport.abort()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if self._exchange is not None and name.lower() == _BATCH_HINT_HEADER:
+            self._exchange.batch_hint = parse_batch_hint(value.decode("latin-1"))
 
     def on_message_complete(self) -> None:
         exchange, self._exchange = self._exchange, None

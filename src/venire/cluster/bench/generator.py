@@ -144,7 +144,7 @@ class LoadGenerator:
         if not candidates:
             return
         healthy = [other for other in candidates if self._avoided_until_s[other] <= now_s]
-        gateway_index = self._balancer.rank_gateways(healthy or candidates)[0]
+        gateway_index = self._balancer.rank_by_next_batch(healthy or candidates, now_s)[0]
         self._balancer.record_start(gateway_index)
         self._retry_count += bool(attempts)
         if self._avoided_until_s[gateway_index] > _HEALTHY:
@@ -209,6 +209,9 @@ class LoadGenerator:
         send_time_s = time.monotonic()
         for gateway_index, exchange in self._attempts.pop(index):
             self._balancer.record_end(gateway_index)
+            self._balancer.record_hint(
+                gateway_index, exchange.batch_hint, exchange.send_time_s - self._origin_s
+            )
             send_time_s = min(send_time_s, exchange.send_time_s)
             exchange.cancel()
         self._lags_s[index] = send_time_s - self._origin_s - self._offsets_s[index]

@@ -100,8 +100,12 @@ class InferenceRoutes:
     async def _submit_request(self, call: Call) -> web.Response:
         submission = calls.decode_body(_SUBMISSION_DECODER, call.body)
         query = admit_submission(self._requests, call.account, submission, DEFAULT_DEADLINE_MS)
+        hint = self._requests.create_batch_hint()
         reply = await self._requests.wait_for_reply(query, wait_ms=_parse_wait_preference(call))
-        return _build_reply_response(reply)
+        response = _build_reply_response(reply)
+        if hint:
+            response.headers[api.BATCH_HINT_HEADER] = hint.format_header()
+        return response
 
     async def _read_request(self, call: Call) -> web.Response:
         try:

@@ -18,8 +18,10 @@ from venire.gateway.scheduling.effects import Effect, FlushAccepts, RunJob
 from venire.gateway.scheduling.nodes import NodePool
 from venire.gateway.scheduling.queue import Request, RequestQueue
 from venire.gateway.scheduling.sanctions import Sanctions
+from venire.gateway.scheduling.slots import SlotSchedule
 from venire.gateway.scheduling.window import Window
 from venire.ledger.ledger import CompletedRound
+from venire.protocol.api import BatchHint
 from venire.protocol.entries import Ban, Commit, Entry, Evict, LoggedEntry, Settle
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
@@ -48,6 +50,8 @@ _MAX_STALL_TIMEOUT_MS: Final = 6_000
 # its duration left. Otherwise a backlog fills every batch with requests that expire during it.
 _MIN_DEFERRAL_DURATION_MS: Final = 1_000
 _DEFERRAL_DURATION_FACTOR: Final = 1.5
+# A gateway whose batches take more intervals than this gives no hint, so clients balance by load.
+_MAX_HINT_INTERVAL_COUNT: Final = 2
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
 # A tenant with fewer requests at this gateway is admitted even while others are shed.
 _TENANT_RESERVE_SIZE: Final = 128
@@ -89,6 +93,9 @@ class _Lane:
     last_duration_ms: float = 0.0
     batches: list[Batch] = field(default_factory=list)
     last_start_ms: float = float("-inf")
+    last_size: int = 0
+    # The first end of the gateway's slot after `last_start_ms`.
+    due_time_ms: float = float("-inf")
 
     def compute_free_size(self) -> int:
         return self.window.size - sum([batch.weight for batch in self.batches])
@@ -137,6 +144,9 @@ class Scheduler:
         )
         self._context.nodes.set_roster(epoch.roster, now_ms)
         self._sanctions = Sanctions(self._context)
+        self._slots = SlotSchedule(
+            gateway_name, epoch.policy.gateways, batches_per_second=config.batches_per_second
+        )
         # Indexed by `Request.is_bulk`.
         self._lanes = [_create_lane(config, item) for item in (_INTERACTIVE_LIMITS, _BULK_LIMITS)]
         # The number of interactive requests that may wait beyond those that fit the window.
@@ -188,6 +198,14 @@ class Scheduler:
         queue_time_ms = now_ms - head.arrival_time_ms if head else 0
         return fill < 1 and queue_time_ms < lane.limits.max_queue_time_ms
 
+    def create_batch_hint(self, *, now_ms: float) -> BatchHint | None:
+        """Return when interactive batches start, or None if they do not follow the slots."""
+        lane = self._lanes[False]
+        is_slow = lane.last_duration_ms > _MAX_HINT_INTERVAL_COUNT * self._slots.interval_ms
+        if is_slow or not self._is_following_slots(lane, now_ms):
+            return None
+        return self._slots.create_hint(now_ms)
+
     def record_rejection(self, *, is_bulk: bool, now_ms: float) -> None:
         if not is_bulk:
             self._backlog_limit.take_token(now_ms / 1000)
@@ -223,6 +241,10 @@ class Scheduler:
             round_trip_ms if round_trip_ms >= _DISTANT_ROUND_TRIP_MS else 0.0
         )
 
+    def set_log_time(self, log_time_ms: float, *, now_ms: float) -> None:
+        """Record an estimate of the present log time, which aligns the gateways' slots."""
+        self._slots.clock_offset_ms = log_time_ms - now_ms
+
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> None:
         """`public_key` must be the authenticated sender of `reply`."""
         context = self._context
@@ -250,6 +272,7 @@ class Scheduler:
         if epoch is not context.epoch:
             context.epoch = epoch
             context.nodes.set_roster(epoch.roster, now_ms)
+            self._slots.set_gateways(epoch.policy.gateways)
         self._log_time_ms = completed.header.time_ms
         self._sanctions.record_round()
         self.remove_requests(completed.finished_keys)
@@ -354,7 +377,8 @@ class Scheduler:
                     # The model was retired, so the ledger will refuse these at their deadlines.
                     self.remove_requests(request.key for request in requests)
                     continue
-                lane.last_start_ms = context.now_ms
+                lane.last_start_ms, lane.last_size = context.now_ms, len(requests)
+                lane.due_time_ms = self._slots.compute_due_time_ms(context.now_ms)
                 lane.batches.append(Batch(context, self._sanctions, requests))
                 context.effects.append(FlushAccepts())
 
@@ -396,8 +420,17 @@ class Scheduler:
                 max_size = config.distant_batch_size
         interval_ms = 1000 * len(self._context.epoch.policy.gateways) / batches_per_second
         transit_count = _BATCH_ROUND_TRIP_COUNT * round_trip_ms // interval_ms
-        is_due = (
-            len(lane.batches) < config.max_partial_batch_count + transit_count
-            and self._context.now_ms - lane.last_start_ms >= interval_ms
+        if len(lane.batches) >= config.max_partial_batch_count + transit_count:
+            return 0
+        now_ms = self._context.now_ms
+        due_time_ms = lane.last_start_ms + interval_ms if round_trip_ms else lane.due_time_ms
+        expects_more = self._is_following_slots(lane, now_ms) and self._slots.is_own_slot(now_ms)
+        return max_size if now_ms >= due_time_ms or not (lane.batches or expects_more) else 0
+
+    def _is_following_slots(self, lane: _Lane, now_ms: float) -> bool:
+        """Lone requests start at once, and batches for distant nodes are paced by size."""
+        return (
+            not self._context.round_trip_ms
+            and lane.last_size > 1
+            and now_ms < lane.due_time_ms + self._slots.interval_ms
         )
-        return max_size if not lane.batches or is_due else 0
