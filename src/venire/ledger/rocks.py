@@ -1,6 +1,7 @@
 """The on-disk key-value store."""
 
 import asyncio
+import random
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -45,7 +46,8 @@ def _build_options() -> Options:
     options.set_block_based_table_factory(table_options)
     # Hashes, signatures and ciphertexts do not compress.
     options.set_compression_type(DBCompressionType.none())
-    options.set_write_buffer_size(32 * _MEBIBYTE)
+    # Replicas write the same data, so with equal sizes they would all compact at the same moment.
+    options.set_write_buffer_size(random.randint(24 * _MEBIBYTE, 40 * _MEBIBYTE))
     options.set_memtable_whole_key_filtering(True)
     options.set_memtable_prefix_bloom_ratio(0.01)
     options.set_max_write_buffer_number(4)
