@@ -11,6 +11,7 @@ import zstandard
 from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
 from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
+from tests.transport.test_compression import TASK
 from venire.protocol import bls
 from venire.protocol.messages import Claim, CompressedTask, Task
 from venire.protocol.strict_json import decode_strict_json
@@ -61,17 +62,7 @@ def test_mutated_crl_revokes_no_other_certificate(tmp_path, seed):
 
 def test_mutated_compressed_frames_are_decoded_or_rejected(seed):
     random = Random(seed)
-    task = Task(
-        task_id=1,
-        sent_ms=2.0,
-        ttl_ms=3,
-        model_id=bytes(32),
-        segment_index=1,
-        draw=None,
-        keyed_salts=(bytes(64),),
-        inputs=bytes(random.choices(range(16), k=1536)),
-    )
-    data = msgspec.msgpack.encode(task)
+    data = msgspec.msgpack.encode(TASK)
     for _ in range(1000):
         for frame in (
             mutate_bytes(zstandard.compress(data), random),

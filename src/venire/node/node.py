@@ -21,6 +21,7 @@ from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave
+from venire.transport.compression import decompress_task
 from venire.transport.dialing import maintain_connection
 from venire.transport.tls import create_anonymous_client_context, format_identity
 
@@ -87,8 +88,8 @@ class Node:
 
     def handle_message(self, session: Session, message: messages.GatewayMessage) -> None:
         match message:
-            case messages.Task():
-                self.handle_task(session, message)
+            case messages.CompressedTask():
+                self.handle_task(session, decompress_task(message))
             case messages.Challenge():
                 session.measure_age_ms(message.sent_ms)
                 challenge = message.compute_message(self.identity.network_id, session.gateway_name)

@@ -5,8 +5,8 @@ from typing import Protocol
 import msgspec
 
 from venire.clock import RemoteClock
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTask, GatewayMessage
-from venire.transport.compression import compress_claim, decompress_task
+from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, GatewayMessage
+from venire.transport.compression import compress_claim
 from venire.transport.messaging import MessageConnection
 
 
@@ -36,8 +36,6 @@ class Session(MessageConnection[GatewayMessage]):
         return super().send_message(message)
 
     def handle_message(self, message: GatewayMessage) -> None:
-        if isinstance(message, CompressedTask):
-            message = decompress_task(message)
         self._handler.handle_message(self, message)
 
     def handle_close(self) -> None:

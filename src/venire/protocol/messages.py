@@ -121,7 +121,5 @@ class Decline(Message, frozen=True):
 
 
 TaskReply: TypeAlias = Claim | Vote | Decline
-GatewayMessage: TypeAlias = (
-    Challenge | Directory | ModelChunk | MembershipUpdate | Task | CompressedTask
-)
+GatewayMessage: TypeAlias = Challenge | Directory | ModelChunk | MembershipUpdate | CompressedTask
 NodeMessage: TypeAlias = Hello | FetchModel | Ready | Depart | TaskReply
