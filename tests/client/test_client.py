@@ -64,6 +64,15 @@ async def test_forged_or_substituted_reply_is_rejected(network, gateways, client
         await client.infer_many(["Clause."])
 
 
+async def test_requests_go_to_the_gateway_whose_batch_starts_next(gateways, client):
+    for gateway, delay_ms in zip(gateways, (600_000, 300_000), strict=True):
+        header = api.BatchHint(delay_ms, interval_ms=600_000).format_header()
+        gateway.response_headers = {api.BATCH_HINT_HEADER: header}
+    for _ in range(6):
+        await client.infer("Clause.")
+    assert [gateway.targets.count("/v1/requests") for gateway in gateways] == [1, 5]
+
+
 async def test_false_epoch_records_affect_only_their_gateway(gateways, client):
     gateways[0].alter_record = lambda record: replace(record, added_keys=record.added_keys[1:])
     for _ in range(4):

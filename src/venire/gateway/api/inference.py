@@ -60,7 +60,8 @@ class InferenceRoutes:
                 "/v1/requests",
                 self._submit_request,
                 "Submit one request and wait for its outcome, or with `Prefer: respond-async` "
-                "for its acknowledgment",
+                f"for its acknowledgment. A `{api.BATCH_HINT_HEADER}` response header says when "
+                "this gateway starts its batches",
                 body_type=Submission,
                 max_body_size_bytes=MAX_SUBMISSION_SIZE_BYTES,
                 check_admission=self._check_admission,
