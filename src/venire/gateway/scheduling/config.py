@@ -17,7 +17,7 @@ class SchedulingConfig(Struct, frozen=True, kw_only=True):
     distant_batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)] = 11
     max_batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)] = 128
     # With this many batches in flight only full ones start, so batches grow when nodes slow down.
-    max_partial_batch_count: Annotated[int, Meta(ge=1)] = 3
+    max_partial_batch_count: Annotated[int, Meta(ge=1)] = 2
     # Requests in flight per lane. The working limit shrinks while tasks queue at the nodes.
     max_window_size: Annotated[int, Meta(ge=16)] = 512
     # Workers that must agree on a segment before its commit.

@@ -6,7 +6,6 @@ result of `take_effects`.
 
 from collections import Counter
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Final
 
@@ -15,11 +14,11 @@ from venire.gateway.scheduling.batch import Batch
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.context import Context
 from venire.gateway.scheduling.effects import Effect, FlushAccepts, RunJob
+from venire.gateway.scheduling.lane import BULK_LIMITS, INTERACTIVE_LIMITS, Lane, create_lane
 from venire.gateway.scheduling.nodes import NodePool
-from venire.gateway.scheduling.queue import Request, RequestQueue
+from venire.gateway.scheduling.queue import Request
 from venire.gateway.scheduling.sanctions import Sanctions
 from venire.gateway.scheduling.slots import SlotSchedule
-from venire.gateway.scheduling.window import Window
 from venire.ledger.ledger import CompletedRound
 from venire.protocol.api import BatchHint
 from venire.protocol.entries import Ban, Commit, Entry, Evict, LoggedEntry, Settle
@@ -46,10 +45,6 @@ _DISTANT_ROUND_TRIP_MS: Final = 15
 _STALL_DURATION_FACTOR: Final = 3
 _MIN_STALL_TIMEOUT_MS: Final = 3_000
 _MAX_STALL_TIMEOUT_MS: Final = 6_000
-# After a batch that took longer than this, requests are deferred unless they have a multiple of
-# its duration left. Otherwise a backlog fills every batch with requests that expire during it.
-_MIN_DEFERRAL_DURATION_MS: Final = 1_000
-_DEFERRAL_DURATION_FACTOR: Final = 1.5
 # A gateway whose batches take more intervals than this gives no hint, so clients balance by load.
 _MAX_HINT_INTERVAL_COUNT: Final = 2
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
@@ -59,64 +54,6 @@ _TENANT_RESERVE_SIZE: Final = 128
 # and delays recovery. Each rejection therefore lowers the interactive backlog limit by one
 # request, and the limit rises again at this rate.
 _BACKLOG_GROWTH_PER_SECOND: Final = 256
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
-class _LaneLimits:
-    # The full batches that the window holds even while tasks queue at the nodes.
-    normal_batch_count: int
-    # The rise in vote time at which a larger window shrinks.
-    max_node_queueing_ms: float
-    # Requests are shed while the queue is this long, or its head has waited this long.
-    max_queue_length: int
-    max_queue_time_ms: float
-
-
-# One batch keeps the nodes busy while the other two wait for workers, a timeout or the log.
-_INTERACTIVE_LIMITS: Final = _LaneLimits(
-    normal_batch_count=3, max_node_queueing_ms=40, max_queue_length=1024, max_queue_time_ms=1_500
-)
-# Bulk tasks share the nodes with interactive ones, so their window shrinks at the first queueing.
-_BULK_LIMITS: Final = _LaneLimits(
-    normal_batch_count=1, max_node_queueing_ms=5, max_queue_length=16_384, max_queue_time_ms=20_000
-)
-
-
-@dataclass(slots=True, kw_only=True)
-class _Lane:
-    """Interactive and bulk requests have separate queues and batches, so neither waits."""
-
-    limits: _LaneLimits
-    window: Window
-    queue: RequestQueue = field(default_factory=RequestQueue)
-    deferred_queue: RequestQueue = field(default_factory=RequestQueue)
-    last_duration_ms: float = 0.0
-    batches: list[Batch] = field(default_factory=list)
-    last_start_ms: float = float("-inf")
-    last_size: int = 0
-    # The first end of the gateway's slot after `last_start_ms`.
-    due_time_ms: float = float("-inf")
-
-    def compute_free_size(self) -> int:
-        return self.window.size - sum([batch.weight for batch in self.batches])
-
-    def defer_expiring_requests(self, log_time_ms: int) -> None:
-        """Defer the requests that are unlikely to finish, unless the lane has no other work."""
-        if self.last_duration_ms <= _MIN_DEFERRAL_DURATION_MS:
-            return
-        min_deadline_ms = log_time_ms + _DEFERRAL_DURATION_FACTOR * self.last_duration_ms
-        self.queue.move_requests(self.deferred_queue, max_deadline_ms=min_deadline_ms)
-        if not self.queue and not self.batches:
-            self.deferred_queue.move_requests(self.queue)
-
-
-def _create_lane(config: SchedulingConfig, limits: _LaneLimits) -> _Lane:
-    window = Window(
-        normal_size=limits.normal_batch_count * config.max_batch_size,
-        max_size=config.max_window_size,
-        max_queueing_ms=limits.max_node_queueing_ms,
-    )
-    return _Lane(limits=limits, window=window)
 
 
 class Scheduler:
@@ -148,11 +85,11 @@ class Scheduler:
             gateway_name, epoch.policy.gateways, batches_per_second=config.batches_per_second
         )
         # Indexed by `Request.is_bulk`.
-        self._lanes = [_create_lane(config, item) for item in (_INTERACTIVE_LIMITS, _BULK_LIMITS)]
+        self._lanes = [create_lane(config, item) for item in (INTERACTIVE_LIMITS, BULK_LIMITS)]
         # The number of interactive requests that may wait beyond those that fit the window.
         self._backlog_limit = TokenBucket(
             tokens_per_second=_BACKLOG_GROWTH_PER_SECOND,
-            capacity=_INTERACTIVE_LIMITS.max_queue_length,
+            capacity=INTERACTIVE_LIMITS.max_queue_length,
         )
         self.requests: dict[bytes, Request] = {}
         self._tenant_request_counts: Counter[bytes] = Counter()
@@ -234,6 +171,13 @@ class Scheduler:
     ) -> None:
         """Record the models that a connected node can run, or none if it has disconnected."""
         self._context.nodes.set_models(public_key, model_ids, now_ms)
+
+    def list_newly_silent_keys(self, *, now_ms: float) -> tuple[bytes, ...]:
+        return self._context.nodes.list_newly_silent_keys(now_ms)
+
+    def suspect_nodes(self, public_keys: Iterable[bytes], *, now_ms: float) -> None:
+        """Take another gateway's `list_newly_silent_keys`. That alone leads to no sanction."""
+        self._context.nodes.suspect_nodes(public_keys, now_ms)
 
     def set_round_trip(self, round_trip_ms: float) -> None:
         """Record the network round trip to the median connected node."""
@@ -382,7 +326,7 @@ class Scheduler:
                 lane.batches.append(Batch(context, self._sanctions, requests))
                 context.effects.append(FlushAccepts())
 
-    def _drop_expiring_requests(self, lane: _Lane) -> None:
+    def _drop_expiring_requests(self, lane: Lane) -> None:
         """Leave to their refusal the requests that have waited too long to finish in time.
 
         Otherwise a backlog spends every batch on the requests that are about to expire.
@@ -397,7 +341,7 @@ class Scheduler:
         ):
             lane.queue.take_batch(1)
 
-    def _choose_batch_size(self, lane: _Lane) -> int:
+    def _choose_batch_size(self, lane: Lane) -> int:
         """Return the size limit of a batch to start now, or 0 to keep waiting."""
         config, round_trip_ms = self._context.config, self._context.round_trip_ms
         max_size = min(config.max_batch_size, lane.window.compute_batch_limit(round_trip_ms))
@@ -427,7 +371,7 @@ class Scheduler:
         expects_more = self._is_following_slots(lane, now_ms) and self._slots.is_own_slot(now_ms)
         return max_size if now_ms >= due_time_ms or not (lane.batches or expects_more) else 0
 
-    def _is_following_slots(self, lane: _Lane, now_ms: float) -> bool:
+    def _is_following_slots(self, lane: Lane, now_ms: float) -> bool:
         """Lone requests start at once, and batches for distant nodes are paced by size."""
         return (
             not self._context.round_trip_ms
