@@ -214,6 +214,11 @@ def test_unusable_part_is_rejected_with_cause(fragments, message):
         read_word_clauses(build_paragraph("Fees apply.", '<w:pStyle w:val="0"/>'), **fragments)
 
 
+def test_unconverted_content_in_the_body_is_rejected():
+    with pytest.raises(DocumentError, match="unconverted content"):
+        read_word_clauses("<w:altChunk/>")
+
+
 @pytest.mark.filterwarnings("ignore:Duplicate name")
 def test_archive_with_two_bodies_is_rejected():
     members = [*build_parts(build_paragraph("Pay $9.")).items()]

@@ -6,7 +6,6 @@ list of clauses or an error message.
 """
 
 import json
-import resource
 import signal
 import subprocess
 import sys
@@ -45,10 +44,7 @@ def extract_clauses_in_child(
 
 def _run_child() -> None:
     suffix, encoding, max_memory_bytes, max_cpu_time_s = json.loads(sys.argv[1])
-    _lower_limit(resource.RLIMIT_AS, max_memory_bytes)
-    _lower_limit(resource.RLIMIT_CPU, max_cpu_time_s)
-    # A core dump would hold the contract.
-    _lower_limit(resource.RLIMIT_CORE, 0)
+    _lower_limits(max_memory_bytes=max_memory_bytes, max_cpu_time_s=max_cpu_time_s)
     result: list[str] | str
     try:
         result = extract_clauses(sys.stdin.buffer.read(), suffix=suffix, encoding=encoding)
@@ -57,10 +53,17 @@ def _run_child() -> None:
     json.dump(result, sys.stdout)
 
 
-def _lower_limit(resource_id: int, limit: int) -> None:
-    soft_limit, hard_limit = resource.getrlimit(resource_id)
-    if soft_limit == resource.RLIM_INFINITY or limit < soft_limit:
-        resource.setrlimit(resource_id, (limit, hard_limit))
+def _lower_limits(*, max_memory_bytes: int, max_cpu_time_s: int) -> None:
+    import resource  # Windows lacks it, and imports this module to verify a bundle.
+
+    # A core dump would hold the contract.
+    limits = {resource.RLIMIT_CPU: max_cpu_time_s, resource.RLIMIT_CORE: 0}
+    if sys.platform == "linux":  # macOS rejects this limit.
+        limits[resource.RLIMIT_AS] = max_memory_bytes
+    for resource_id, limit in limits.items():
+        soft_limit, hard_limit = resource.getrlimit(resource_id)
+        if soft_limit == resource.RLIM_INFINITY or limit < soft_limit:
+            resource.setrlimit(resource_id, (limit, hard_limit))
 
 
 if __name__ == "__main__":
