@@ -34,6 +34,7 @@ from venire.replica.processes import fork_child
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.service import run_service
+from venire.transport.compression import compress_task
 
 HOSTILE_GATEWAY_NAME = "gateway-1"
 TENANT_ID = bytes(16)
@@ -157,7 +158,7 @@ class HostileGateway:
         futures = [
             self._replies.setdefault((task.task_id, key), asyncio.Future()) for key in public_keys
         ]
-        deliver_message(task, [self.registrar.links[key] for key in public_keys])
+        deliver_message(compress_task(task), [self.registrar.links[key] for key in public_keys])
         return await asyncio.wait_for(asyncio.gather(*futures), TIMEOUT_S)
 
     async def execute_request(self, request, *, is_forged, model_id=None):

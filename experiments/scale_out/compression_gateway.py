@@ -1,6 +1,7 @@
 """A gateway that compresses no task. The product compresses all of them.
 
-The comparison is in journal/gateway-egress.md. Run the distributed benchmark with
+The comparison is in journal/gateway-egress.md. Run the distributed benchmark at 8325016,
+where nodes accept uncompressed tasks, with
 `--gateway-command "python -m experiments.scale_out.compression_gateway"`.
 """
 

@@ -10,7 +10,7 @@ import msgspec
 
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop
 from venire.protocol.messages import CompressedTask, Task
-from venire.transport.compression import decompress_task
+from venire.transport.compression import compress_task, decompress_task
 from venire.transport.dialing import parse_address
 from venire.transport.messaging import encode_message
 from venire.transport.tls import format_identity
@@ -167,8 +167,10 @@ class NetworkLoop(SimulatedLoop):
                 return [(frame, 0.0)]
             message = msgspec.msgpack.decode(frame[4:], type=wire_type)
             if message_type is Task:
-                message = decompress_task(message)
-            return [(encode_message(item), 0.0) for item in rewrite(source, destination, message)]
+                items = map(compress_task, rewrite(source, destination, decompress_task(message)))
+            else:
+                items = rewrite(source, destination, message)
+            return [(encode_message(item), 0.0) for item in items]
 
         self.frame_filters.append(filter_frame)
 
