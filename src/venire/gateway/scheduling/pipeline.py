@@ -25,6 +25,8 @@ from venire.transport.compression import read_claim_outputs
 _MIN_TIMEOUT_MS: Final = 6.0
 # Bounds the cost of a segment when no worker answers. The batch then times out.
 _MAX_WORKER_COUNT: Final = 24
+# What compression may add to a claim. It bounds the memory of a prefetched one.
+_MAX_OVERHEAD_BYTES: Final = 1024
 # Above this mean size, sending texts to every worker costs far more egress than activations.
 _MAX_PREFETCH_TEXT_SIZE_BYTES: Final = 4 * ACTIVATION_SIZE_BYTES
 
@@ -63,7 +65,9 @@ class Stage(TaskFanout):
 
     def ask_missing_workers(self) -> None:
         missing_count = self.count_missing_claims() - self.count_awaited_nodes()
+        unusable = list(self.asked)
         if prefetch := self._pipeline.prefetches.get(self.task.segment_index):
+            unusable += self.list_workers(self.output_root)
             missing_count -= prefetch.count_awaited_nodes()
         if missing_count <= 0:
             return
@@ -72,9 +76,7 @@ class Stage(TaskFanout):
         if self._context.round_trip_ms:
             ask_count += self._context.config.distant_spare_worker_count
         ask_count = min(ask_count, _MAX_WORKER_COUNT - len(self.asked))
-        self._ask_nodes(
-            self._context.nodes.choose_workers(self.task.model_id, ask_count, self.asked)
-        )
+        self._ask_nodes(self._context.nodes.choose_workers(self.task.model_id, ask_count, unusable))
 
     def add_prefetched_claim(self, node: NodeRecord, claim: Claim) -> None:
         # For any other input root, an honest worker's signature would appear to be invalid.
@@ -133,9 +135,10 @@ class ClaimPrefetch(TaskFanout):
         super().handle_reply(node, reply)
 
     def _read_reply(self, reply: TaskReply) -> tuple[bytes, bytes] | None:
-        # Stages check the exact size. This bounds the memory of a stored claim.
-        max_size_bytes = 2 * len(self.task.keyed_salts) * ACTIVATION_SIZE_BYTES
-        if isinstance(reply, Claim) and reply.input_root and len(reply.outputs) <= max_size_bytes:
+        size_bytes = self._pipeline.get_output_size_bytes(self.task.segment_index)
+        if not isinstance(reply, Claim) or len(reply.outputs) > size_bytes + _MAX_OVERHEAD_BYTES:
+            return None
+        if reply.input_root and read_claim_outputs(reply, size_bytes):
             return reply.input_root, reply.signature
         return None
 
