@@ -5,7 +5,6 @@ import gc
 import importlib
 import ssl
 from contextlib import suppress
-from typing import Final
 
 import msgspec
 import uvloop
@@ -21,9 +20,6 @@ from venire.protocol.invitation import Invitation
 from venire.runtime import tune_garbage_collector
 from venire.transport.authority import create_authority
 from venire.transport.tls import create_anonymous_client_context
-
-# At a volunteer's default of 10, a node that shares a core with a gateway starves and looks late.
-_NICENESS: Final = 3
 
 
 def prepare_parent(*, is_dishonest: bool) -> None:
@@ -52,7 +48,6 @@ def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
         identity_path=layout.get_identity_path(spec.name),
         data_directory=layout.get_data_directory(spec.name),
         invite=spec.invite,
-        niceness=_NICENESS,
     )
     if spec.strategy is None:
         node = Node(config)
