@@ -9,9 +9,9 @@ SLOT_MS = 1000 / 27
 
 @pytest.fixture
 def network(create_network):
-    """A network whose last batch had two requests."""
+    """A network whose last batch had four requests."""
     network = create_network()
-    network.infer_many(["first", "second"])
+    network.infer_many(4 * ["text"])
     return network
 
 
@@ -30,6 +30,13 @@ def test_requests_of_one_slot_share_a_batch_that_starts_at_the_hinted_time(netwo
         network.run_for(1)
     assert request_count > 1
     assert [report.request_count for report in network.list_effects(BatchReport)] == [request_count]
+
+
+def test_callers_that_all_await_answers_do_not_wait_for_the_end_of_a_slot(network):
+    for _ in range(30):
+        start_time_ms = network.now_ms
+        network.infer_many(4 * ["text"])
+        assert network.now_ms - start_time_ms <= 15
 
 
 def test_sequential_requests_never_wait_for_a_slot(create_network):
@@ -61,8 +68,8 @@ def test_slow_gateway_gives_no_hint(network, duration_ms, has_hint):
     network.log.append_entry(network.list_effects(AppendEntry)[0].entry)
     network.run_until_idle()
     network.filter_effect = lambda effect: False
-    network.submit("first")
-    network.submit("second")
+    for _ in range(4):
+        network.submit("text")
     network.run_for(1)
     assert (create_hint(network) is not None) == has_hint
 
@@ -75,7 +82,7 @@ def test_gateways_own_successive_slots(cluster, clients):
         delays_ms.append(cluster.gateways[process].requests.create_batch_hint().delay_ms)
 
     machines = cluster.list_machines("gateway")
-    for index, machine in enumerate(2 * machines):
+    for index, machine in enumerate(6 * machines):
         clients.start_operation(machine, str(index), "text")
     cluster.loop.run_for(0.01)
     for machine in machines:

@@ -86,6 +86,9 @@ class Batch:
     def get_commitment(self) -> bytes | None:
         return self._attempt.commitment if self._attempt else None
 
+    def is_needed(self) -> bool:
+        return any(request.is_active for request in self.requests)
+
     def is_drawn(self) -> bool:
         return bool(self._attempt and self._attempt.checks)
 
@@ -130,8 +133,6 @@ class Batch:
         """Start the checks. `context.epoch` must be the epoch of `draw_round`."""
         attempt, roster = self._attempt, self._context.epoch.roster
         assert attempt is not None
-        if not any(request.is_active for request in self.requests):
-            return  # The scheduler abandons the batch at its next retry interval.
         if not all(worker.is_in_roster for worker in attempt.workers):
             self._execute_again()
             return

@@ -46,6 +46,7 @@ class Lane:
     last_duration_ms: float = 0.0
     batches: list[Batch] = field(default_factory=list)
     last_start_ms: float = float("-inf")
+    last_arrival_ms: float = float("-inf")
     last_size: int = 0
     # The first end of the gateway's slot after `last_start_ms`.
     due_time_ms: float = float("-inf")

@@ -45,6 +45,11 @@ _DISTANT_ROUND_TRIP_MS: Final = 15
 _STALL_DURATION_FACTOR: Final = 3
 _MIN_STALL_TIMEOUT_MS: Final = 3_000
 _MAX_STALL_TIMEOUT_MS: Final = 6_000
+# Interactive batches for nearby nodes follow the slots after a batch of at least this size.
+_MIN_SLOT_BATCH_SIZE: Final = 4
+# An idle lane stops waiting for the end of its slot after this time without a new request, since
+# its callers may all be waiting for their answers.
+_MAX_ARRIVAL_GAP_MS: Final = 12
 # A gateway whose batches take more intervals than this gives no hint, so clients balance by load.
 _MAX_HINT_INTERVAL_COUNT: Final = 2
 _MAX_QUEUE_SIZE_BYTES: Final = 64 * 1024 * 1024
@@ -155,7 +160,9 @@ class Scheduler:
         request.arrival_time_ms = now_ms
         self.requests[request.key] = request
         self._tenant_request_counts[request.tenant_id] += 1
-        self._lanes[request.is_bulk].queue.push(request)
+        lane = self._lanes[request.is_bulk]
+        lane.last_arrival_ms = now_ms
+        lane.queue.push(request)
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
         for key in request_keys:
@@ -260,6 +267,8 @@ class Scheduler:
             self._settled_duration_ms = self._context.now_ms - batch.start_time_ms
             batch.handle_settlement(logged.entry.evidence, logged.position)
             self._close_batch(batch)
+        elif not batch.is_needed():
+            self._close_batch(batch)
         elif logged.is_valid and batch.get_commitment() in completed.commitments:
             batch.handle_draw(SignedHeader(completed.header, signature))
         elif isinstance(logged.entry, Settle) or not batch.is_drawn():
@@ -282,9 +291,10 @@ class Scheduler:
                 continue
             timeout_ms = BATCH_TIMEOUT_MS if batch.retry_asks() else _EXHAUSTED_TIMEOUT_MS
             timeout_ms += round(transit_ms)
-            is_needed = any(request.is_active for request in batch.requests)
             has_failed = age_ms > _EXHAUSTED_TIMEOUT_MS + transit_ms and batch.has_failed()
-            if not is_needed or has_failed or batch.measure_idle_time_ms() > timeout_ms:
+            if not batch.is_needed():
+                self._close_batch(batch)
+            elif has_failed or batch.measure_idle_time_ms() > timeout_ms:
                 self._abandon_batch(batch)
 
     def _abandon_batch(self, batch: Batch) -> None:
@@ -367,14 +377,16 @@ class Scheduler:
         if len(lane.batches) >= config.max_partial_batch_count + transit_count:
             return 0
         now_ms = self._context.now_ms
-        due_time_ms = lane.last_start_ms + interval_ms if round_trip_ms else lane.due_time_ms
-        expects_more = self._is_following_slots(lane, now_ms) and self._slots.is_own_slot(now_ms)
-        return max_size if now_ms >= due_time_ms or not (lane.batches or expects_more) else 0
+        if not self._is_following_slots(lane, now_ms):
+            return max_size if not lane.batches or now_ms - lane.last_start_ms >= interval_ms else 0
+        is_filling = now_ms - lane.last_arrival_ms < _MAX_ARRIVAL_GAP_MS
+        is_waiting = lane.batches or (is_filling and self._slots.is_own_slot(now_ms))
+        return 0 if is_waiting and now_ms < lane.due_time_ms else max_size
 
     def _is_following_slots(self, lane: Lane, now_ms: float) -> bool:
-        """Lone requests start at once, and batches for distant nodes are paced by size."""
         return (
-            not self._context.round_trip_ms
-            and lane.last_size > 1
+            lane is self._lanes[False]
+            and not self._context.round_trip_ms
+            and lane.last_size >= _MIN_SLOT_BATCH_SIZE
             and now_ms < lane.due_time_ms + self._slots.interval_ms
         )
