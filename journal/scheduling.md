@@ -96,7 +96,45 @@ Single runs at 8325016, with 4,000 nodes on one machine under `withhold`. Each c
 | 90,000 | `batches_per_second=18`, `max_partial_batch_count=4`, `max_spare_count=3` | 24 | 457 | 1,173 | 6 |
 | 90,000 | The same | 300 | 327 | 1,119 | 31 |
 
-The last run's worst seconds were near 285 s, long after the turn. Their cause was not examined.
+The last run's worst seconds were near 285 s, long after the turn. A later run had such peaks every
+95 s, and the disk wrote over 500 MB/s during one: all eight replicas store the same data, so their
+stores compacted in the same second. Each now draws its write buffer size from 24 to 40 MiB.
+
+During the turn, checks took over 500 ms while 7 to 10 cores were idle. Most of that was timeouts,
+and each gateway had to discover each of the 800 silent nodes by itself. These trials cover the 22 s
+around the turn at 90,000 a minute. Node CPU per answer shows the host's speed, which decided more than
+most settings did. "Shed" means that over 1% of the requests were rejected.
+
+| Variant | p50 ms | p99 ms | Node CPU ms | Kept |
+| --- | --- | --- | --- | --- |
+| A: a window of four batches, and no saturation allowance in the checker timeout | 962 | 1,776 | | The timeout |
+| A with spares for the expected absences plus 1.5 standard deviations | 1,315 | 2,034 | | No: up to 78 asked |
+| A with a 12 ms scheduler slice for nodes | 1,061 | 2,195 | 11.5 | No |
+| A with nodes at niceness 9, not 3 | 594 | 1,360 | 11.7 | 10, a volunteer's default |
+| B: A with niceness 10, and silent nodes shared between gateways | 647 | 1,408 | | Yes |
+| C: B with two partial batches in flight, not three | 485 / 656 / 1,480 | 921 / 1,279 / shed | 11.9 / 12.8 / 12.8 | Yes |
+| B with one partial batch | 442 | 881 | | No: a batch over 111 ms would miss the next slot |
+| C without sharing | 1,260 / 1,415 | 2,203 / shed | 12.3 / 12.8 | |
+| C with the saturation allowance | 433 / 1,250 / 1,305 | 1,006 / 2,610 / 2,296 | 11.8 / 12.1 / 12.8 | |
+| C at niceness 3 | 598 / 1,371 | 1,255 / shed | 12.3 / 12.4 | |
+
+The variants are `experiments/alternatives/saturation_variants.patch`. The wider window showed no gain
+of its own, so it stayed at three batches. The first version of sharing rejected about 13% of the
+requests: a status with 128 keys exceeded the frame limit, and the replicas disconnected each other.
+
+To remove the host from the comparison, four clusters of 1,000 nodes then ran at the same time on 8
+cores each, rotating over the cores. Both rates saturate them.
+
+| Saturation allowance | Niceness | p99 ms at 15,000 a minute | Certified a minute, of 40,000 |
+| --- | --- | --- | --- |
+| Yes | 3 | shed / 3,271 / 4,064 | 14,930 |
+| No | 3 | 3,272 / 2,854 / 3,053 | 19,886 |
+| Yes | 10 | 3,419 / 3,910 / 3,437 | 19,692 |
+| **No** | **10** | 2,751 / 2,642 / 2,821 | 21,197 |
+
+The allowance remains for distant nodes, where extra asks fill the uplink. With all kept changes,
+alternated runs of the turn at 78,000 a minute gave a p99 of 2,651 / shed / 2,063 ms at 1930d68 and
+934 / 1,335 / 1,027 ms at 3c8b91d. The cost is three more asks per segment during the turn.
 
 ## What the higher rates cost at 30,000 a minute
 
@@ -111,4 +149,4 @@ host of varying speed. Three consecutive runs of 25 s show that a part of it is 
 
 Most of the difference is in the queue. The likely cause, not isolated, is the client's choice of the
 gateway with the fewest calls in progress: that one has just finished a batch and started the next, so
-it has the longest wait. The next thing to try is round-robin until a gateway has well over the mean.
+it has the longest wait. [Batch slots](batch-slots.md) removed most of that wait.
