@@ -216,12 +216,9 @@ class SegmentCheck(TaskFanout):
         context, median_ms = self._context, self._group_median_ms
         if median_ms is None:
             return _FALLBACK_FACTOR * context.vote_time_ms.value + _FALLBACK_MARGIN_MS
-        if context.round_trip_ms:
-            # Further asks would queue behind the first ones in a saturated uplink.
-            median_ms += context.compute_saturation_ms(median_ms)
         # TCP waits for a part of a round trip before it retransmits.
         margin_ms = _TIMEOUT_MARGIN_MS + context.round_trip_ms / 2
-        return _MEDIAN_FACTOR * median_ms + margin_ms
+        return _MEDIAN_FACTOR * (median_ms + context.compute_saturation_ms(median_ms)) + margin_ms
 
     def _handle_failures(self) -> None:
         votes = self._get_leading_votes()
