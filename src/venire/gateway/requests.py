@@ -138,8 +138,6 @@ class RequestService:
                 for name, status in self._follower.get_gateway_statuses().items()
                 if status.is_serving
             }
-            for status in self._serving_peers.values():
-                self._scheduler.suspect_nodes(status.silent_keys, now_ms=read_clock_ms())
             names = None
             if self._follower.is_current():
                 own_names = [] if self._find_serving_error() else [self._follower.name]
@@ -162,11 +160,9 @@ class RequestService:
         return None
 
     def _extend_status(self, status: Status) -> Status:
+        is_serving = self._find_serving_error() is None
         return replace(
-            status,
-            is_serving=self._find_serving_error() is None,
-            node_count=len(self._dispatcher.registrar.links),
-            silent_keys=self._scheduler.list_newly_silent_keys(now_ms=read_clock_ms()),
+            status, is_serving=is_serving, node_count=len(self._dispatcher.registrar.links)
         )
 
     def _get_state(self, query: Query) -> PendingRequest | Outcome | None:

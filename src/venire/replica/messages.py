@@ -20,9 +20,6 @@ MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
     MAX_ROUND_ENTRY_COUNT * MAX_RECORD_SIZE_BYTES
 )
 MAX_QUERY_SIZE_BYTES: Final = 1024
-MAX_SILENT_KEY_COUNT: Final = 128
-# Holds a Share, or a Status with that many keys.
-MAX_UNSOLICITED_SIZE_BYTES: Final = 16 * 1024
 
 
 class Poll(Message, frozen=True):
@@ -35,11 +32,9 @@ class Status(Message, frozen=True, kw_only=True):
     signed_round: Uint
     # The log position through which entries and beacon signatures are synced to disk.
     durable_position: Uint
-    # Gateways only: whether its own pending requests advance, its connected nodes, and those
-    # that have just missed a timeout.
+    # Gateways only: whether its own pending requests advance, and its connected nodes.
     is_serving: bool = False
     node_count: Uint = 0
-    silent_keys: Annotated[tuple[bls.PublicKey, ...], Meta(max_length=MAX_SILENT_KEY_COUNT)] = ()
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

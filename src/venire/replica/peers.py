@@ -29,6 +29,7 @@ MAX_QUERIES_PER_SECOND: Final = 100
 MAX_RESPONSES_PER_SECOND: Final = 1_000
 # The backlog that a paused replica reads on resuming fits this much of either rate.
 BURST_DURATION_S: Final = 2
+_MAX_UNSOLICITED_SIZE_BYTES: Final = 4 * messages.MAX_QUERY_SIZE_BYTES
 
 
 class PeerBudget:
@@ -84,7 +85,7 @@ class OutboundPeer(MessageConnection[Response]):
         self, handle_share: Callable[[Share], None], budget: PeerBudget, revocations: RevocationSet
     ) -> None:
         super().__init__(
-            max_frame_size_bytes=messages.MAX_UNSOLICITED_SIZE_BYTES,
+            max_frame_size_bytes=_MAX_UNSOLICITED_SIZE_BYTES,
             max_buffer_size_bytes=64 * messages.MAX_QUERY_SIZE_BYTES,
         )
         self._handle_share = handle_share
@@ -122,14 +123,14 @@ class OutboundPeer(MessageConnection[Response]):
             return await self._response
         finally:
             timer.cancel()
-            self.max_frame_size_bytes = messages.MAX_UNSOLICITED_SIZE_BYTES
+            self.max_frame_size_bytes = _MAX_UNSOLICITED_SIZE_BYTES
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
         if not self._budget.responses.take_token(self.last_received_s):
             raise PeerError(f"the peer exceeded {MAX_RESPONSES_PER_SECOND=}")
-        if len(payload) > messages.MAX_UNSOLICITED_SIZE_BYTES:
+        if len(payload) > _MAX_UNSOLICITED_SIZE_BYTES:
             # Each query permits one large frame.
-            self.max_frame_size_bytes = messages.MAX_UNSOLICITED_SIZE_BYTES
+            self.max_frame_size_bytes = _MAX_UNSOLICITED_SIZE_BYTES
         self._frame_size_bytes = len(payload)
         super().handle_frame(payload)
 

@@ -119,7 +119,7 @@ class TaskFanout(ABC):
             self._late.update(late)
             for node, ask_time_ms in late.items():
                 if node.reply_time_ms <= ask_time_ms:
-                    self._context.nodes.record_silence(node, now_ms)
+                    node.mark_silent(now_ms)
             self._handle_failures()
         if self._late:
             overdue_ms = _OVERDUE_FACTOR * timeout_ms + _OVERDUE_MARGIN_MS

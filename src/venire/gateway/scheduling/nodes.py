@@ -8,7 +8,6 @@ from random import Random
 from typing import Final
 
 from venire.protocol.epochs import compare_rosters
-from venire.replica.messages import MAX_SILENT_KEY_COUNT
 
 # A timely reply lowers a node's penalty by one. A single pause therefore leaves a node reliable,
 # as does the occasional lateness of a busy machine, but being late a third of the time does not.
@@ -24,10 +23,6 @@ ABSENCE_TIMEOUT_MS: Final = 12_000
 _REPORT_INTERVAL_MS: Final = 10_000
 # Covers the time until a ban or an eviction removes the node from the roster.
 _EXCLUSION_MS: Final = 60_000
-# A silence is shared with other gateways between these ages: after most late replies have
-# arrived, and for long enough that each gateway polls it.
-_MIN_SHARED_AGE_MS: Final = 100
-_MAX_SHARED_AGE_MS: Final = 400
 _MAX_UNRELIABLE_SHARE: Final = 0.22
 _WORKER_POOL_SIZE: Final = 256
 # Cumulative random draws before `choose_worker` relaxes its criteria, and before it gives up.
@@ -50,8 +45,6 @@ class NodeRecord:
     is_overdue: bool = False
     overdue_time_ms: float = 0.0
     reply_time_ms: float = 0.0
-    # Another gateway found it silent. It is still asked, but no quorum is planned on its vote.
-    is_suspected: bool = False
     # A node that returns from a suspension is reported again only after a new failure.
     has_failed_in_roster: bool = False
     penalty: int = 0
@@ -64,7 +57,7 @@ class NodeRecord:
 
     def is_reliable(self, model_id: bytes) -> bool:
         return (
-            not (self.is_silent or self.is_suspected)
+            not self.is_silent
             and self.penalty <= MAX_RELIABLE_PENALTY
             and self.is_reachable(model_id)
         )
@@ -103,7 +96,7 @@ class NodeRecord:
             self.is_overdue, self.overdue_time_ms = True, now_ms
 
     def record_reply(self, now_ms: float) -> None:
-        self.reply_time_ms, self.is_suspected = now_ms, False
+        self.reply_time_ms = now_ms
         if self.is_silent:
             self.is_silent = self.is_overdue = False
             self.probe_time_ms = now_ms + _PROBE_INTERVAL_PER_PENALTY_MS * self.penalty
@@ -136,7 +129,6 @@ class NodePool:
         self._roster: tuple[bytes, ...] = ()
         # The latest signers of verified quorums: a moment ago they were timely and right.
         self._workers: deque[NodeRecord] = deque(maxlen=_WORKER_POOL_SIZE)
-        self._silences: deque[tuple[float, NodeRecord]] = deque(maxlen=MAX_SILENT_KEY_COUNT)
 
     def get_record(self, public_key: bytes, now_ms: float) -> NodeRecord:
         record = self._records.get(public_key)
@@ -161,25 +153,6 @@ class NodePool:
             if record.penalty < _MAX_PENALTY:
                 record.failing_since_ms = None
         record.model_ids = model_ids
-
-    def record_silence(self, record: NodeRecord, now_ms: float) -> None:
-        if not (record.is_silent or record.is_suspected):
-            self._silences.append((now_ms, record))
-        record.mark_silent(now_ms)
-
-    def list_newly_silent_keys(self, now_ms: float) -> tuple[bytes, ...]:
-        while self._silences and now_ms - self._silences[0][0] > _MAX_SHARED_AGE_MS:
-            self._silences.popleft()
-        return tuple(
-            record.public_key
-            for time_ms, record in self._silences
-            if record.is_silent and now_ms - time_ms >= _MIN_SHARED_AGE_MS
-        )
-
-    def suspect_nodes(self, public_keys: Iterable[bytes], now_ms: float) -> None:
-        for record in filter(None, map(self._records.get, public_keys)):
-            if now_ms - record.reply_time_ms > _MAX_SHARED_AGE_MS:
-                record.is_suspected = True
 
     def add_workers(self, records: Iterable[NodeRecord]) -> None:
         self._workers.extend(records)

@@ -179,13 +179,6 @@ class Scheduler:
         """Record the models that a connected node can run, or none if it has disconnected."""
         self._context.nodes.set_models(public_key, model_ids, now_ms)
 
-    def list_newly_silent_keys(self, *, now_ms: float) -> tuple[bytes, ...]:
-        return self._context.nodes.list_newly_silent_keys(now_ms)
-
-    def suspect_nodes(self, public_keys: Iterable[bytes], *, now_ms: float) -> None:
-        """Take another gateway's `list_newly_silent_keys`. That alone leads to no sanction."""
-        self._context.nodes.suspect_nodes(public_keys, now_ms)
-
     def set_round_trip(self, round_trip_ms: float) -> None:
         """Record the network round trip to the median connected node."""
         self._context.round_trip_ms = (
