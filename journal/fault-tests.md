@@ -134,12 +134,12 @@ disk, on separate cores.
 | Commit | Run | Violations | Figures |
 | --- | --- | --- | --- |
 | a73bfdd | 30-minute soak | 0 | 368 faults; all 34,734 timed requests certified, p99 1.07 s; slowest recovery 18.3 s; gateway 292, 307 and 319 MiB |
-| 7012317 | 30-minute soak, and all 11 scenarios | 0 | In the manual |
+| 7012317 | 30-minute soak, and all 11 scenarios | 0 | 370 faults; all 34,846 timed requests certified, p99 0.57 s; longest `single-failure` delay 0.82 s |
 | 7012317 | `mass-failure`, 200 nodes and 1,800 IDs a minute | 0 | Answers resumed after 0.48 s. |
 | 7012317 | Simulator, seeds 0 to 1999 | 1 | Seed 1902, below |
 | 7012317 | Simulator, seeds 0 to 399, with distant nodes | 0 | |
 | a17d62e | The scenarios except `no-quorum`, which was not run | 0 | Longest `single-failure` delay 0.64 s; resumption after 0.34 s |
-| a17d62e | Peak load | 0 | In the manual. Its p99 was 1.34 s, against 0.70 s in the previous check; one run each, and the cause was not examined. |
+| a17d62e | Peak load | 0 | All 36,088 timed requests certified. Its p99 was 1.34 s, against 0.70 s in the previous check; one run each, and the cause was not examined. |
 
 Comparing the documented promises with the tests showed three things that no fault test reached: the
 HTTPS processes, a log member's monitor under client load, and the scheduling for distant nodes,
@@ -158,10 +158,28 @@ times of each ID's binding and outcome, and requires every response to end after
 shows. It found no violation, and detected four planted in each history. Its first version reported
 P3 for the 7 IDs of `gateway-steps`, because it also required a read from the killed gateway.
 
+## The check after the batch slots
+
+Each ran once, with unchanged limits, workloads and seeds. The peak load had a 32-core machine, and
+each other run its own 8-core virtual machine.
+
+| Commit | Run | Violations | Figures |
+| --- | --- | --- | --- |
+| 3c8b91d | 30-minute soak | 0 | 392 faults; all 34,905 timed requests certified, p99 0.43 s, slowest 3.5 s |
+| 3c8b91d | All 11 scenarios | 0 | Longest `single-failure` delay 0.66 s; resumption after 0.42 s |
+| 3c8b91d | Peak load | 0 | 25 faults; all 31,198 timed requests certified, p99 1.55 s |
+| 3c8b91d | Simulator, seeds 0 to 1999 | 0 | |
+
+The separate script found no violation in these 13 histories. The JavaScript verifier accepted a random
+100 outcomes of each (50 at peak load), and rejected one with a modified text in each.
+
+All of these passed a commit that [collapsed on 32 machines](scale-out.md). No answer was wrong there,
+but no fault test combines a nearly saturated pool with more than 3 gateways.
+
 ## Measured and left
 
 - Catch-up from an old or empty disk is linear in the history. The slowest recovery in each third of
-  the last soak took 5.1, 7.9 and 9.1 s.
+  the soak at 7012317 took 5.1, 7.9 and 9.1 s.
 - In `outages` at 7012317, the readiness wait took 5.8 s after two log members resumed. Answers and
   every replica's `/readyz` returned within about 1 s, so it waited for a log member. The cause is unknown.
 - At peak, read barriers cut 50 to 80 rounds a second, against 15 to 30 for commits and settlements.
