@@ -34,8 +34,8 @@ returns the client to the choice by load.
 
 ## Alternated comparison
 
-These runs of 45 s compare 1930d68 with 3c8b91d, which also has the
-[changes for a saturated pool](scheduling.md#toward-90000-a-minute). The host was faster during the
+These runs of 45 s compare 1930d68 with 3c8b91d, which also had
+[changes for a saturated pool](scheduling.md#toward-90000-a-minute), two of them since removed. The host was faster during the
 first new run.
 
 | Version | p50 ms | p99 ms | CPU ms per answer | Asked per segment |

@@ -107,12 +107,12 @@ most settings did. "Shed" means that over 1% of the requests were rejected.
 
 | Variant | p50 ms | p99 ms | Node CPU ms | Kept |
 | --- | --- | --- | --- | --- |
-| A: a window of four batches, and no saturation allowance in the checker timeout | 962 | 1,776 | | The timeout |
+| A: a window of four batches, and no saturation allowance in the checker timeout | 962 | 1,776 | | No |
 | A with spares for the expected absences plus 1.5 standard deviations | 1,315 | 2,034 | | No: up to 78 asked |
 | A with a 12 ms scheduler slice for nodes | 1,061 | 2,195 | 11.5 | No |
 | A with nodes at niceness 9, not 3 | 594 | 1,360 | 11.7 | 10, a volunteer's default |
-| B: A with niceness 10, and silent nodes shared between gateways | 647 | 1,408 | | Yes |
-| C: B with two partial batches in flight, not three | 485 / 656 / 1,480 | 921 / 1,279 / shed | 11.9 / 12.8 / 12.8 | Yes |
+| B: A with niceness 10, and silent nodes shared between gateways | 647 | 1,408 | | No |
+| C: B with two partial batches in flight, not three | 485 / 656 / 1,480 | 921 / 1,279 / shed | 11.9 / 12.8 / 12.8 | Two batches |
 | B with one partial batch | 442 | 881 | | No: a batch over 111 ms would miss the next slot |
 | C without sharing | 1,260 / 1,415 | 2,203 / shed | 12.3 / 12.8 | |
 | C with the saturation allowance | 433 / 1,250 / 1,305 | 1,006 / 2,610 / 2,296 | 11.8 / 12.1 / 12.8 | |
@@ -130,11 +130,32 @@ cores each, rotating over the cores. Both rates saturate them.
 | Yes | 3 | shed / 3,271 / 4,064 | 14,930 |
 | No | 3 | 3,272 / 2,854 / 3,053 | 19,886 |
 | Yes | 10 | 3,419 / 3,910 / 3,437 | 19,692 |
-| **No** | **10** | 2,751 / 2,642 / 2,821 | 21,197 |
+| No | 10 | 2,751 / 2,642 / 2,821 | 21,197 |
 
-The allowance remains for distant nodes, where extra asks fill the uplink. With all kept changes,
-alternated runs of the turn at 78,000 a minute gave a p99 of 2,651 / shed / 2,063 ms at 1930d68 and
-934 / 1,335 / 1,027 ms at 3c8b91d. The cost is three more asks per segment during the turn.
+3c8b91d combined sharing, no allowance, niceness 10 and two partial batches. Alternated runs of the
+turn at 78,000 a minute gave a p99 of 934 / 1,335 / 1,027 ms, against 2,651 / shed / 2,063 ms at
+1930d68. It still shed 4.7% over 5 minutes at 90,000, while the host was slow.
+
+## What many gateways showed
+
+All those trials had three gateways. On 32 machines with 12, 3c8b91d collapsed at the turn: it
+certified 25% of 330,000 a minute, asked 315 nodes per segment, and suspended honest nodes until the
+roster reached its floor. Wrong guess: the missing allowance. With it restored, the network failed
+again. Four saturated local clusters, each with 9 gateways and 1,200 nodes on 8 cores, then found the
+cause in one run of 50 s at 20,000 a minute:
+
+| Variant | Certified | Asked | Honest nodes suspended |
+| --- | --- | --- | --- |
+| 1930d68 | 85% | 42 | 0 |
+| 3c8b91d | 63% | 59 | 24 |
+| The same with the allowance | 59% | 67 | 158 |
+| **With the allowance and without sharing** | 86% | 45 | 2 |
+
+Our reading: with sharing, a timeout at any gateway makes all of them plan without a node that is merely
+late. The larger committees add load, and so more timeouts. Sharing is now
+`experiments/alternatives/shared_silence.patch`; sharing only overdue nodes was not tried. The allowance
+stays, because its removal alone was not run on 32 machines. Nothing yet stops suspensions of honest
+nodes from feeding such an overload once it has begun.
 
 ## What the higher rates cost at 30,000 a minute
 
