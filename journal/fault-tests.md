@@ -173,7 +173,7 @@ each other run its own 8-core virtual machine.
 The separate script found no violation in these 13 histories. The JavaScript verifier accepted a random
 100 outcomes of each (50 at peak load), and rejected one with a modified text in each.
 
-All of these passed a commit that [collapsed on 32 machines](scale-out.md). No answer was wrong there,
+All of these passed a commit that [collapsed on 32 machines](scale-out.md#the-recheck-after-the-batch-slots). No answer was wrong there,
 but no fault test combines a nearly saturated pool with more than 3 gateways.
 
 ## Measured and left

@@ -75,6 +75,35 @@ Rows are cumulative, except those marked as dropped. They were not alternated.
 The next limit is again the gateway's loop, at 0.6 to 0.9 cores, of which about a third applies other
 gateways' rounds. Not built: the ledger in its own process, and request keys sharded over several logs.
 
+## The recheck after the batch slots
+
+All rows are 32 machines at 330,000/min under `withhold`, with the same settings. The last three used the
+same machines. Two runs were stopped early to save machine time, so their figures are the gateways'
+counters and their answers were not verified.
+
+| Commit | Timed s | Result | Asked per segment |
+| --- | --- | --- | --- |
+| Before the slots | 300 | 100% certified, p50 434 ms, p99 939 ms | |
+| 3c8b91d | 300 | **25.3% certified**; 8,218 suspensions of honest nodes; no wrong answer | 315 |
+| ee9d89a's source, with the saturation allowance restored | Stopped | 3,000 to 3,500 of 5,500 requests a second, 35 to 40 s after the turn | 126 to 138 |
+| 7b849cf, as a control | Stopped | 5,500 a second with a mean of 420 to 460 ms, 16 to 28 s after the turn | 45 |
+| 1136ea1, also without shared silence | 300 | 100% certified, p50 475 ms, **p99 1,174 ms** | 46 |
+
+At 3c8b91d, p50 was 320 to 430 ms until the turn, and 3.2 s two seconds after it, when egress had doubled. Mass
+suspensions followed 8 s after the turn, and the serving nodes fell from 10,015 to 5,015 within 43 s.
+The network stayed there for the rest of the run. The first guess, the allowance, was at most a part of the
+cause; [scheduling](scheduling.md#what-many-gateways-showed) has the trials that found shared silence.
+
+1136ea1 still misses the 1 s limit. Its p99 exceeded 1 s in 42 of the 300 seconds: 11 in a row from the
+turn, and the others scattered. It started 70 batches a second, against the control's 62 and a setting of 60.
+Every gateway thus applied about 415 rounds a second instead of 375, and used 0.81 to 0.97 cores. A lower
+`batches_per_second` was not tried. The control has no p99, so the effects of the code and of the machines are not
+separated.
+
+With distant volunteers under `delay`, 3c8b91d certified all 149,459 requests. The 1,500-byte limit was
+set on each machine's routes. Against the earlier run, p50 fell from 589 to 481 ms and p99 from 940 to 886 ms, while
+egress rose from 1.27 to 1.59 Gbit/s. This was not repeated at 1136ea1.
+
 ## Alternatives
 
 Each pair ran alternately on the same 8 machines at 2c52a6b, with 2,560 nodes at 40,000/min. Only
