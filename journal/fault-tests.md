@@ -160,8 +160,8 @@ P3 for the 7 IDs of `gateway-steps`, because it also required a read from the ki
 
 ## The check after the batch slots
 
-Each ran once, with unchanged limits, workloads and seeds. The peak load had a 32-core machine, and
-each other run its own 8-core virtual machine.
+Each ran once, with unchanged limits, workloads and seeds. The peak load had a 32-core machine, whose
+cores the scenarios at 1136ea1 used in four groups of 8. Each other run had its own 8-core virtual machine.
 
 | Commit | Run | Violations | Figures |
 | --- | --- | --- | --- |
@@ -169,12 +169,16 @@ each other run its own 8-core virtual machine.
 | 3c8b91d | All 11 scenarios | 0 | Longest `single-failure` delay 0.66 s; resumption after 0.42 s |
 | 3c8b91d | Peak load | 0 | 25 faults; all 31,198 timed requests certified, p99 1.55 s |
 | 3c8b91d | Simulator, seeds 0 to 1999 | 0 | |
+| 1136ea1 | All 11 scenarios | 0 | Longest `single-failure` delay 0.78 s; resumption after 0.43 s |
+| 1136ea1 | Peak load | 0 | 27 faults; all 30,823 timed requests certified, p99 0.67 s |
+| 1136ea1 | Simulator, seeds 0 to 499 | 0 | |
 
-The separate script found no violation in these 13 histories. The JavaScript verifier accepted a random
-100 outcomes of each (50 at peak load), and rejected one with a modified text in each.
+The separate script found no violation in these 25 histories. The JavaScript verifier accepted a random
+50 or 100 outcomes of each, and rejected one with a modified text in each.
 
-All of these passed a commit that [collapsed on 32 machines](scale-out.md#the-recheck-after-the-batch-slots). No answer was wrong there,
-but no fault test combines a nearly saturated pool with more than 3 gateways.
+3c8b91d passed all of its runs, and yet [collapsed on 32 machines](scale-out.md#the-recheck-after-the-batch-slots). No answer was wrong there,
+but no fault test combines a nearly saturated pool with more than 3 gateways. 1136ea1 has the fix. The
+soak was not repeated after it.
 
 ## Measured and left
 
