@@ -19,8 +19,8 @@ import uvloop
 from tests.support.fakes import FAKE_MANIFEST
 from tests.support.keys import NetworkKeys
 from tests.support.ports import allocate_address
-from venire.gateway.links import RelayConnection, deliver_message
-from venire.gateway.relay import fork_relays
+from venire.gateway.delivery.links import RelayConnection, deliver_message
+from venire.gateway.delivery.relay import fork_relays
 from venire.node.session import Session
 from venire.protocol import bls, messages
 from venire.replica.processes import fork_child

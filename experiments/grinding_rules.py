@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import asdict, replace
 
 from experiments.hostile.gateway import FORGED_SEGMENT
-from venire.gateway.links import deliver_message
+from venire.gateway.delivery.links import deliver_message
 from venire.model.weights import build_model, encode_model, load_model
 from venire.protocol import bls, entries
 from venire.protocol.evidence import Execution

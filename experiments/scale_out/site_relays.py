@@ -21,7 +21,7 @@ from venire.cli.main import main
 from venire.config import load_config
 from venire.gateway import main as gateway_main
 from venire.gateway.config import GatewayConfig
-from venire.gateway.relay import run_relay
+from venire.gateway.delivery.relay import run_relay
 from venire.model.weights import load_model
 from venire.protocol.policy import decode_genesis
 from venire.replica.processes import fork_child

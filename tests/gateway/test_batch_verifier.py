@@ -2,7 +2,7 @@ import pytest
 
 from tests.protocol.test_bls import KEYS, MESSAGE, SIGNATURES
 from tests.support.waiting import wait_until_async
-from venire.gateway.batch_verifier import BatchVerifier
+from venire.gateway.delivery.batch_verifier import BatchVerifier
 
 
 @pytest.mark.parametrize(

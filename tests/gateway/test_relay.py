@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from venire.gateway import relay
+from venire.gateway.delivery import relay
 from venire.transport.accepting import open_server_sockets
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.support.fakes import FakeEngine
 from venire.files import write_file_atomically
-from venire.gateway.links import deliver_message
+from venire.gateway.delivery.links import deliver_message
 from venire.node import engines
 from venire.protocol.messages import Directory, ModelChunk
 

@@ -7,9 +7,9 @@ from random import Random
 from typing import Final
 
 from venire.clock import read_clock_ms
+from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.follower import Follower
 from venire.gateway.keyring import Keyring
-from venire.gateway.links import Link, deliver_message
 from venire.gateway.registrar import Registrar
 from venire.gateway.scheduling import effects
 from venire.gateway.scheduling.config import SchedulingConfig

@@ -5,8 +5,8 @@ from venire.gateway.api.https import HttpsContext
 from venire.gateway.api.server import serve_api
 from venire.gateway.api.tls_proxy import TlsProxyPool
 from venire.gateway.config import GatewayConfig
+from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.gateway import Gateway
-from venire.gateway.relay import fork_relays
 from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
 from venire.protocol.policy import decode_genesis
 from venire.replica.replica import VerifierPools

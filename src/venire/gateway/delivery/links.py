@@ -7,7 +7,7 @@ from typing import Protocol
 import msgspec
 
 from venire.gateway.children import ChildConnection
-from venire.gateway.relay import CloseLink, Deliver, LinkOpened, RelayEvents
+from venire.gateway.delivery.relay import CloseLink, Deliver, LinkOpened, RelayEvents
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
 from venire.transport.messaging import encode_message

@@ -16,9 +16,9 @@ from typing import Final, TypeAlias
 import msgspec
 
 from venire.clock import read_clock_ms
-from venire.gateway.batch_verifier import BatchVerifier
 from venire.gateway.children import Ping, ProcessConnection
 from venire.gateway.config import GatewayConfig
+from venire.gateway.delivery.batch_verifier import BatchVerifier
 from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES, get_model_path
 from venire.protocol import messages
 from venire.protocol.encoding import HASH_SIZE_BYTES
