@@ -2,10 +2,10 @@
 
 from functools import cache
 from hashlib import sha256
+from itertools import takewhile
 from typing import Annotated, Any, Final, TypeAlias
 
-from msgspec import Meta, Struct
-from msgspec.structs import astuple
+from msgspec import NODEFAULT, Meta, Struct, structs
 
 HASH_SIZE_BYTES: Final = 32
 ZERO_HASH: Final = bytes(HASH_SIZE_BYTES)
@@ -21,7 +21,42 @@ Field: TypeAlias = "bytes | str | int | Struct | tuple[Field, ...] | None"
 
 
 class Record(Struct, frozen=True, forbid_unknown_fields=True):
-    """An immutable protocol value. Field order is part of its canonical encoding."""
+    """An immutable protocol value. Field order is part of its canonical encoding.
+
+    A released record is extended by trailing fields with defaults, and `omit_defaults=True`. Its
+    hash, JSON and MessagePack then stay the same while those fields have their defaults. A field
+    with a `default_factory` is never omitted.
+    """
+
+
+@cache
+def _list_extension_defaults(record_type: type[Struct]) -> tuple[object, ...]:
+    """Return the defaults of the trailing fields that may be omitted, last field first."""
+    if not record_type.__struct_config__.omit_defaults:
+        return ()
+    defaults = (field.default for field in reversed(structs.fields(record_type)))
+    return tuple(takewhile(lambda default: default is not NODEFAULT, defaults))
+
+
+def list_hashed_fields(record: Struct) -> tuple[Any, ...]:
+    """Return the values of `record`, less the trailing extension fields at their defaults."""
+    values = structs.astuple(record)
+    for default in _list_extension_defaults(type(record)):
+        if values[-1] != default:
+            break
+        values = values[:-1]
+    return values
+
+
+def is_extended(value: object) -> bool:
+    """Return whether `value`, or a record inside it, sets an extension field."""
+    if isinstance(value, Struct):
+        values = structs.astuple(value)
+        defaults = _list_extension_defaults(type(value))
+        return values[::-1][: len(defaults)] != defaults or is_extended(values)
+    return isinstance(value, tuple) and any(
+        is_extended(member) for member in value if not isinstance(member, bytes | int)
+    )
 
 
 def encode_fields(*fields: Field) -> bytes:
@@ -43,7 +78,7 @@ def encode_fields(*fields: Field) -> bytes:
         elif isinstance(field, tuple):
             data = _encode_long_tuple(field) if len(field) > 8 else encode_fields(*field)
         else:
-            data = encode_fields(*astuple(field))
+            data = encode_fields(*list_hashed_fields(field))
         parts.append(len(data).to_bytes(4))
         parts.append(data)
     return b"".join(parts)
