@@ -81,7 +81,7 @@ def test_headers_chain_every_entry_in_rounds_of_bounded_size():
     for previous, header in pairwise(headers):
         entries = log.ledger.tables.read_public_round(header.round).entries
         for logged in entries:
-            log_hash = logged.extend_log_hash(log_hash)
+            log_hash = logged.extend_log_hash(log_hash, previous.rules_version)
             positions.append(logged.position)
         assert len(entries) <= ledger.MAX_ROUND_ENTRY_COUNT
         assert (header.previous_hash, header.log_hash) == (previous.compute_hash(), log_hash)

@@ -161,8 +161,8 @@ def issue_answer(
         roots=(input_tree.root, *inner_roots, output_tree.root),
         workers=(4, 0, 15, 9, 4, 11),
         worker_signatures=(),
-        bitmaps=(),
-        aggregates=(),
+        bitmaps=(b"",),
+        aggregates=(b"",),
     )
     worker_signatures = tuple(
         sign_execution(evidence, segment_index, None, [epoch.roster[worker_index]])

@@ -100,6 +100,10 @@ class Ledger:
         self.tables.buffer.flush()
         return counters
 
+    def get_operator_key(self) -> bytes:
+        """A rotation applies from its entry on, without waiting for an epoch."""
+        return self.membership.get_latest_policy().operator_key or self.genesis.operator_key
+
     def _open_round(self) -> None:
         self._entries: list[LoggedEntry] = []
         self._commitments: list[bytes] = []
@@ -118,7 +122,7 @@ class Ledger:
         """
         assert logged.position > self.position, (logged.position, self.position)
         self.position = logged.position
-        self._log_hash = logged.extend_log_hash(self._log_hash)
+        self._log_hash = logged.extend_log_hash(self._log_hash, self.header.rules_version)
         self._entries.append(logged)
         self.tables.entries[logged.position] = logged
         if logged.is_valid:

@@ -37,7 +37,13 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
             return [] if _can_commit(ledger, entry) else None
         case entries.ReportAbsence() | entries.Ban():
             return [] if any(spec.name == entry.gateway for spec in policy.gateways) else None
-        case entries.Malformed():
+        case (
+            entries.Malformed()
+            | entries.Issue()
+            | entries.PutRecord()
+            | entries.Erase()
+            | entries.Reseal()
+        ):
             return None
         case entries.Tick():
             is_allowed = _is_new_reading(ledger, entry)

@@ -3,10 +3,22 @@
 import struct
 from collections.abc import Iterable, Iterator
 from hashlib import sha256
-from itertools import count
+from itertools import compress, count
+from typing import Final
 
-from venire.protocol.encoding import hash_fields
+from venire.protocol import bls
+from venire.protocol.encoding import Hash, Record, hash_fields
 from venire.protocol.limits import MAX_COMMITTEE_SIZE
+
+_DIGITS_TO_FLAGS: Final = bytes.maketrans(b"01", b"\x00\x01")
+_FLAGS_TO_DIGITS: Final = bytes.maketrans(b"\x00\x01", b"01")
+
+
+class Draw(Record, frozen=True):
+    """What binds a vote to one drawing of the committees."""
+
+    commitment: Hash
+    randomness: bls.Signature
 
 
 def _generate_words(seed: bytes) -> Iterator[int]:
@@ -31,12 +43,25 @@ def rank_committee(
         swapped[index] = swapped.get(rank, rank)
 
 
-def encode_bitmap(ranks: Iterable[int]) -> bytes:
-    bits = sum(1 << rank for rank in ranks)
-    return bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+def encode_bitmap(indices: Iterable[int]) -> bytes:
+    """Return the shortest bitmap in which the bits at `indices` are set."""
+    listed = list(indices)
+    bitmap = bytearray(max(listed, default=-1) // 8 + 1)
+    for index in listed:
+        bitmap[index >> 3] |= 1 << (index & 7)
+    return bytes(bitmap)
 
 
 def decode_bitmap(bitmap: bytes) -> list[int]:
-    """Return the ranks whose bits are set, in ascending order."""
-    bits = int.from_bytes(bitmap, "little")
-    return [rank for rank in range(bits.bit_length()) if bits >> rank & 1]
+    """Return the indices of the set bits, in ascending order."""
+    return list(compress(count(), unpack_bits(int.from_bytes(bitmap, "little"))))
+
+
+def unpack_bits(bits: int) -> bytes:
+    """Return one byte, 0 or 1, per bit of `bits`, least significant first."""
+    return format(bits, "b").encode()[::-1].translate(_DIGITS_TO_FLAGS)
+
+
+def pack_bits(flags: bytes) -> int:
+    """Invert `unpack_bits`."""
+    return int(b"0" + flags[::-1].translate(_FLAGS_TO_DIGITS), 2)

@@ -1,24 +1,37 @@
-"""The entries of the ordered log. They are public; ciphertexts travel beside them as payloads."""
+"""The entries of the ordered log. The public log holds them as `redact_entry` returns them."""
 
+import struct
 from hashlib import sha256
-from typing import Annotated, Final, TypeAlias
+from typing import Annotated, Final, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
 
 from venire.protocol import bls, ed25519
-from venire.protocol.encoding import Hash, Name, Record, Uint, hash_fields
+from venire.protocol.encoding import (
+    HASH_SIZE_BYTES,
+    Hash,
+    Name,
+    Record,
+    Uint,
+    hash_fields,
+    is_extended,
+)
 from venire.protocol.evidence import Draw, Evidence, Execution
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import MAX_BATCH_SIZE
+from venire.protocol.limits import MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
 from venire.protocol.policy import Policy
 
 MAX_REPORTED_KEY_COUNT: Final = 1024
+MAX_ISSUED_INVITE_COUNT: Final = 2048
+MAX_ERASURE_TARGET_COUNT: Final = 256
 _PER_REQUEST: Final = Meta(min_length=1, max_length=MAX_BATCH_SIZE)
 _RECORD_PREFIX: Final = b"\x01"  # The version of the record format.
 
+_OptionalHash: TypeAlias = Annotated[bytes, Meta(max_length=HASH_SIZE_BYTES)]
 
-class Accept(Record, frozen=True, kw_only=True, tag="accept"):
+
+class Accept(Record, frozen=True, kw_only=True, omit_defaults=True, tag="accept"):
     """Binds each request key that is still unbound. The payload holds the encrypted texts."""
 
     gateway: Name
@@ -27,17 +40,23 @@ class Accept(Record, frozen=True, kw_only=True, tag="accept"):
     input_commitments: tuple[Hash, ...]
     deadlines_ms: tuple[Uint, ...]  # In log time.
     payload_hash: Hash
+    items_hash: _OptionalHash = b""
 
     def __post_init__(self) -> None:
         if not len(self.request_keys) == len(self.input_commitments) == len(self.deadlines_ms):
             raise ValueError("request_keys, input_commitments and deadlines_ms differ in length")
 
 
-class Commit(Record, frozen=True, tag="commit"):
+class Commit(Record, frozen=True, omit_defaults=True, tag="commit"):
     commitment: Hash
+    gateway: Name | None = None  # From version 2, the gateway whose draw budget it uses.
 
 
-class Settle(Record, frozen=True, kw_only=True, tag="settle"):
+def build_commit(commitment: bytes, *, gateway: str, policy: Policy) -> Commit:
+    return Commit(commitment, gateway if policy.rules_version > 1 else None)
+
+
+class Settle(Record, frozen=True, kw_only=True, omit_defaults=True, tag="settle"):
     """Opens a commitment with its quorums. The payload holds the encrypted salts and outputs."""
 
     evidence: Evidence
@@ -45,6 +64,7 @@ class Settle(Record, frozen=True, kw_only=True, tag="settle"):
     request_keys: Annotated[tuple[Hash, ...], _PER_REQUEST]
     input_commitments: tuple[Hash, ...]
     payload_hash: Hash
+    items_hash: _OptionalHash = b""
 
     def __post_init__(self) -> None:
         if len(self.request_keys) != len(self.input_commitments):
@@ -73,25 +93,41 @@ class Tick(Record, frozen=True, tag="tick"):
     signature: ed25519.Signature
 
 
-class Invite(Record, frozen=True):
-    """The operator's permission for the holder of `invite_key` to add one node."""
+class Invite(Record, frozen=True, omit_defaults=True):
+    """The operator's permission for the holder of `invite_key` to run one node."""
 
     invite_key: ed25519.Key
+    expiry_ms: Uint  # Limits the first join only.
+    signature: ed25519.Signature
+    replaced_key: ed25519.Key | None = None  # An invite that ends when this one gets its index.
+
+
+class Issue(Record, frozen=True, kw_only=True, tag="issue"):
+    """Ends the invites of `replaced_keys`, and gives each of `invite_keys` an index."""
+
+    invite_keys: Annotated[
+        tuple[ed25519.Key, ...], Meta(min_length=1, max_length=MAX_ISSUED_INVITE_COUNT)
+    ]
+    replaced_keys: Annotated[tuple[ed25519.Key, ...], Meta(max_length=MAX_ISSUED_INVITE_COUNT)]
     expiry_ms: Uint
     signature: ed25519.Signature
 
 
-class Join(Record, frozen=True, kw_only=True, tag="join"):
+class Join(Record, frozen=True, kw_only=True, omit_defaults=True, tag="join"):
     public_key: bls.PublicKey
     possession_proof: bls.Signature
     invite: Invite
     # By the invite key over `public_key`, so a reader of the log cannot reuse the invite.
     signature: ed25519.Signature
+    # How often a member has left with this invite. Unless it is 0, `public_key` signs it.
+    use_count: Uint = 0
+    use_signature: bls.Signature | None = None
 
 
-class Leave(Record, frozen=True, tag="leave"):
+class Leave(Record, frozen=True, omit_defaults=True, tag="leave"):
     public_key: bls.PublicKey
     signature: bls.Signature
+    use_count: Uint = 0  # That of the member's join.
 
 
 class Revoke(Record, frozen=True, tag="revoke"):
@@ -102,12 +138,14 @@ class Revoke(Record, frozen=True, tag="revoke"):
 
 
 class ReportAbsence(Record, frozen=True, tag="report_absence"):
+    """Version 1 only. Reports from two gateways suspend a member."""
+
     gateway: Name
     public_keys: Annotated[tuple[bls.PublicKey, ...], Meta(max_length=MAX_REPORTED_KEY_COUNT)]
 
 
 class Ban(Record, frozen=True, tag="ban"):
-    """Suspends senders of invalid signatures. That offense has no proof, so it cannot evict."""
+    """Version 1 only. Suspends senders of invalid signatures."""
 
     gateway: Name
     public_keys: Annotated[tuple[bls.PublicKey, ...], Meta(max_length=MAX_REPORTED_KEY_COUNT)]
@@ -126,6 +164,40 @@ class Evict(Record, frozen=True, kw_only=True, tag="evict"):
 class ChangePolicy(Record, frozen=True, tag="change_policy"):
     policy: Policy
     signature: ed25519.Signature
+
+
+class PutRecord(Record, frozen=True, kw_only=True, tag="put_record"):
+    """Sets a record that all gateways share, if `version` follows the stored one or is 1."""
+
+    gateway: Name
+    key: Hash
+    version: Uint
+    value: Annotated[bytes, Meta(max_length=MAX_SHARED_RECORD_SIZE_BYTES)]
+
+
+class ErasureTarget(Record, frozen=True):
+    accept_position: Uint
+    # The indices of requests in that `Accept`.
+    bitmap: Annotated[bytes, Meta(min_length=1, max_length=MAX_BATCH_SIZE // 8)]
+
+
+class Erase(Record, frozen=True, kw_only=True, tag="erase"):
+    """Makes replicas delete the texts and outputs of `targets`."""
+
+    gateway: Name
+    nonce: Hash  # Without it, the public log's hash would confirm guessed targets.
+    targets: Annotated[
+        tuple[ErasureTarget, ...], Meta(min_length=1, max_length=MAX_ERASURE_TARGET_COUNT)
+    ]
+
+
+class Reseal(Record, frozen=True, kw_only=True, tag="reseal"):
+    """Its payload replaces the one at `position` with one whose items can be erased singly."""
+
+    gateway: Name
+    position: Uint
+    payload_hash: Hash
+    items_hash: Hash
 
 
 class Malformed(Record, frozen=True, tag="malformed"):
@@ -147,26 +219,104 @@ Entry: TypeAlias = (
     | Ban
     | Evict
     | ChangePolicy
+    | Issue
+    | PutRecord
+    | Erase
+    | Reseal
     | Malformed
 )
 
 
-class LoggedEntry(Record, frozen=True):
+class RedactedAccept(Record, frozen=True, tag="redacted_accept"):
+    gateway: Name
+    model_id: Hash
+    request_count: Uint
+    requests_hash: Hash
+    payload_hash: Hash
+
+
+class RedactedSettle(Record, frozen=True, tag="redacted_settle"):
+    evidence: Evidence
+    randomness: bls.Signature
+    request_count: Uint
+    requests_hash: Hash
+    payload_hash: Hash
+
+
+class Redacted(Record, frozen=True, tag="redacted"):
+    """Stands for an entry of which only the type is public."""
+
+    entry_type: Literal["put_record", "erase"]
+    entry_hash: Hash
+
+
+RedactedEntry: TypeAlias = RedactedAccept | RedactedSettle | Redacted
+
+
+class PublicEntry(Record, frozen=True):
     position: Uint
-    entry: Entry
+    entry: Entry | RedactedEntry
     # The signers' verdict. The running hash covers it, so that a replica that holds the signed
     # header need not verify the entry again. An invalid entry changes no other state.
     is_valid: bool
 
-    def extend_log_hash(self, log_hash: bytes) -> bytes:
-        entry_type = str(self.entry.__struct_config__.tag)
-        return hash_fields("log", log_hash, entry_type, self)
+    def extend_log_hash(self, log_hash: bytes, rules_version: int) -> bytes:
+        """`rules_version` is that of the previous round's header."""
+        hashed = redact_entry(self) if rules_version > 1 else self
+        return hash_fields("log", log_hash, str(hashed.entry.__struct_config__.tag), hashed)
+
+
+class LoggedEntry(PublicEntry, frozen=True):
+    entry: Entry
 
 
 class PublicRound(SignedHeader, frozen=True):
     """One round of the public log: the entries after the previous round's log position."""
 
     entries: tuple[LoggedEntry, ...]
+
+
+def redact_entry(logged: PublicEntry) -> PublicEntry:
+    """Replace request keys, input commitments, deadlines and ciphertexts by one hash."""
+    redacted: RedactedEntry
+    match entry := logged.entry:
+        case Accept():
+            count = len(entry.request_keys)
+            requests_hash = _hash_requests(entry, struct.pack(f">{count}Q", *entry.deadlines_ms))
+            redacted = RedactedAccept(
+                entry.gateway, entry.model_id, count, requests_hash, entry.payload_hash
+            )
+        case Settle():
+            count, requests_hash = len(entry.request_keys), _hash_requests(entry, b"")
+            redacted = RedactedSettle(
+                entry.evidence, entry.randomness, count, requests_hash, entry.payload_hash
+            )
+        case PutRecord():
+            redacted = Redacted("put_record", hash_fields("redacted", entry))
+        case Erase():
+            redacted = Redacted("erase", hash_fields("redacted", entry))
+        case _:
+            return logged
+    return PublicEntry(logged.position, redacted, logged.is_valid)
+
+
+def _hash_requests(entry: Accept | Settle, deadlines: bytes) -> bytes:
+    keys, commitments = b"".join(entry.request_keys), b"".join(entry.input_commitments)
+    return hash_fields("requests", keys, commitments, deadlines, entry.items_hash)
+
+
+def get_author(entry: Entry) -> str | None:
+    """Return the name of the only gateway that may append `entry`, if it names one."""
+    return getattr(entry, "gateway", None)
+
+
+def requires_version_2(entry: Entry) -> bool:
+    """Return whether `entry` is outside the record format of version 1."""
+    return (
+        isinstance(entry, Issue | PutRecord | Erase | Reseal)
+        or (isinstance(entry, Settle) and entry.evidence.get_span() > 1)
+        or is_extended(entry)
+    )
 
 
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
@@ -177,7 +327,7 @@ def hash_payload(payload: bytes) -> bytes:
 
 
 def is_matching_payload(entry: Entry, payload: bytes) -> bool:
-    if isinstance(entry, Accept | Settle):
+    if isinstance(entry, Accept | Settle | Reseal):
         return entry.payload_hash == hash_payload(payload)
     return not payload
 

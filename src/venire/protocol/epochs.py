@@ -1,12 +1,20 @@
 """The roster and policy of each epoch, rebuilt from published differences."""
 
-from collections.abc import Callable, Iterable
-from typing import Final
+from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property, lru_cache
+from itertools import compress, count, repeat, starmap, zip_longest
+from operator import ne
+from typing import Annotated, Final
+
+from msgspec import Meta
 
 from venire.protocol import bls
+from venire.protocol.committee import encode_bitmap, pack_bits
 from venire.protocol.encoding import Record, Uint, hash_fields
 from venire.protocol.errors import MissingEpochError, VerificationError
 from venire.protocol.header import Header
+from venire.protocol.limits import MAX_REFERENCE_SIZE
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Policy
 from venire.protocol.quorum import compute_dishonest_count
 
@@ -15,6 +23,9 @@ from venire.protocol.quorum import compute_dishonest_count
 CHECKPOINT_INTERVAL: Final = 256
 _COMPARISON_CHUNK_SIZE: Final = 32
 _CACHED_EPOCH_COUNT: Final = 512
+# Fewer epochs of a large roster are cached: each takes up to 80 bytes per index.
+_CACHED_INDEX_COUNT: Final = 2**19
+_MIN_CACHED_EPOCH_COUNT: Final = 4
 
 
 def list_required_epochs(epoch: int) -> range:
@@ -43,32 +54,87 @@ def compare_rosters(
     return (*added_keys, *new[new_index:]), (*removed_keys, *old[old_index:])
 
 
-class EpochRecord(Record, frozen=True):
+class EpochRecord(Record, frozen=True, omit_defaults=True):
     epoch: Uint
     added_keys: tuple[bls.PublicKey, ...]
     removed_keys: tuple[bls.PublicKey, ...]
     policy: Policy | None  # None if unchanged
+    # From version 2, the invite index of each added key. A key whose index changes is added again.
+    added_indices: tuple[Annotated[int, Meta(ge=0, lt=MAX_REFERENCE_SIZE)], ...] = ()
+    reference_size: Annotated[int, Meta(ge=0, le=MAX_REFERENCE_SIZE)] = 0
+
+    def __post_init__(self) -> None:
+        if self.added_indices and len(self.added_indices) != len(self.added_keys):
+            raise ValueError("added_keys and added_indices differ in length")
 
 
 class Epoch:
-    def __init__(self, number: int, public_keys: Iterable[bytes], policy: Policy) -> None:
+    """A policy and a roster. Under version 1, a member's index is its rank in key order."""
+
+    def __init__(self, number: int, keys_by_index: Iterable[bytes], policy: Policy) -> None:
+        """`keys_by_index` has a key, or no bytes, for each index below the reference size.
+
+        Under version 1, it is the roster in any order.
+        """
         self.number = number
-        self.roster = tuple(sorted(public_keys))
-        self.roster_root = hash_fields("roster", b"".join(self.roster))
         self.policy = policy
-        self.policy_hash = policy.compute_hash()
-        self.manifests = {manifest.compute_model_id(): manifest for manifest in policy.models}
+        self.policy_hash, self.manifests = _describe_policy(policy)
+        if policy.rules_version == 1:
+            self.roster = self.keys_by_index = tuple(sorted(keys_by_index))
+            self.reference_size = 0
+            self.member_bits = (1 << len(self.roster)) - 1
+            self.roster_root = hash_fields("roster", b"".join(self.roster))
+        else:
+            self.keys_by_index = tuple(keys_by_index)
+            self.reference_size = len(self.keys_by_index)
+            self.member_bits = pack_bits(bytes(map(bool, self.keys_by_index)))
+            self.roster = tuple(filter(None, self.keys_by_index))
+            bitmap = self.member_bits.to_bytes((self.reference_size + 7) // 8, "little")
+            self.roster_root = hash_fields(
+                "roster", b"".join(self.roster), bitmap, self.reference_size
+            )
+
+    @cached_property
+    def indices(self) -> dict[bytes, int]:
+        """The index of each member, by its key. Read-only for callers."""
+        indices = dict(zip(self.keys_by_index, count()))
+        indices.pop(b"", None)
+        return indices
+
+    def encode_excluded(self, public_keys: Iterable[bytes]) -> bytes:
+        """Return the bitmap that excludes the members among `public_keys` from a draw."""
+        if self.policy.rules_version == 1:
+            return b""
+        indices = self.indices
+        return encode_bitmap([indices[key] for key in public_keys if key in indices])
 
     def build_record(self, previous: "Epoch | None") -> EpochRecord:
-        if previous is None or self.number % CHECKPOINT_INTERVAL == 0:
-            return EpochRecord(self.number, self.roster, (), self.policy)
-        added_keys, removed_keys = compare_rosters(old=previous.roster, new=self.roster)
+        if self.number % CHECKPOINT_INTERVAL == 0:
+            previous = None
+        policy = None if previous and previous.policy == self.policy else self.policy
+        old, new = previous.keys_by_index if previous else (), self.keys_by_index
+        if self.policy.rules_version == 1:
+            return EpochRecord(self.number, *compare_rosters(old=old, new=new), policy)
+        changed_indices: Sequence[int] = range(max(len(old), len(new)))
+        if previous and previous.policy.rules_version > 1:
+            changed_indices = list(compress(count(), starmap(ne, zip_longest(old, new))))
+        added = {new[index]: index for index in changed_indices if index < len(new) and new[index]}
+        old_keys = (old[index] for index in changed_indices if index < len(old))
+        removed_keys = tuple(key for key in old_keys if key and key not in added)
         return EpochRecord(
             self.number,
-            added_keys=added_keys,
-            removed_keys=removed_keys,
-            policy=None if self.policy == previous.policy else self.policy,
+            tuple(added),
+            removed_keys,
+            policy,
+            tuple(added.values()),
+            self.reference_size,
         )
+
+
+@lru_cache(maxsize=8)
+def _describe_policy(policy: Policy) -> tuple[bytes, dict[bytes, ModelManifest]]:
+    manifests = {manifest.compute_model_id(): manifest for manifest in policy.models}
+    return policy.compute_hash(), manifests
 
 
 class EpochHistory:
@@ -87,7 +153,8 @@ class EpochHistory:
     def add_epoch(self, epoch: Epoch) -> None:
         """Cache `epoch`, which must equal the epoch that its records describe."""
         self._epochs[epoch.number] = epoch
-        if len(self._epochs) > _CACHED_EPOCH_COUNT:
+        capacity = min(_CACHED_INDEX_COUNT // (len(epoch.keys_by_index) + 1), _CACHED_EPOCH_COUNT)
+        while len(self._epochs) > max(capacity, _MIN_CACHED_EPOCH_COUNT):
             del self._epochs[next(iter(self._epochs))]
 
     def get_pinned_epoch(self, header: Header) -> Epoch:
@@ -100,27 +167,42 @@ class EpochHistory:
             raise VerificationError(
                 f"the public log's policy of epoch {header.epoch} is not the signed policy"
             )
-        if header.dishonest_count < compute_dishonest_count(header.roster_size):
+        if header.rules_version != epoch.policy.rules_version:
+            raise VerificationError(
+                f"the header has rules_version={header.rules_version}, "
+                f"but its policy has {epoch.policy.rules_version}"
+            )
+        size = max(header.roster_size, epoch.reference_size)
+        if header.dishonest_count < compute_dishonest_count(size):
             raise VerificationError(
                 f"dishonest_count={header.dishonest_count} is below a fifth of "
-                f"roster_size={header.roster_size}"
+                f"roster_size={header.roster_size} or reference_size={epoch.reference_size}"
             )
         return epoch
 
     def _build_epoch(self, number: int) -> Epoch:
         numbers = list_required_epochs(number)
         base = next(filter(None, map(self._epochs.get, reversed(numbers))), None)
-        # A dict keeps the keys almost sorted, so that sorting them again takes linear time.
-        keys = dict.fromkeys(base.roster if base else ())
-        policy = base.policy if base else None
+        keys = base.indices.copy() if base else {}
+        policy, reference_size = base.policy if base else None, 0
         for record_number in range(base.number + 1, number + 1) if base else numbers:
             record = self._load_record(record_number)
             if record is None:
                 raise MissingEpochError(record_number)
             for public_key in record.removed_keys:
                 keys.pop(public_key, None)
-            keys.update(dict.fromkeys(record.added_keys))
-            policy = record.policy or policy
+            keys.update(zip(record.added_keys, record.added_indices or repeat(0), strict=False))
+            policy, reference_size = record.policy or policy, record.reference_size
         if policy is None:
             raise MissingEpochError(numbers.start)
-        return Epoch(number, keys, policy)
+        if policy.rules_version == 1:
+            return Epoch(number, keys, policy)
+        if max(keys.values(), default=0) >= reference_size:
+            raise VerificationError(f"epoch {number} has an index beyond its {reference_size=}")
+        keys_by_index = [b""] * reference_size
+        for public_key, index in keys.items():
+            keys_by_index[index] = public_key
+        epoch = Epoch(number, keys_by_index, policy)
+        if len(epoch.roster) < len(keys):
+            raise VerificationError(f"epoch {number} has two keys at one index")
+        return epoch

@@ -1,6 +1,7 @@
 """Errors that untrusted protocol data can cause."""
 
 from venire.errors import VenireError
+from venire.protocol.limits import RULES_VERSION
 
 
 class InvalidPointError(VenireError):
@@ -9,6 +10,20 @@ class InvalidPointError(VenireError):
 
 class VerificationError(VenireError):
     """An answer, a refusal or the public data behind it does not verify."""
+
+
+class UnsupportedRulesError(VerificationError):
+    """The network runs ledger rules that this release does not implement."""
+
+    def __init__(self, rules_version: int) -> None:
+        super().__init__(rules_version)
+        self.rules_version = rules_version
+
+    def __str__(self) -> str:
+        return (
+            f"the network uses rules_version={self.rules_version}, but this release supports "
+            f"versions up to {RULES_VERSION}; upgrade venire"
+        )
 
 
 class MissingEpochError(VerificationError):

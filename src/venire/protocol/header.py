@@ -5,7 +5,7 @@ from venire.protocol.encoding import Hash, Record, Uint, hash_fields
 from venire.protocol.quorum import QuorumRule, get_quorum_rule
 
 
-class Header(Record, frozen=True, kw_only=True):
+class Header(Record, frozen=True, kw_only=True, omit_defaults=True):
     network_id: Hash
     round: Uint
     previous_hash: Hash
@@ -19,8 +19,10 @@ class Header(Record, frozen=True, kw_only=True):
     policy_hash: Hash
     commitments_root: Hash
     outcomes_root: Hash
-    # Covers the rows that the round wrote, so that catch-up need not recompute them.
+    # Covers the effects of the round, so that catch-up need not recompute them.
     changes_hash: Hash
+    # With a 16th field, MessagePack would need a longer prefix even for a version 1 header.
+    rules_version: Uint = 1
 
     def compute_hash(self) -> bytes:
         return hash_fields("header", self)

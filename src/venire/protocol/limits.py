@@ -2,6 +2,9 @@
 
 from typing import Final
 
+# The latest ledger rules that this release implements. New networks start with them.
+RULES_VERSION: Final = 2
+
 SEGMENT_COUNT: Final = 6
 
 # One committee is captured with probability at most 2**-SECURITY_BITS. At
@@ -27,8 +30,13 @@ MAX_BATCH_SIZE: Final = 256
 # Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
 
+# A larger `PutRecord` does not decode.
+MAX_SHARED_RECORD_SIZE_BYTES: Final = 64 * 1024
+
 # A policy that exceeds one of these does not decode.
 MAX_SIGNER_COUNT: Final = 15
 MAX_GATEWAY_COUNT: Final = 64
 MAX_MODEL_COUNT: Final = 8
+MAX_CACHE_COUNT: Final = 1024
+MAX_REFERENCE_SIZE: Final = 2**24
 MAX_LABEL_COUNT: Final = 256

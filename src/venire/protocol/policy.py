@@ -3,16 +3,19 @@
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import Meta, field
 
 from venire.protocol import bls
-from venire.protocol.encoding import Hash, Name, Record, Uint, hash_fields
+from venire.protocol.encoding import Hash, Name, Record, Uint, hash_fields, is_extended
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import (
+    MAX_CACHE_COUNT,
     MAX_COMMITS_PER_SECOND,
     MAX_GATEWAY_COUNT,
     MAX_MODEL_COUNT,
+    MAX_REFERENCE_SIZE,
     MAX_SIGNER_COUNT,
+    SEGMENT_COUNT,
 )
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.strict_json import decode_strict_json
@@ -31,20 +34,35 @@ class GatewaySpec(Record, frozen=True):
     node_address: str
 
 
-class Policy(Record, frozen=True, kw_only=True):
+class ModelSettings(Record, frozen=True):
+    model_id: Hash
+    name: Name | None = None
+    segments_per_committee: Literal[1, 2, 3, 6] = 1
+
+
+class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
     # 0 at genesis. A change must carry the next number, so it cannot be replayed.
     sequence: Uint
     # New requests are bound to the first model.
     models: Annotated[tuple[ModelManifest, ...], Meta(min_length=1, max_length=MAX_MODEL_COUNT)]
-    planned_size: Annotated[int, Meta(ge=2, le=2**24)]
-    max_commits_per_second: Annotated[int, Meta(ge=1, le=MAX_COMMITS_PER_SECOND)] = (
-        MAX_COMMITS_PER_SECOND
+    planned_size: Annotated[int, Meta(ge=2, le=MAX_REFERENCE_SIZE)]
+    max_commits_per_second: Annotated[int, Meta(ge=1, le=MAX_COMMITS_PER_SECOND)] = field(
+        default_factory=lambda: MAX_COMMITS_PER_SECOND
     )
-    epoch_duration_ms: Annotated[int, Meta(ge=200, le=60_000)] = 2_000
+    epoch_duration_ms: Annotated[int, Meta(ge=200, le=60_000)] = field(
+        default_factory=lambda: 2_000
+    )
     # Replicas delete the texts and outputs of rounds up to and including this one.
-    pruned_round: Uint = 0
+    pruned_round: Uint = field(default_factory=int)
     signers: Annotated[tuple[SignerSpec, ...], Meta(min_length=1, max_length=MAX_SIGNER_COUNT)]
     gateways: Annotated[tuple[GatewaySpec, ...], Meta(min_length=1, max_length=MAX_GATEWAY_COUNT)]
+    # The fields from here on require `rules_version` 2 or later.
+    rules_version: Annotated[int, Meta(ge=1, lt=2**16)] = 1
+    # A model without settings has no name and one committee per segment.
+    model_settings: Annotated[tuple[ModelSettings, ...], Meta(max_length=MAX_MODEL_COUNT)] = ()
+    # The base URLs of the activation caches.
+    caches: Annotated[tuple[str, ...], Meta(max_length=MAX_CACHE_COUNT)] = ()
+    operator_key: Hash | None = None  # Ed25519. It replaces the key in the genesis file.
 
     def __post_init__(self) -> None:
         names = [spec.name for spec in self.signers] + [spec.name for spec in self.gateways]
@@ -52,9 +70,30 @@ class Policy(Record, frozen=True, kw_only=True):
             raise ValueError(f"signer and gateway names must be distinct, got {names}")
         if len({spec.clock_key for spec in self.signers}) != len(self.signers):
             raise ValueError("each signer must have its own clock_key")
+        if self.rules_version == 1 and is_extended(self):
+            raise ValueError("the policy has a field or a model that requires rules_version 2")
+        model_keys = [settings.model_id.hex() for settings in self.model_settings]
+        model_keys += [settings.name for settings in self.model_settings if settings.name]
+        if len(set(model_keys)) != len(model_keys):
+            raise ValueError("model_settings must have distinct model IDs and names")
 
     def compute_hash(self) -> bytes:
         return hash_fields("policy", self)
+
+    def get_model_settings(self, model_id: bytes) -> ModelSettings:
+        matches = (settings for settings in self.model_settings if settings.model_id == model_id)
+        return next(matches, ModelSettings(model_id))
+
+    def get_model_name(self, model_id: bytes) -> str | None:
+        return self.get_model_settings(model_id).name
+
+    def get_span(self, model_id: bytes) -> int:
+        return self.get_model_settings(model_id).segments_per_committee
+
+    def list_committee_segments(self, model_id: bytes) -> list[range]:
+        """Return the indices of the segments that each committee of a batch runs."""
+        span = self.get_span(model_id)
+        return [range(start, start + span) for start in range(0, SEGMENT_COUNT, span)]
 
 
 class Genesis(Record, frozen=True, kw_only=True):

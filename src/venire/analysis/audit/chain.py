@@ -22,6 +22,9 @@ def check_chain(previous: Header, public_round: PublicRound) -> None:
     for logged in public_round.entries:
         if logged.position <= position:
             raise VerificationError(f"log position {logged.position} follows {position}")
-        position, log_hash = logged.position, logged.extend_log_hash(log_hash)
+        position, log_hash = (
+            logged.position,
+            logged.extend_log_hash(log_hash, previous.rules_version),
+        )
     if (position, log_hash) != (header.log_position, header.log_hash):
         raise VerificationError("the entries do not match the header's log_position and log_hash")
