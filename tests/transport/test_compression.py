@@ -1,7 +1,7 @@
 import pytest
 import zstandard
 
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTask, Task
+from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, CompressedTask, Task
 from venire.transport.compression import (
     compress_claim,
     compress_task,
@@ -34,7 +34,7 @@ def test_task_survives_compression():
         pytest.param(b"", "malformed", id="empty"),
         pytest.param(compress_task(TASK).data[:-1], "malformed", id="truncated"),
         pytest.param(zstandard.compress(b"text"), "malformed", id="not_a_task"),
-        pytest.param(zstandard.compress(bytes(MAX_MESSAGE_SIZE_BYTES + 1)), "at most", id="large"),
+        pytest.param(zstandard.compress(bytes(MAX_TASK_SIZE_BYTES + 1)), "at most", id="large"),
         pytest.param(
             zstandard.ZstdCompressor(write_content_size=False).compress(b"text"),
             "at most",

@@ -21,13 +21,23 @@ from venire.protocol.limits import (
     MAX_BATCH_TEXT_SIZE_BYTES,
     MAX_GATEWAY_COUNT,
     MAX_MODEL_COUNT,
+    SEGMENT_COUNT,
 )
 
-# The inputs of a full batch, 128 bytes per request for keys and salts, and the other fields.
-MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + 128 * MAX_BATCH_SIZE + 1024
+# Version 2 added spans, activations of any length and caches. A node states its version in Hello.
+LINK_VERSION: Final = 2
+# 128 bytes per request for its key, its salt and lengths, and the other fields of a task or claim.
+MAX_METADATA_SIZE_BYTES: Final = 128 * MAX_BATCH_SIZE + 1024
+# Bounds every message of version 1, and every message but a task or a claim of version 2.
+MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
+# The inputs of a task or the outputs of a claim: 40 requests of 512 tokens for BERT-base. The
+# receiver of a larger message closes the connection.
+MAX_TASK_DATA_SIZE_BYTES: Final = 16 * 1024 * 1024
+MAX_TASK_SIZE_BYTES: Final = MAX_TASK_DATA_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
 MODEL_CHUNK_SIZE_BYTES: Final = 256 * 1024
 
 KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
+InnerRoots: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=SEGMENT_COUNT - 1)]
 NodeStatus: TypeAlias = Literal["joining", "active", "suspended", "left", "evicted", "rejected"]
 FINAL_STATUSES: Final = ("left", "evicted", "rejected")
 
@@ -48,6 +58,7 @@ class Challenge(Message, frozen=True):
 class Hello(Message, frozen=True):
     join: Join
     signature: bls.Signature
+    version: Uint = 1
 
 
 class Directory(Message, frozen=True):
@@ -83,16 +94,23 @@ class Depart(Message, frozen=True):
 
 
 class Task(Message, frozen=True, kw_only=True):
+    """Asks a node to run and sign `segment_count` segments from `segment_index` on."""
+
     task_id: Uint
     sent_ms: float  # On the gateway's monotonic clock.
-    ttl_ms: Uint
+    ttl_ms: Uint  # A node declines a task that it cannot start within this time.
     model_id: Hash
     segment_index: SegmentIndex
     draw: Draw | None  # None for a worker.
     keyed_salts: Annotated[tuple[KeyedSalt, ...], Meta(min_length=1, max_length=MAX_BATCH_SIZE)]
-    # Texts for segment 0, and concatenated activations for the others. A worker of a later
-    # segment may also get texts, and then runs the earlier segments first.
+    # One input of segment `input_segment_index` per request. The node first runs the segments
+    # from there to `segment_index`. Version 1 concatenates the inputs of a later `segment_index`.
     inputs: tuple[bytes, ...] | bytes
+    input_segment_index: SegmentIndex = 0
+    segment_count: Annotated[int, Meta(ge=1, le=SEGMENT_COUNT)] = 1
+    # Whether a worker returns the outputs of every segment that it signs, or only of the last.
+    returns_inner_outputs: bool = False
+    is_background: bool = False  # A node runs its other queued tasks first.
 
 
 class CompressedTask(Message, frozen=True):
@@ -101,21 +119,27 @@ class CompressedTask(Message, frozen=True):
 
 class Claim(Message, frozen=True):
     task_id: Uint
-    outputs: bytes
+    outputs: bytes  # Concatenated in order of segment, and then of request.
     signature: bls.Signature
     # Required if the worker computed its segment's inputs from texts.
     input_root: Hash | None = None
     is_compressed: bool = False  # If so, `outputs` is one Zstandard frame with its content size.
+    # Empty if all outputs have one size.
+    output_sizes: Annotated[tuple[Uint, ...], Meta(max_length=SEGMENT_COUNT * MAX_BATCH_SIZE)] = ()
+    # The output root and the worker signature of each segment before the last.
+    inner_roots: InnerRoots = ()
+    inner_signatures: Annotated[tuple[bls.Signature, ...], Meta(max_length=SEGMENT_COUNT - 1)] = ()
 
 
 class Vote(Message, frozen=True):
     task_id: Uint
     output_root: Hash
     signature: bls.UncompressedSignature
+    inner_roots: InnerRoots = ()  # The output root of each segment before the last.
 
 
 class Decline(Message, frozen=True):
-    """The task expired, or the node reached its CPU cap."""
+    """The task expired, or the node has no capacity for it."""
 
     task_id: Uint
 

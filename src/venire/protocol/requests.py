@@ -37,17 +37,26 @@ def build_input_tree(
     )
 
 
-def build_activation_tree(*, keyed_salts: Sequence[bytes], activations: bytes) -> MerkleTree:
+def split_activations(data: bytes, request_count: int) -> list[bytes]:
+    """Split the concatenation of `request_count` nonempty activations of one size."""
+    size_bytes = len(data) // request_count
+    return [data[start : start + size_bytes] for start in range(0, len(data), size_bytes)]
+
+
+def build_activation_tree(
+    *, keyed_salts: Sequence[bytes], activations: Sequence[bytes] | bytes
+) -> MerkleTree:
     """Return the tree of one of roots 1 to 6. The root of a single request is its leaf.
 
-    `keyed_salts` holds `request_key + salt` for each request, and `activations` their equally
-    long activations, concatenated.
+    `keyed_salts` holds `request_key + salt` for each request, and `activations` one activation
+    for each. Activations of one size may be concatenated.
     """
-    size = len(activations) // len(keyed_salts)
+    if isinstance(activations, bytes):
+        activations = split_activations(activations, len(keyed_salts))
     return MerkleTree(
         [
-            sha256(_ACTIVATION_TAG + keyed_salt + activations[start : start + size]).digest()
-            for keyed_salt, start in zip(keyed_salts, range(0, len(activations), size), strict=True)
+            sha256(_ACTIVATION_TAG + keyed_salt + activation).digest()
+            for keyed_salt, activation in zip(keyed_salts, activations, strict=True)
         ]
     )
 

@@ -1,12 +1,13 @@
 """Compresses tasks and claims by about 27%: journal/gateway-egress.md."""
 
+from itertools import accumulate, pairwise
 from typing import Final
 
 import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, CompressedTask, Task
+from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, CompressedTask, Task
 from venire.transport.messaging import PeerError
 
 # Activations have no repetitions, so higher levels gain nothing.
@@ -22,7 +23,7 @@ def compress_task(task: Task) -> CompressedTask:
 
 def decompress_task(message: CompressedTask) -> Task:
     try:
-        return _DECODER.decode(_decompress_frame(message.data, MAX_MESSAGE_SIZE_BYTES))
+        return _DECODER.decode(_decompress_frame(message.data, MAX_TASK_SIZE_BYTES))
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise PeerError(f"malformed compressed task: {error}") from error
 
@@ -32,15 +33,29 @@ def compress_claim(claim: Claim) -> Claim:
     return replace(claim, outputs=zstandard.compress(claim.outputs, _LEVEL), is_compressed=True)
 
 
-def read_claim_outputs(claim: Claim, size_bytes: int) -> bytes | None:
-    """Return the uncompressed outputs, or None if they are malformed or not `size_bytes` long."""
-    outputs = claim.outputs
+def decode_claim_outputs(
+    claim: Claim, *, request_count: int, max_size_bytes: int
+) -> tuple[bytes, ...] | None:
+    """Return `request_count` outputs, or None if they are malformed or exceed `max_size_bytes`.
+
+    If the claim holds inner outputs, both arguments are totals over its segments.
+    """
+    data = claim.outputs
     if claim.is_compressed:
         try:
-            outputs = _decompress_frame(outputs, size_bytes)
+            data = _decompress_frame(data, max_size_bytes)
         except zstandard.ZstdError:
             return None
-    return outputs if len(outputs) == size_bytes else None
+    sizes = claim.output_sizes or (len(data) // request_count,) * request_count
+    if len(sizes) != request_count or not 0 < sum(sizes) == len(data) <= max_size_bytes:
+        return None
+    return tuple([data[start:end] for start, end in pairwise(accumulate(sizes, initial=0))])
+
+
+def read_claim_outputs(claim: Claim, size_bytes: int) -> bytes | None:
+    """Return the uncompressed outputs, or None if they are malformed or not `size_bytes` long."""
+    outputs = decode_claim_outputs(claim, request_count=1, max_size_bytes=size_bytes)
+    return outputs[0] if outputs and len(outputs[0]) == size_bytes else None
 
 
 def _decompress_frame(data: bytes, max_size_bytes: int) -> bytes:

@@ -21,6 +21,7 @@ class Link:
     link_id: int
     join: Join
     round_trip_ms: float
+    version: int = messages.LINK_VERSION
     is_open: bool = True
     model_ids: tuple[bytes, ...] = ()
     membership: messages.MembershipUpdate | None = None
@@ -36,12 +37,15 @@ class LinkListener(Protocol):
 
 
 def deliver_message(message: messages.GatewayMessage, links: Iterable[Link]) -> None:
+    deliver_frame(encode_message(message), links)
+
+
+def deliver_frame(frame: bytes, links: Iterable[Link], *, max_reply_size_bytes: int = 0) -> None:
     link_ids: dict[RelayConnection, list[int]] = {}
     for link in links:
         link_ids.setdefault(link.relay, []).append(link.link_id)
-    frame = encode_message(message)
     for relay, relay_link_ids in link_ids.items():
-        relay.send_message(Deliver(relay_link_ids, frame))
+        relay.send_message(Deliver(relay_link_ids, frame, max_reply_size_bytes))
 
 
 class RelayConnection(ChildConnection[RelayEvents]):
@@ -56,10 +60,9 @@ class RelayConnection(ChildConnection[RelayEvents]):
         events = []
         for link_id, node_message in message:
             if isinstance(node_message, LinkOpened):
-                self._links[link_id] = Link(
-                    self, link_id, node_message.hello.join, node_message.round_trip_ms
-                )
-                node_message = node_message.hello
+                hello, round_trip_ms = node_message.hello, node_message.round_trip_ms
+                self._links[link_id] = Link(self, link_id, hello.join, round_trip_ms, hello.version)
+                node_message = hello
             link = self._links.pop(link_id) if node_message is None else self._links[link_id]
             events.append((link, node_message))
         self._listener.handle_events(events)

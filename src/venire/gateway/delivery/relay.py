@@ -8,6 +8,7 @@ import asyncio
 import logging
 import secrets
 import socket
+from collections import deque
 from contextlib import ExitStack
 from functools import partial
 from itertools import count
@@ -24,6 +25,7 @@ from venire.protocol import messages
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.limits import (
     MAX_MODEL_COUNT,
+    SETTLE_WINDOW_MS,
 )
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BYTES, NodeMessage
 from venire.replica.processes import fork_child
@@ -39,8 +41,11 @@ _HANDSHAKE_TIMEOUT_S: Final = 20.0
 # Per relay. At about 4 ms of CPU each, this many finish well within the timeout.
 _MAX_HANDSHAKE_COUNT: Final = 2048
 _MAX_HELLO_SIZE_BYTES: Final = 1024
-# A paused node costs at most this much, after which its tasks are dropped.
-_MAX_NODE_BUFFER_SIZE_BYTES: Final = 2 * MAX_MESSAGE_SIZE_BYTES
+# A frame is encrypted for a link one chunk at a time, as its socket drains, so the recipients of a
+# large task share one copy of it.
+_CHUNK_SIZE_BYTES: Final = 512 * 1024
+# A paused node's frames are dropped once this much is queued for it.
+_MAX_QUEUE_SIZE_BYTES: Final = 4 * 1024 * 1024
 # While the gateway is this far behind, replies are dropped and their senders count as late.
 _MAX_BACKLOG_SIZE_BYTES: Final = 32 * 1024 * 1024
 # Each message wakes the gateway, so the events within this time after one share the next.
@@ -56,6 +61,7 @@ class Deliver(messages.Message, frozen=True):
 
     link_ids: list[int]
     frame: bytes
+    max_reply_size_bytes: int = 0  # Has an effect only above MAX_MESSAGE_SIZE_BYTES.
 
 
 class CloseLink(messages.Message, frozen=True):
@@ -78,15 +84,45 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     def __init__(self, relay: "Relay", link_id: int) -> None:
         super().__init__(
             max_frame_size_bytes=_MAX_HELLO_SIZE_BYTES,
-            max_buffer_size_bytes=_MAX_NODE_BUFFER_SIZE_BYTES,
+            max_buffer_size_bytes=_CHUNK_SIZE_BYTES,
         )
         self._relay = relay
         self._link_id = link_id
         self._chunk_count = 0
         self._has_sent_hello = False
+        self._queued_chunks: deque[memoryview] = deque()
+        self._queue_size_bytes = 0
+        self._limit_timer: asyncio.TimerHandle | None = None
         self.is_admitted = False
         # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
         self.credit_count = 16
+
+    def deliver_frame(self, command: Deliver) -> None:
+        if not self.is_admitted:
+            self.is_admitted = True
+            self.max_frame_size_bytes = MAX_MESSAGE_SIZE_BYTES
+        if command.max_reply_size_bytes > MAX_MESSAGE_SIZE_BYTES:
+            self._raise_frame_limit(command.max_reply_size_bytes)
+        self.credit_count = min(self.credit_count + 2, 4096)
+        self.send_frame(command.frame)
+
+    def send_frame(self, frame: bytes) -> bool:
+        if not self._queued_chunks and len(frame) <= _CHUNK_SIZE_BYTES and self.is_writable:
+            self.transport.write(frame)
+            return True
+        if self._queue_size_bytes > _MAX_QUEUE_SIZE_BYTES:
+            return False
+        is_idle = not self._queued_chunks
+        for start in range(0, len(frame), _CHUNK_SIZE_BYTES):
+            self._queued_chunks.append(memoryview(frame)[start : start + _CHUNK_SIZE_BYTES])
+        self._queue_size_bytes += len(frame)
+        if is_idle:
+            self._write_chunk()
+        return True
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._loop.call_soon(self._write_chunk)
 
     def handle_open(self) -> None:
         enable_keepalive(self.transport)
@@ -116,6 +152,25 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     def handle_close(self) -> None:
         if self._relay.links.pop(self._link_id, None):
             self._relay.add_event(self._link_id, None)
+
+    def _write_chunk(self) -> None:
+        if self._queued_chunks and self.is_writable:
+            chunk = self._queued_chunks.popleft()
+            self._queue_size_bytes -= len(chunk)
+            self.transport.write(chunk)
+            self._loop.call_soon(self._write_chunk)
+
+    def _raise_frame_limit(self, size_bytes: int) -> None:
+        """Accept a large claim for as long as it can be useful, so that few links buffer one."""
+        self.max_frame_size_bytes = max(self.max_frame_size_bytes, size_bytes)
+        if self._limit_timer:
+            self._limit_timer.cancel()
+        self._limit_timer = self._loop.call_later(SETTLE_WINDOW_MS / 1000, self._reset_frame_limit)
+
+    def _reset_frame_limit(self) -> None:
+        self.max_frame_size_bytes = MAX_MESSAGE_SIZE_BYTES
+        if len(self._partial_frame) > MAX_MESSAGE_SIZE_BYTES:
+            self._reject_peer(PeerError(f"a claim is incomplete after {SETTLE_WINDOW_MS} ms"))
 
     def _handle_hello(self, hello: messages.Hello) -> None:
         if self._has_sent_hello:
@@ -167,10 +222,7 @@ class Relay(ProcessConnection[RelayCommand]):
             return
         for link_id in message.link_ids:
             if link := self.links.get(link_id):
-                link.is_admitted = True
-                link.max_frame_size_bytes = MAX_MESSAGE_SIZE_BYTES
-                link.credit_count = min(link.credit_count + 2, 4096)
-                link.send_frame(message.frame)
+                link.deliver_frame(message)
 
     def is_backlogged(self) -> bool:
         size_bytes = self._claim_size_bytes + self.transport.get_write_buffer_size()
