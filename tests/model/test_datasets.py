@@ -1,6 +1,6 @@
 import pytest
 
-from venire.model.datasets import DatasetError, Example, read_records
+from venire.model.datasets import DatasetError, Example, collect_labels, read_records
 
 
 @pytest.mark.parametrize(
@@ -42,3 +42,27 @@ def test_read_records_names_file_line_and_cause(tmp_path, file_name, content, ex
     path.write_bytes(content)
     with pytest.raises(DatasetError, match=f"{file_name}.*{expected_message}"):
         list(read_records(path, Example))
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ("law", "LAW"),
+        ("law", "law."),
+        ("r\u00e9siliation", "re\u0301siliation"),
+        ("law", "\uff4c\uff41\uff57"),
+        ("law", "la\u200bw"),
+        ("governing_law", "Governing  Law"),
+        ("non-compete", "non\u00a0compete"),
+        ("No Category",),
+    ],
+)
+def test_collect_labels_names_conflicting_spellings(labels):
+    with pytest.raises(DatasetError, match="use one spelling") as error:
+        collect_labels([Example("text", label) for label in ("audit", "term", *labels)])
+    assert all(ascii(label) in str(error.value) for label in labels)
+
+
+def test_collect_labels_keeps_meaningful_punctuation():
+    labels = ["C", "C++", "C#", "1", "-1", "1.1", "11", "A", "A-", ".", ","]
+    assert collect_labels([Example("text", label) for label in labels]) == sorted(labels)

@@ -29,14 +29,14 @@ def test_backend_matches_reference_on_extreme_values(backend, weight_pattern):
     model = generate_model(weight_pattern)
     engine, reference = Engine(model, backend), ReferenceEngine(model)
     random = np.random.default_rng(1)
-    activations = b"".join(
+    activations = [
         generate_int8(random, ACTIVATION_SIZE_BYTES, pattern).tobytes() for pattern in PATTERNS
-    )
+    ]
     texts = [*TEXTS, random.bytes(5000)]
-    assert engine.run_first_segment(texts) == reference.run_first_segment(texts)
-    for segment_index in range(1, SEGMENT_COUNT):
-        expected = reference.run_later_segment(segment_index, activations)
-        assert engine.run_later_segment(segment_index, activations) == expected
+    for segment_index in range(SEGMENT_COUNT):
+        inputs = activations if segment_index else texts
+        expected = reference.run_segment(segment_index, inputs)
+        assert engine.run_segment(segment_index, inputs) == expected
 
 
 @pytest.fixture(scope="module")
@@ -50,8 +50,8 @@ def random_engine():
     st.lists(st.binary(max_size=200) | st.text("aZ09é\u00a0\u2019 .\n").map(str.encode), max_size=4)
 )
 def test_first_segment_matches_reference_on_any_bytes(random_engine, texts):
-    expected = ReferenceEngine(random_engine.model).run_first_segment(texts)
-    assert random_engine.run_first_segment(texts) == expected
+    expected = ReferenceEngine(random_engine.model).run_segment(0, texts)
+    assert random_engine.run_segment(0, texts) == expected
 
 
 def test_engine_matches_reference_on_longest_texts(random_engine):
@@ -73,11 +73,11 @@ def test_result_is_independent_of_batch_and_thread(engine):
 def test_engine_validates_arguments(model, engine_type):
     engine = engine_type(model)
     assert engine.run_model([]) == []
-    for segment_index in (-1, 0, SEGMENT_COUNT):
+    for segment_index in (-1, SEGMENT_COUNT):
         with pytest.raises(ValueError, match="segment_index"):
-            engine.run_later_segment(segment_index, bytes(ACTIVATION_SIZE_BYTES))
+            engine.run_segment(segment_index, [bytes(ACTIVATION_SIZE_BYTES)])
     with pytest.raises(ValueError, match="1537 bytes"):
-        engine.run_later_segment(1, bytes(ACTIVATION_SIZE_BYTES + 1))
+        engine.run_segment(1, [bytes(ACTIVATION_SIZE_BYTES + 1)])
 
 
 def test_engine_rejects_unsupported_backend(model):
@@ -97,15 +97,15 @@ def test_arm_dot_product_is_derived_from_cpu_name(cpu_name, expected):
 
 def test_no_buffer_type_triggers_compilation(engine):
     with event.install_recorder("numba:compile") as recorder:
-        data = engine.run_first_segment(TEXTS)
+        data = engine.run_segment(0, TEXTS)[0]
         views = [
             memoryview(bytearray(data)),
             memoryview(b"x" + data)[1:],
             memoryview(data[::-1])[::-1],
             memoryview(data).cast("I"),
         ]
-        outputs = {engine.run_later_segment(5, view) for view in views}
-    assert outputs == {engine.run_later_segment(5, data)}
+        outputs = engine.run_segment(5, views)
+    assert outputs == engine.run_segment(5, [data]) * len(views)
     assert recorder.buffer == []
 
 
@@ -117,9 +117,9 @@ def test_check_known_answers_accepts_any_model(engine, random_engine):
 @pytest.mark.parametrize("faulty_index", range(SEGMENT_COUNT))
 def test_check_known_answers_detects_one_wrong_bit(model, faulty_index):
     class FaultyEngine(Engine):
-        def _run_segment(self, segment_index, activations):
-            output = super()._run_segment(segment_index, activations)
-            return output[:-1] + bytes([output[-1] ^ (segment_index == faulty_index)])
+        def _run_segment(self, segment_index, inputs):
+            *outputs, last = super()._run_segment(segment_index, inputs)
+            return [*outputs, last[:-1] + bytes([last[-1] ^ (segment_index == faulty_index)])]
 
     with pytest.raises(KnownAnswerError, match="this CPU computes") as error:
         check_known_answers(FaultyEngine(model))

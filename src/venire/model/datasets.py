@@ -2,6 +2,9 @@
 
 import csv
 import itertools
+import re
+import unicodedata
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final, TypeVar
@@ -50,6 +53,7 @@ def read_records(path: Path, record_type: type[RecordT]) -> Iterator[RecordT]:
 
 def collect_labels(examples: Sequence[Example]) -> list[str]:
     """Return the sorted distinct labels other than NO_CATEGORY, if a model can have as many."""
+    _check_label_spellings(examples)
     labels = sorted({example.label for example in examples} - {NO_CATEGORY})
     if not 2 <= len(labels) <= MAX_LABEL_COUNT:
         raise DatasetError(
@@ -68,6 +72,29 @@ def read_validation_examples(path: Path, labels: Sequence[str]) -> list[Example]
             f"{path} has the label {min(unknown_labels)!r}, but no training example does"
         )
     return examples
+
+
+def _normalize_label(label: str) -> str:
+    """Return a key that ignores case, width, composition, separators and final punctuation."""
+    folded = unicodedata.normalize("NFKC", unicodedata.normalize("NFKD", label).casefold())
+    visible = "".join(character for character in folded if unicodedata.category(character) != "Cf")
+    # A leading or trailing hyphen is a sign, as in "-1" and "A-".
+    spaced = re.sub(r"(?<=\w)[\s_\u2010-\u2015-]+(?=\w)|\s+", " ", visible)
+    return spaced.replace("\u2019", "'").rstrip(" .,;:\u3002").lstrip() or label
+
+
+def _check_label_spellings(examples: Sequence[Example]) -> None:
+    counts = Counter(example.label for example in examples)
+    spellings = {NO_CATEGORY: NO_CATEGORY}
+    for label in counts:
+        other = spellings.setdefault(_normalize_label(label), label)
+        if other != label:
+            # ASCII escapes show the differences that a terminal does not.
+            usage = "reserved" if other == NO_CATEGORY else f"example_count={counts[other]}"
+            raise DatasetError(
+                f"the labels {other!a} ({usage}) and {label!a} (example_count={counts[label]}) "
+                "differ only in case, punctuation, spacing or Unicode form: use one spelling"
+            )
 
 
 def _parse_json_lines(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.model.features import replace_typography
-from venire.model.interface import BaseEngine
+from venire.model.interface import BaseEngine, split_buffer
 from venire.model.kernels.backends import Backend, list_supported_backends
 from venire.model.kernels.embedding import compile_embedding_kernel
 from venire.model.kernels.head import compile_head_kernel
@@ -40,17 +40,16 @@ class Engine(BaseEngine):
         self._head = pack_head(model.weights)
         self._logits_size_bytes = model.weights.head_bias.nbytes
 
-    def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
-        activations = bytearray(len(texts) * ACTIVATION_SIZE_BYTES)
-        for request_index, text in enumerate(texts):
-            text = replace_typography(bytes(text))
-            self._embed_text(self._embeddings, text, activations, request_index)
-        return self._run_segment(0, activations)
-
-    def _run_segment(self, segment_index: int, activations: bytearray) -> bytes:
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        if segment_index == 0:
+            activations = bytearray(len(inputs) * ACTIVATION_SIZE_BYTES)
+            for index, text in enumerate(inputs):
+                self._embed_text(self._embeddings, replace_typography(text), activations, index)
+        else:
+            activations = bytearray().join(inputs)
         self._run_layers(self._segments[segment_index], activations)
         if segment_index < SEGMENT_COUNT - 1:
-            return bytes(activations)
-        logits = bytearray(len(activations) // ACTIVATION_SIZE_BYTES * self._logits_size_bytes)
+            return split_buffer(activations, len(inputs))
+        logits = bytearray(len(inputs) * self._logits_size_bytes)
         self._run_head(self._head, activations, logits)
-        return bytes(logits)
+        return split_buffer(logits, len(inputs))

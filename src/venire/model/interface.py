@@ -3,10 +3,15 @@
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
+from venire.errors import VenireError
 from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.model.weights import Model
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.manifest import decode_logits
+from venire.protocol.output import Output, build_output
+
+
+class InvalidInputError(VenireError, ValueError):
+    """A segment does not exist, or an activation has a size that the model never produces."""
 
 
 class BaseEngine(ABC):
@@ -15,31 +20,54 @@ class BaseEngine(ABC):
     def __init__(self, model: Model) -> None:
         self.model = model
 
-    @abstractmethod
-    def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
-        """Return the concatenated activations of `texts`, which may hold any bytes."""
+    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        """Return one output per input: a text for segment 0, and otherwise an activation.
 
-    def run_later_segment(self, segment_index: int, activations: bytes | memoryview) -> bytes:
-        """Return the concatenated activations, or for the last segment the encoded logits."""
-        if not 1 <= segment_index < SEGMENT_COUNT:
-            raise ValueError(f"{segment_index=} must be between 1 and {SEGMENT_COUNT - 1}")
-        buffer = bytearray(activations)
-        if len(buffer) % ACTIVATION_SIZE_BYTES:
-            raise ValueError(
-                f"activations has {len(buffer)} bytes, "
-                f"expected a multiple of {ACTIVATION_SIZE_BYTES}"
-            )
-        return self._run_segment(segment_index, buffer)
+        The result is defined for any bytes as a text, and for any activation of a valid size.
+        """
+        if not 0 <= segment_index < SEGMENT_COUNT:
+            raise InvalidInputError(f"{segment_index=} must be between 0 and {SEGMENT_COUNT - 1}")
+        # The kernels check no bounds, and the length of another buffer type may not count bytes.
+        inputs = list(map(bytes, inputs))
+        if segment_index > 0:
+            for size in set(map(len, inputs)):
+                if not self.model.manifest.is_valid_output_size(segment_index - 1, size):
+                    raise InvalidInputError(
+                        f"an activation of {size} bytes is not valid for {segment_index=}"
+                    )
+        return self._run_segment(segment_index, inputs) if inputs else []
+
+    def compute_outputs(self, texts: Sequence[str]) -> list[Output]:
+        """Return the output that a network certifies for each text."""
+        results = self._run_segments([text.encode() for text in texts])
+        return [
+            build_output(self.model.manifest, data, text)
+            for data, text in zip(results, texts, strict=True)
+        ]
 
     def run_model(self, texts: Sequence[bytes]) -> list[tuple[int, ...]]:
-        """Return the logits of each text."""
-        data = self.run_first_segment(texts)
-        for segment_index in range(1, SEGMENT_COUNT):
-            data = self.run_later_segment(segment_index, data)
-        logits = decode_logits(data)
-        label_count = len(self.model.manifest.labels)
-        return [logits[start : start + label_count] for start in range(0, len(logits), label_count)]
+        """Return the logits of each text. Only a classification has any."""
+        manifest = self.model.manifest
+        return [build_output(manifest, data, "").logits for data in self._run_segments(texts)]
+
+    def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
+        return b"".join(self.run_segment(0, texts))
+
+    def run_later_segment(self, segment_index: int, activations: bytes) -> bytes:
+        inputs = split_buffer(activations, len(activations) // ACTIVATION_SIZE_BYTES)
+        return b"".join(self.run_segment(segment_index, inputs))
+
+    def _run_segments(self, values: Sequence[bytes]) -> Sequence[bytes]:
+        for segment_index in range(SEGMENT_COUNT):
+            values = self.run_segment(segment_index, values)
+        return values
 
     @abstractmethod
-    def _run_segment(self, segment_index: int, activations: bytearray) -> bytes:
-        """Run a segment's layers on validated arguments. May overwrite `activations`."""
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        """Run a segment on at least one validated input."""
+
+
+def split_buffer(buffer: bytes | bytearray, part_count: int) -> list[bytes]:
+    """Return `part_count` consecutive parts of equal size."""
+    data, size = bytes(buffer), len(buffer) // part_count
+    return [data[start : start + size] for start in range(0, len(data), size)]

@@ -15,9 +15,10 @@ KNOWN_TEXTS: Final = (
     bytes(range(256)) + shake_128(b"text").digest(4096),
 )
 # Full-range values saturate the residual additions, and sparse values saturate the normalization.
-KNOWN_ACTIVATIONS: Final = shake_128(b"activation").digest(ACTIVATION_SIZE_BYTES) + (
-    b"\x80\x7f\x01\xff" * 3
-).ljust(ACTIVATION_SIZE_BYTES, b"\0")
+KNOWN_ACTIVATIONS: Final = (
+    shake_128(b"activation").digest(ACTIVATION_SIZE_BYTES),
+    (b"\x80\x7f\x01\xff" * 3).ljust(ACTIVATION_SIZE_BYTES, b"\0"),
+)
 
 
 class KnownAnswerError(VenireError):
@@ -35,12 +36,9 @@ class KnownAnswerError(VenireError):
 def check_known_answers(engine: BaseEngine) -> None:
     """Raise `KnownAnswerError` unless every segment matches the reference on fixed inputs."""
     reference = ReferenceEngine(engine.model)
-    expected = reference.run_first_segment(KNOWN_TEXTS)
-    if engine.run_first_segment(KNOWN_TEXTS) != expected:
-        raise KnownAnswerError(segment_index=0)
-    activations = expected + KNOWN_ACTIVATIONS
-    for segment_index in range(1, SEGMENT_COUNT):
-        expected = reference.run_later_segment(segment_index, activations)
-        if engine.run_later_segment(segment_index, activations) != expected:
+    inputs = list(KNOWN_TEXTS)
+    for segment_index in range(SEGMENT_COUNT):
+        expected = reference.run_segment(segment_index, inputs)
+        if engine.run_segment(segment_index, inputs) != expected:
             raise KnownAnswerError(segment_index=segment_index)
-        activations = expected
+        inputs = [*expected, *KNOWN_ACTIVATIONS] if segment_index == 0 else expected

@@ -25,7 +25,7 @@ from venire.model.architecture import (
     TOKEN_SHIFT,
 )
 from venire.model.features import extract_buckets
-from venire.model.interface import BaseEngine
+from venire.model.interface import BaseEngine, split_buffer
 from venire.model.weights import Weights
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.manifest import encode_logits
@@ -92,16 +92,14 @@ def decode_state(activations: bytes | bytearray) -> Tensor:
 
 
 class ReferenceEngine(BaseEngine):
-    def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
-        states = (embed_text(self.model.weights.embeddings, text) for text in texts)
-        return self._run_segment(0, bytearray().join(map(encode_state, states)))
-
-    def _run_segment(self, segment_index: int, activations: bytearray) -> bytes:
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         weights = self.model.weights
-        state = decode_state(activations)
+        if segment_index == 0:
+            inputs = [encode_state(embed_text(weights.embeddings, text)) for text in inputs]
+        state = decode_state(b"".join(inputs))
         for offset in range(LAYERS_PER_SEGMENT):
             state = run_layer(weights, segment_index * LAYERS_PER_SEGMENT + offset, state)
         if segment_index < SEGMENT_COUNT - 1:
-            return encode_state(state)
+            return split_buffer(encode_state(state), len(inputs))
         logits = apply_linear(state.sum(axis=1), weights.head_weights, weights.head_bias)
-        return encode_logits(logits.ravel().tolist())
+        return list(map(encode_logits, logits.tolist()))
