@@ -57,7 +57,9 @@ def test_valid_activation_sizes_follow_text_size(text_size, expected_sizes):
     ],
 )
 def test_category_requires_confidence_and_text(logit, text, expected):
-    assert build_output(MIXER, encode_logits([-9, logit]), text) == Output("b", (-9, logit), *expected)
+    assert build_output(MIXER, encode_logits([-9, logit]), text) == Output(
+        "b", (-9, logit), *expected
+    )
 
 
 @pytest.mark.parametrize("logits", [(0, 0), (1.5, -0.25), (-3, -1), (-32768, 32767)])

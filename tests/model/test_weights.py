@@ -69,7 +69,7 @@ def test_decode_model_rejects_corrupt_file(corrupt_data, expected_message):
     ],
 )
 def test_decode_model_rejects_invalid_manifest(model, changes, expected_message):
-    manifest = msgspec.structs.replace(model.manifest, **changes)
+    manifest = msgspec.structs.asdict(model.manifest) | changes
     with pytest.raises(InvalidModelError, match=expected_message):
         decode_model(encode_model(dataclasses.replace(model, manifest=manifest)))
 

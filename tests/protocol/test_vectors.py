@@ -31,7 +31,7 @@ STEP_PATTERNS = {
     "order": "does not follow the draw round",
     "input": "not the certified input",
     "output": "not the certified output|logits, expected",
-    "label": "the logits select",
+    "label": "the certified output implies",
     "outcome": "does not reach outcomes_root",
 }
 

@@ -25,14 +25,8 @@ class FakeEngine(BaseEngine):
         model_id = FAKE_MANIFEST.compute_model_id()
         super().__init__(SimpleNamespace(manifest=FAKE_MANIFEST, model_id=model_id))
 
-    def run_first_segment(self, texts):
-        return b"".join(self._compute_output(0, text) for text in texts)
-
-    def _run_segment(self, segment_index, activations):
-        return b"".join(
-            self._compute_output(segment_index, activations[start : start + ACTIVATION_SIZE_BYTES])
-            for start in range(0, len(activations), ACTIVATION_SIZE_BYTES)
-        )
+    def _run_segment(self, segment_index, inputs):
+        return [self._compute_output(segment_index, data) for data in inputs]
 
     def _compute_output(self, segment_index, data):
         digest = sha256(bytes([segment_index]) + data).digest()

@@ -147,7 +147,7 @@ def list_answer_edits(proof):
             "reply.output.logits",
             [-70_000, 250_000, 2**32 + 3],
         ),
-        ("unknown field", "format", "reply.output.confidence", 1),
+        ("unknown field", "format", "reply.output.probability", 1),
         ("answer without output", "status", "reply.output", None),
         ("answer marked refused", "status", "reply.status", "refused"),
         ("answer with a reason", "status", "reply.reason", "deadline_exceeded"),

@@ -27,7 +27,7 @@ class OnlineVerifier:
         self._fetch_lock = asyncio.Lock()
         self._discard_records()
 
-    async def verify_reply(self, reply: Reply) -> None:
+    async def verify_reply(self, reply: Reply) -> Reply:
         try:
             with suppress(MissingEpochError):
                 return self._verifier.verify_reply(reply, tenant_id=self._tenant_id)

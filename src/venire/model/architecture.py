@@ -6,6 +6,7 @@ Changing a constant changes the arithmetic and requires a new `ARITHMETIC_VERSIO
 from typing import Final
 
 from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.output import TARGET_LOGIT as TARGET_LOGIT
 
 ARITHMETIC_VERSION: Final = 1
 
@@ -38,6 +39,3 @@ PROJECT_SHIFT: Final = 12
 # A dot product is at most 192 * 2**14 < 2**22 in magnitude, so with this bound every accumulator
 # of a layer is below 2**24: exact in int32, and in the float32 arithmetic of training.
 MAX_BIAS_MAGNITUDE: Final = 1 << 23
-# Training raises the logit of a text's label to at least this value, and lowers every other logit
-# to at most 0. No engine uses it.
-TARGET_LOGIT: Final = 1 << 19

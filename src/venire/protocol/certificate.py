@@ -10,6 +10,7 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
 from venire.protocol.merkle import MerklePath
+from venire.protocol.output import Output as Output
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
 from venire.protocol.strict_json import decode_strict_json
 
@@ -44,11 +45,6 @@ class Certificate(_OutcomeProof, frozen=True, kw_only=True, tag="answer"):
     leaf_index: Uint
     input_path: MerklePath
     output_path: MerklePath
-
-
-class Output(Record, frozen=True):
-    label: str
-    logits: tuple[Annotated[int, Meta(ge=-(2**31), lt=2**31)], ...]
 
 
 class Reply(Record, frozen=True, kw_only=True, omit_defaults=True):

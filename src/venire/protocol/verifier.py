@@ -4,12 +4,13 @@ from collections.abc import Callable
 from functools import lru_cache, partial
 from typing import Final
 
+from msgspec.structs import replace
+
 from venire.protocol import bls, requests
 from venire.protocol.certificate import (
     REFUSAL_REASON,
     Certificate,
     Inclusion,
-    Output,
     RefusalReceipt,
     Reply,
 )
@@ -17,8 +18,9 @@ from venire.protocol.epochs import EpochHistory, EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence, compute_commitment_leaf, resolve_statements
 from venire.protocol.header import Header
-from venire.protocol.manifest import ModelManifest, encode_logits
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import is_valid_path
+from venire.protocol.output import Output, build_output, check_output, encode_output
 from venire.protocol.policy import Genesis
 from venire.protocol.roster_keys import aggregate_roster_keys
 
@@ -37,10 +39,11 @@ class Verifier:
         self._verify_header_once = lru_cache(2 * _CACHED_BATCH_COUNT)(self._verify_header)
         self._verify_evidence_once = lru_cache(_CACHED_BATCH_COUNT)(self._verify_evidence)
 
-    def verify_reply(self, reply: Reply, *, tenant_id: bytes | None = None) -> None:
+    def verify_reply(self, reply: Reply, *, tenant_id: bytes | None = None) -> Reply:
         """Raise VerificationError unless `reply` is a proven outcome of its ID and text.
 
-        The caller compares `reply.request_id` and `reply.text` with what it submitted.
+        The caller compares `reply.request_id` and `reply.text` with what it submitted. The result
+        is `reply` with the confidence and category that a version 1 answer omits.
         """
         proof = reply.certificate
         if proof is None:
@@ -64,9 +67,14 @@ class Verifier:
         elif reply.status != "certified" or reply.output is None or reply.reason is not None:
             raise VerificationError("an answer needs status='certified', an output and no reason")
         else:
-            leaf = self._verify_answer(
-                proof, reply.output, request_key=request_key, input_commitment=commitment
+            leaf, output = self._verify_answer(
+                proof,
+                reply.output,
+                reply.text,
+                request_key=request_key,
+                input_commitment=commitment,
             )
+            reply = replace(reply, output=output)
         if not is_valid_path(
             outcome.path, leaf=leaf, leaf_index=outcome.index, root=outcome.header.outcomes_root
         ):
@@ -74,11 +82,18 @@ class Verifier:
                 f"round {outcome.header.round} has no such outcome for this tenant, request ID, "
                 "text and evidence: the outcome path does not reach outcomes_root"
             )
+        return reply
 
     def _verify_answer(
-        self, proof: Certificate, output: Output, *, request_key: bytes, input_commitment: bytes
-    ) -> bytes:
-        """Return the outcome leaf that the answer implies."""
+        self,
+        proof: Certificate,
+        output: Output,
+        text: str,
+        *,
+        request_key: bytes,
+        input_commitment: bytes,
+    ) -> tuple[bytes, Output]:
+        """Return the outcome leaf that the answer implies, and its complete output."""
         manifest, evidence_hash = self._verify_evidence_once(proof.evidence, proof.draw)
         if proof.outcome.header.round <= proof.draw.header.round:
             raise VerificationError("the outcome round does not follow the draw round")
@@ -91,28 +106,25 @@ class Verifier:
                 "the tenant, request ID, text or salt is not the certified input: "
                 f"input_path does not reach root 0 from {leaf_index=}"
             )
-        if len(output.logits) != len(manifest.labels):
-            raise VerificationError(
-                f"the output has {len(output.logits)} logits, expected {len(manifest.labels)}"
-            )
+        output_data = encode_output(manifest, output)
         leaf = requests.build_activation_tree(
-            keyed_salts=[request_key + proof.salt], activations=encode_logits(output.logits)
+            keyed_salts=[request_key + proof.salt], activations=output_data
         ).root
         if not is_valid_path(proof.output_path, leaf=leaf, leaf_index=leaf_index, root=roots[-1]):
+            subject = "embedding is" if manifest.is_embedding else "logits are"
             raise VerificationError(
-                "the logits are not the certified output: output_path does not reach root 6"
+                f"the {subject} not the certified output: output_path does not reach root 6"
             )
-        expected_label = manifest.select_label(output.logits)
-        if output.label != expected_label:
-            raise VerificationError(
-                f"the label is {output.label!r}, but the logits select {expected_label!r}"
-            )
-        return requests.compute_certified_leaf(
+        expected_output = build_output(manifest, output_data, text)
+        is_version_1 = proof.version == 1 and output.confidence is None
+        check_output(output, expected_output.to_version_1() if is_version_1 else expected_output)
+        leaf = requests.compute_certified_leaf(
             request_key=request_key,
             input_commitment=input_commitment,
             evidence_hash=evidence_hash,
             leaf_index=leaf_index,
         )
+        return leaf, expected_output
 
     def _verify_header(self, header: Header, signature: bytes) -> None:
         if header.network_id != self._network_id:

@@ -30,7 +30,7 @@ def list_findings(replies: Sequence[Reply], *, min_confidence: float) -> list[Fi
     findings = []
     sections = assign_sections(reply.text for reply in replies)
     for clause_number, (reply, section) in enumerate(zip(replies, sections, strict=True), start=1):
-        assert reply.output is not None
+        assert reply.output is not None and reply.output.label is not None
         confidence = compute_confidence(reply.output.logits)
         is_heading_clause = is_heading(reply.text)
         has_category = confidence >= min_confidence and not is_heading_clause

@@ -143,7 +143,7 @@ class OpenInferenceRoutes:
             if reply.output is None:
                 detail = f"request {query.request_id!r} was refused at its deadline; use a new ID"
                 raise HttpError(504, detail)
-            labels.append(reply.output.label)
+            labels.append(reply.output.label or "")
             logits += reply.output.logits
             replies.append(msgspec.json.encode(reply).decode())
             if len(logits) != len(labels) * len(reply.output.logits):
