@@ -21,8 +21,8 @@ from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.answers import AnswerReader
 from venire.gateway.keyring import Keyring
+from venire.gateway.store.answers import AnswerReader
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.config import LogMemberConfig

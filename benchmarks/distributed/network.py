@@ -11,8 +11,8 @@ from venire.cluster.provisioning import Provisioner
 from venire.cluster.settings import NetworkSettings
 from venire.config import load_config, write_config
 from venire.files import write_json
-from venire.gateway.api.tenants import create_api_key
 from venire.gateway.config import GatewayConfig
+from venire.gateway.tenants import create_api_key
 from venire.log.config import LogMemberConfig
 from venire.transport.dialing import parse_address
 

@@ -15,13 +15,13 @@ import msgspec
 
 from venire.clock import read_clock_ms
 from venire.config import load_config
-from venire.gateway.answers import AnswerReader
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection, deliver_message
 from venire.gateway.delivery.relay import run_relay
-from venire.gateway.follower import Follower
 from venire.gateway.keyring import Keyring
 from venire.gateway.registrar import Registrar
+from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.follower import Follower
 from venire.node.config import Identity
 from venire.protocol import bls, entries, messages, requests
 from venire.protocol.committee import encode_bitmap, rank_committee

@@ -10,7 +10,7 @@ from collections import defaultdict
 
 from venire.cli.main import main
 from venire.gateway import gateway
-from venire.gateway.follower import Follower
+from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord

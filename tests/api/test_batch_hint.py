@@ -2,7 +2,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from venire.gateway.api.inference import InferenceRoutes
+from venire.gateway.frontend.inference import InferenceRoutes
 from venire.gateway.requests import RequestService
 from venire.protocol.api import BatchHint
 from venire.protocol.certificate import Reply

@@ -9,11 +9,11 @@ from contextlib import AsyncExitStack, suppress
 import pytest
 
 from venire.config import ConfigError
-from venire.gateway.api import calls, connections, router
-from venire.gateway.api.authentication import Authenticator
-from venire.gateway.api.budgets import CpuBudget
-from venire.gateway.api.server import open_loopback_sockets, start_listeners
-from venire.gateway.api.tenants import create_api_key
+from venire.gateway.frontend import calls, connections, router
+from venire.gateway.frontend.authentication import Authenticator
+from venire.gateway.frontend.budgets import CpuBudget
+from venire.gateway.frontend.server import open_loopback_sockets, start_listeners
+from venire.gateway.tenants import create_api_key
 
 
 class LimitedServer:

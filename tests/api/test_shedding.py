@@ -9,13 +9,13 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from venire.gateway.api.authentication import Authenticator
-from venire.gateway.api.calls import Route
-from venire.gateway.api.connections import HttpServer
-from venire.gateway.api.router import Router
-from venire.gateway.api.server import open_loopback_sockets, start_listeners
-from venire.gateway.api.tenants import create_api_key
 from venire.gateway.errors import OverloadedError
+from venire.gateway.frontend.authentication import Authenticator
+from venire.gateway.frontend.calls import Route
+from venire.gateway.frontend.connections import HttpServer
+from venire.gateway.frontend.router import Router
+from venire.gateway.frontend.server import open_loopback_sockets, start_listeners
+from venire.gateway.tenants import create_api_key
 
 
 def check_admission(account, body):
@@ -61,7 +61,7 @@ async def server(tmp_path, monkeypatch):
         connections.append(Connection(*streams, api_key))
         return connections[-1]
 
-    monkeypatch.setattr("venire.gateway.api.router._SHEDDING_DURATION_S", 600)
+    monkeypatch.setattr("venire.gateway.frontend.router._SHEDDING_DURATION_S", 600)
     api_key, connections = create_api_key(tmp_path / "tenants.json", "first"), []
     server = SimpleNamespace(handled_bodies=[], counts=Counter(), open_connection=open_connection)
     route = Route(

@@ -4,8 +4,8 @@ import pytest
 
 from tests.api.harness import Caller, assert_problem, generate_id
 from tests.support.waiting import wait_until
-from venire.gateway.api import tenants
-from venire.gateway.api.authentication import Authenticator
+from venire.gateway import tenants
+from venire.gateway.frontend.authentication import Authenticator
 from venire.protocol.api import parse_tenant_id
 
 

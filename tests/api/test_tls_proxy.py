@@ -8,9 +8,9 @@ from random import Random
 
 import pytest
 
-from venire.gateway.api.https import HttpsContext
-from venire.gateway.api.tls_proxy import TlsProxy
 from venire.gateway.config import HttpsFiles
+from venire.gateway.frontend.https import HttpsContext
+from venire.gateway.frontend.tls_proxy import TlsProxy
 from venire.runtime import cancel_tasks
 from venire.transport.accepting import open_server_sockets
 from venire.transport.authority import create_authority, issue_tls_files
@@ -97,7 +97,7 @@ async def test_sender_blocks_until_the_receiver_reads(proxy, sender_index):
 
 @pytest.mark.parametrize("limit_name", ["_STALL_TIMEOUT_S", "_MAX_STALLED_CLIENT_COUNT"])
 async def test_only_a_client_that_stops_reading_is_disconnected(proxy, monkeypatch, limit_name):
-    monkeypatch.setattr(f"venire.gateway.api.tls_proxy.{limit_name}", 0)
+    monkeypatch.setattr(f"venire.gateway.frontend.tls_proxy.{limit_name}", 0)
     (idle_reader, _), (_, idle_writer) = await proxy.connect_pair()
     _, (_, writer) = await proxy.connect_pair()
     writer.write(bytes(64 << 20))

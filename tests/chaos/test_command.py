@@ -6,7 +6,7 @@ from click.testing import CliRunner
 
 from tests.chaos.commands import run_chaos
 from venire.cli.main import main
-from venire.gateway.api.tenants import create_api_key
+from venire.gateway.tenants import create_api_key
 
 
 def test_recorded_history_of_a_running_network_passes(shared_cluster, tmp_path):

@@ -6,7 +6,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from venire.gateway.api.problems import HttpError, build_error_response
+from venire.gateway.frontend.problems import HttpError, build_error_response
 from venire.protocol.api import LogHead
 
 

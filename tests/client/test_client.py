@@ -11,7 +11,7 @@ from venire.client import AsyncClient, errors
 from venire.client.bulk import derive_request_id, split_submissions
 from venire.client.config import ClientConfigError
 from venire.client.hedge_policy import HedgePolicy
-from venire.gateway.api.problems import build_problem
+from venire.gateway.frontend.problems import build_problem
 from venire.protocol import api
 from venire.protocol.errors import VerificationError
 from venire.protocol.verifier import Verifier

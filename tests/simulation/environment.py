@@ -15,7 +15,7 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
-from venire.gateway.api.server import serve_api
+from venire.gateway.frontend.server import serve_api
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
 from venire.model.weights import decode_model

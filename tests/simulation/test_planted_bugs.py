@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from tests.simulation import scenario
 from tests.simulation.scenario import Scenario, run_scenario
 from tests.simulation.storage import DiskStore
-from venire.gateway.answers import AnswerReader
-from venire.gateway.follower import Follower
 from venire.gateway.requests import RequestService
 from venire.gateway.scheduling.sanctions import Sanctions
 from venire.gateway.scheduling.scheduler import Scheduler
+from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import Ledger
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.store import Table

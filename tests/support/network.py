@@ -12,12 +12,12 @@ from random import Random
 
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
-from venire.gateway.answers import AnswerReader
 from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling import effects
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.scheduler import Scheduler
-from venire.gateway.takeover import build_request
+from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.takeover import build_request
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
 from venire.protocol.entries import Accept, hash_payload

@@ -73,7 +73,7 @@ class ClusterDirectory:
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
         """
         from venire.cluster.provisioning import Provisioner
-        from venire.gateway.api.tenants import create_api_key
+        from venire.gateway.tenants import create_api_key
         from venire.log.etcd.install import find_or_install_etcd
 
         strategies = assign_strategies(node_count, dishonest_share, strategy)

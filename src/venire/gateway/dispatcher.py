@@ -8,13 +8,13 @@ from typing import Final
 
 from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
-from venire.gateway.follower import Follower
 from venire.gateway.keyring import Keyring
 from venire.gateway.registrar import Registrar
 from venire.gateway.scheduling import effects
 from venire.gateway.scheduling.config import SchedulingConfig
 from venire.gateway.scheduling.queue import Request
 from venire.gateway.scheduling.scheduler import Scheduler
+from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.runtime import BackgroundTasks

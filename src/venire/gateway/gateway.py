@@ -8,9 +8,9 @@ from venire.config import ConfigError
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
 from venire.gateway.dispatcher import Dispatcher
-from venire.gateway.follower import Follower
 from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
 from venire.gateway.requests import RequestService
+from venire.gateway.store.follower import Follower
 from venire.gateway.trimming import trim_log
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks

@@ -1,11 +1,11 @@
 """Starts a gateway and its child processes."""
 
-from venire.gateway.api.drain import run_with_drain
-from venire.gateway.api.https import HttpsContext
-from venire.gateway.api.server import serve_api
-from venire.gateway.api.tls_proxy import TlsProxyPool
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.relay import fork_relays
+from venire.gateway.frontend.drain import run_with_drain
+from venire.gateway.frontend.https import HttpsContext
+from venire.gateway.frontend.server import serve_api
+from venire.gateway.frontend.tls_proxy import TlsProxyPool
 from venire.gateway.gateway import Gateway
 from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
 from venire.protocol.policy import decode_genesis

@@ -9,7 +9,7 @@ from typing import Final
 
 from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
-from venire.gateway.follower import Follower
+from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.protocol.authorization import verify_entry_signatures

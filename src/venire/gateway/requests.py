@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.gateway import errors
-from venire.gateway.acceptor import Acceptor
-from venire.gateway.answers import AnswerReader, Input
 from venire.gateway.children import ChildConnection
 from venire.gateway.dispatcher import Dispatcher
-from venire.gateway.follower import Follower
 from venire.gateway.keyring import Keyring
-from venire.gateway.takeover import BULK_DEADLINE_MS, Takeover, build_request
+from venire.gateway.store.acceptor import Acceptor
+from venire.gateway.store.answers import AnswerReader, Input
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.takeover import BULK_DEADLINE_MS, Takeover, build_request
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.api import BatchHint

@@ -6,7 +6,7 @@ import click
 
 from venire.cli._types import EXISTING_FILE, FILE
 from venire.cli.admin import _options
-from venire.gateway.api import tenants
+from venire.gateway import tenants
 
 _add_existing_tenants = click.option("--tenants", "tenants_path", required=True, type=EXISTING_FILE)
 

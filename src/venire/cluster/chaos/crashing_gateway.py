@@ -13,8 +13,8 @@ from unittest.mock import patch
 
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
-from venire.gateway.follower import Follower
 from venire.gateway.main import run_gateway
+from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import CompletedRound
 from venire.protocol.entries import Accept, Commit, Entry, Settle
 

@@ -27,7 +27,7 @@ from venire.cluster.chaos.resources import sample_resources
 from venire.cluster.chaos.scenarios import SCENARIOS, Requirements
 from venire.cluster.chaos.trial import RecoveryError, Trial, list_names
 from venire.cluster.launcher import LocalCluster
-from venire.gateway.api.tenants import create_api_key
+from venire.gateway.tenants import create_api_key
 from venire.log.etcd.install import find_or_install_etcd
 
 _WARM_UP_S: Final = 5.0

@@ -8,7 +8,8 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from venire.gateway.api.calls import (
+from venire.gateway.errors import UnavailableError
+from venire.gateway.frontend.calls import (
     JSON_TYPE,
     Call,
     Route,
@@ -16,15 +17,14 @@ from venire.gateway.api.calls import (
     parse_integer,
     write_chunk,
 )
-from venire.gateway.api.inference import BULK_SLICE_SIZE, admit_submission
-from venire.gateway.api.problems import HttpError
-from venire.gateway.api.tensors import (
+from venire.gateway.frontend.inference import BULK_SLICE_SIZE, admit_submission
+from venire.gateway.frontend.problems import HttpError
+from venire.gateway.frontend.tensors import (
     InferenceRequest,
     InferenceResponse,
     Tensor,
     decode_inference_request,
 )
-from venire.gateway.errors import UnavailableError
 from venire.gateway.requests import Query, RequestService
 from venire.protocol import api
 from venire.protocol.limits import DEFAULT_DEADLINE_MS

@@ -8,7 +8,7 @@ from typing import Annotated, Final, Literal, TypeAlias, get_args
 import msgspec
 from msgspec import Meta, Struct
 
-from venire.gateway.api.calls import decode_body
+from venire.gateway.frontend.calls import decode_body
 from venire.protocol.api import MAX_BULK_REQUEST_COUNT, InvalidRequestError
 
 OutputName: TypeAlias = Literal["label", "logits", "reply"]

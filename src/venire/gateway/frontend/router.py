@@ -12,10 +12,10 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from venire.errors import VenireError
-from venire.gateway.api.authentication import ANONYMOUS_ACCOUNT, Authenticator
-from venire.gateway.api.budgets import CpuBudget, MemoryBudget, Reservation
-from venire.gateway.api.calls import NDJSON_TYPE, Call, Route
-from venire.gateway.api.problems import (
+from venire.gateway.frontend.authentication import ANONYMOUS_ACCOUNT, Authenticator
+from venire.gateway.frontend.budgets import CpuBudget, MemoryBudget, Reservation
+from venire.gateway.frontend.calls import NDJSON_TYPE, Call, Route
+from venire.gateway.frontend.problems import (
     HttpError,
     build_error_response,
     encode_error_response,

@@ -6,8 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from venire.gateway.api.budgets import RateLimit
-from venire.gateway.api.tenants import TenantsError, hash_api_key, list_tenants
+from venire.gateway.frontend.budgets import RateLimit
+from venire.gateway.tenants import TenantsError, hash_api_key, list_tenants
 
 logger = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from venire.gateway.api.calls import JSON_TYPE, NDJSON_TYPE, Call, Route
+from venire.gateway.frontend.calls import JSON_TYPE, NDJSON_TYPE, Call, Route
 from venire.protocol.api import Problem
 
 

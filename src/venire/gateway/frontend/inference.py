@@ -10,10 +10,10 @@ import msgspec
 from aiohttp import web
 
 from venire.errors import VenireError
-from venire.gateway.api import calls
-from venire.gateway.api.authentication import Account
-from venire.gateway.api.calls import Call, Route
-from venire.gateway.api.problems import build_problem, get_error_status
+from venire.gateway.frontend import calls
+from venire.gateway.frontend.authentication import Account
+from venire.gateway.frontend.calls import Call, Route
+from venire.gateway.frontend.problems import build_problem, get_error_status
 from venire.gateway.requests import Query, RequestService
 from venire.protocol import api
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission

@@ -7,10 +7,10 @@ from typing import Final
 
 from aiohttp import web
 
-from venire.gateway.api import calls
-from venire.gateway.api.calls import Call, Route
 from venire.gateway.errors import UnavailableError
-from venire.gateway.follower import Follower
+from venire.gateway.frontend import calls
+from venire.gateway.frontend.calls import Call, Route
+from venire.gateway.store.follower import Follower
 from venire.protocol.api import MAX_LOG_PAGE_SIZE, EvictionProof, LogHead, Policies
 from venire.protocol.entries import Evict, PublicRound
 from venire.protocol.epochs import EpochRecord

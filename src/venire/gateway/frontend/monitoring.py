@@ -3,10 +3,10 @@
 from aiohttp import web
 from prometheus_client import CollectorRegistry, generate_latest
 
-from venire.gateway.api.calls import Call, Route, build_json_response
-from venire.gateway.api.metrics import StatusCollector
-from venire.gateway.api.statistics import Statistics
 from venire.gateway.errors import UnavailableError
+from venire.gateway.frontend.calls import Call, Route, build_json_response
+from venire.gateway.frontend.metrics import StatusCollector
+from venire.gateway.frontend.statistics import Statistics
 from venire.gateway.gateway import Gateway
 from venire.protocol.api import GatewayStatus
 from venire.replica.metrics import register_replica_metrics

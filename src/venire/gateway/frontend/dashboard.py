@@ -6,11 +6,11 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from venire.gateway.api.calls import Call, Route
+from venire.gateway.frontend.calls import Call, Route
 
 
 def create_dashboard_route() -> Route:
-    assets = files("venire.gateway.api") / "assets"
+    assets = files("venire.gateway.frontend") / "assets"
     page = (assets / "dashboard.html").read_text("utf-8")
     policy = "default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'"
     for tag, file_name in (("style", "dashboard.css"), ("script", "dashboard.js")):

@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Callable
 from typing import Final
 
-from venire.gateway.follower import Follower
 from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling.queue import Request
+from venire.gateway.store.follower import Follower
 from venire.protocol.entries import Accept, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.runtime import BackgroundTasks

@@ -5,8 +5,8 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from venire.gateway.api.calls import Call, Route, build_json_response, decode_body
-from venire.gateway.api.problems import HttpError
+from venire.gateway.frontend.calls import Call, Route, build_json_response, decode_body
+from venire.gateway.frontend.problems import HttpError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import TlsError
 

@@ -13,8 +13,8 @@ from typing import Final
 
 import msgspec
 
-from venire.gateway.api.https import HttpsContext
 from venire.gateway.children import ChildConnection, Ping, ProcessConnection
+from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.requests import RequestService
 from venire.replica.processes import fork_child
 from venire.runtime import BackgroundTasks, run_together

@@ -8,8 +8,8 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Final, Self
 
-from venire.gateway.api.problems import HttpError
 from venire.gateway.errors import OverloadedError
+from venire.gateway.frontend.problems import HttpError
 from venire.transport.rates import TokenBucket
 
 # The share of the loop that one `CpuBudget` may use, with and without requests in the scheduler.

@@ -9,8 +9,8 @@ from aiohttp import web
 from aiohttp.http import HttpVersion11, RawRequestMessage
 from aiohttp.streams import EMPTY_PAYLOAD
 
-from venire.gateway.api.problems import HttpError, build_error_response
-from venire.gateway.api.router import Router
+from venire.gateway.frontend.problems import HttpError, build_error_response
+from venire.gateway.frontend.router import Router
 
 logger = logging.getLogger(__name__)
 

@@ -8,8 +8,8 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 
-from venire.gateway.api.authentication import Account
-from venire.gateway.api.budgets import CpuBudget, Reservation
+from venire.gateway.frontend.authentication import Account
+from venire.gateway.frontend.budgets import CpuBudget, Reservation
 from venire.protocol.api import InvalidRequestError
 
 Body = TypeVar("Body")

@@ -9,11 +9,11 @@ slow further.
 from collections.abc import Iterable, Iterator
 from typing import Final
 
-from venire.gateway.answers import AnswerReader, Input
 from venire.gateway.errors import PrunedError
 from venire.gateway.keyring import UnreadablePayloadError
 from venire.gateway.scheduling.queue import Request
 from venire.gateway.scheduling.scheduler import Scheduler
+from venire.gateway.store.answers import AnswerReader, Input
 from venire.ledger.ledger import Ledger
 
 # A request with more time than this is bulk work, which yields to interactive requests.

@@ -5,10 +5,10 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from venire.gateway.api.calls import Call, Route, build_json_response, decode_body
-from venire.gateway.api.problems import HttpError
 from venire.gateway.errors import UnavailableError
-from venire.gateway.follower import Follower
+from venire.gateway.frontend.calls import Call, Route, build_json_response, decode_body
+from venire.gateway.frontend.problems import HttpError
+from venire.gateway.store.follower import Follower
 from venire.ledger.validation import find_policy_error, list_signature_checks
 from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import ChangePolicy, Revoke
