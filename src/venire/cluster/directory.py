@@ -66,6 +66,7 @@ class ClusterDirectory:
         epoch_duration_ms: int = 2_000,
         gateway_overrides: Sequence[str] = (),
         signer_overrides: Sequence[str] = (),
+        is_https: bool = False,
     ) -> None:
         """Write the keys and configuration of a new network. `LocalCluster.up` starts it.
 
@@ -89,6 +90,7 @@ class ClusterDirectory:
             "strategy": strategy,
             "gateway_overrides": gateway_overrides,
             "signer_overrides": signer_overrides,
+            "is_https": is_https,
         }
         try:
             network = msgspec.convert(fields, NetworkSettings)
@@ -109,6 +111,7 @@ class ClusterDirectory:
                 ClusterSettings(network=network, operator_directory="operator"),
                 gateway_urls=list(map(provisioner.get_gateway_url, range(gateway_count))),
                 api_key=create_api_key(self.layout.tenants_path, "local"),
+                ca_path=self.layout.operator_directory / "ca.pem" if is_https else None,
             )
             self._register_nodes(strategies)
 

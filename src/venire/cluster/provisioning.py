@@ -13,7 +13,7 @@ from venire.config import load_config, write_config
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.dkg import Transcript
 from venire.deploy.operator import OperatorDirectory, build_policy
-from venire.gateway.config import GatewayConfig
+from venire.gateway.config import GatewayConfig, HttpsFiles
 from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
 from venire.model.weights import load_model
 from venire.protocol.policy import GatewaySpec, Genesis
@@ -54,7 +54,8 @@ class Provisioner:
         return format_address(self._settings.first_port, purpose, index)
 
     def get_gateway_url(self, index: int) -> str:
-        return f"http://{self.get_address('gateway-api', index)}"
+        scheme = "https" if self._settings.is_https else "http"
+        return f"{scheme}://{self.get_address('gateway-api', index)}"
 
     def build_gateway_spec(self, index: int) -> GatewaySpec:
         return GatewaySpec(
@@ -65,8 +66,11 @@ class Provisioner:
 
     def configure_gateway(self, index: int) -> ProcessSpec:
         spec = self.build_gateway_spec(index)
+        fields = self._build_replica_fields("gateway", index)
+        https = HttpsFiles(fields["tls"].certificate_path, fields["tls"].key_path)
         config = GatewayConfig(
-            **self._build_replica_fields("gateway", index),
+            **fields,
+            https=https if self._settings.is_https else None,
             api_listen_address=self.get_address("gateway-api", index),
             node_listen_address=spec.node_address,
             tenants_path=self._layout.tenants_path,

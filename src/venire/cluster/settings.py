@@ -23,6 +23,7 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     strategy: str
     gateway_overrides: tuple[str, ...]
     signer_overrides: tuple[str, ...]
+    is_https: bool = False
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):
