@@ -21,7 +21,9 @@ from tests.support.keys import NetworkKeys
 from tests.support.ports import allocate_address
 from venire.gateway.delivery.links import RelayConnection, deliver_message
 from venire.gateway.delivery.relay import fork_relays
+from venire.node.limits import UsageMeter
 from venire.node.session import Session
+from venire.node.status import StatusReport
 from venire.protocol import bls, messages
 from venire.replica.processes import fork_child
 from venire.runtime import cancel_tasks, tune_garbage_collector
@@ -41,6 +43,7 @@ STORM_TIMEOUT_S = 30
 
 class StubNode:
     def __init__(self, keys):
+        self.meter = UsageMeter(StatusReport())
         self._network_id = keys.network_id
         self._keys = keys.create_node(secret_key=bls.generate_secret_key())
 

@@ -51,7 +51,8 @@ def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
     assert report["nodes"]["min_vote_count"] > 0
     statuses = {node.strategy: read_status(node.data_directory).status for node in nodes}
     del statuses["mixed"]
-    assert statuses.pop("delay") != "evicted"
+    for strategy in ("delay", "intermittent", "answer-probes-only"):
+        assert statuses.pop(strategy) != "evicted"
     assert statuses == {
         "withhold": "suspended",
         "forge": "evicted",

@@ -9,14 +9,12 @@ from tests.support.keys import NetworkKeys
 from venire.cluster.dishonest import STRATEGY_NAMES, create_dishonest_node
 from venire.cluster.dishonest.forgeries import read_forgeries
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.scheduling.verification import verify_reply
 from venire.node.config import Identity, NodeConfig, save_identity
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task
-from venire.node.node import Node
 from venire.protocol import bls
 from venire.protocol.errors import InvalidPointError
-from venire.protocol.evidence import Draw, Execution
+from venire.protocol.evidence import Draw, build_execution
 from venire.protocol.messages import Task
 
 
@@ -27,8 +25,11 @@ class RecordingSession:
         self.messages = []
         self.send_message = self.messages.append
 
-    def measure_age_ms(self, sent_ms):
-        return 0.0
+    def record_send_time(self, sent_ms):
+        pass
+
+    def compute_remaining_ms(self, task):
+        return task.ttl_ms - 5
 
 
 @pytest.fixture
@@ -55,10 +56,11 @@ def create_node(tmp_path):
     return create
 
 
-@pytest.fixture
-def task():
+@pytest.fixture(params=[1, 6], ids="span_{}".format)
+def task(request):
     return Task(
-        task_id=0,
+        task_id=2,
+        segment_count=request.param,
         sent_ms=0.0,
         ttl_ms=3000,
         model_id=load_shipped_engine()[0],
@@ -71,23 +73,19 @@ def task():
 
 def collect_replies(node, task):
     session = RecordingSession()
-    node.answer_task(session, task)
+    node.handle_task(session, task)
     return session.messages
 
 
 def compute_honest_reply(node, task):
-    session = RecordingSession()
-    Node.answer_task(node, session, task)
-    return session.messages[0]
+    return node.sign_result(task, run_task(load_shipped_engine()[1], task))
 
 
 def is_valid_vote(node, task, vote):
-    input_root, _ = run_task(load_shipped_engine()[1], task)
-    execution = Execution(
-        model_id=task.model_id, segment_index=0, input_root=input_root, output_root=vote.output_root
-    )
+    roots = [run_task(load_shipped_engine()[1], task).roots[0], *vote.inner_roots, vote.output_root]
+    execution = build_execution(task.model_id, roots, range(task.segment_count))
     message = execution.compute_message(node.identity.network_id, task.draw)
-    return bool(verify_reply(node.identity.join.public_key, message, vote.signature, True))
+    return vote.signature == bls.uncompress_signature(bls.sign_message(node.secret_key, message))
 
 
 @pytest.mark.parametrize("strategy", STRATEGY_NAMES)
@@ -105,10 +103,22 @@ def test_workers_forge_one_common_output(create_node, task, tmp_path):
     task = replace(task, draw=None)
     nodes = [create_node(strategy) for strategy in ("forge", "forge-worker", "equivocate")]
     (forged_outputs,) = {collect_replies(node, task)[0].outputs for node in nodes}
-    input_root, outputs = run_task(load_shipped_engine()[1], task)
-    assert forged_outputs != outputs
-    assert len(forged_outputs) == len(outputs)
-    assert read_forgeries(tmp_path) == {(0, input_root)}
+    result = run_task(load_shipped_engine()[1], task)
+    assert forged_outputs != result.outputs[-1][0]
+    assert len(forged_outputs) == len(result.outputs[-1][0])
+    assert read_forgeries(tmp_path) == {(task.segment_count - 1, result.roots[-2])}
+
+
+def test_node_that_answers_only_probes_ignores_other_tasks(create_node, task):
+    node, probe = create_node("answer-probes-only"), replace(task, task_id=0, draw=None)
+    assert collect_replies(node, task) + collect_replies(node, replace(task, draw=None)) == []
+    assert collect_replies(node, probe) == [compute_honest_reply(node, probe)]
+
+
+def test_intermittent_nodes_are_silent_at_the_same_times(create_node, task):
+    tasks = [replace(task, sent_ms=sent_ms) for sent_ms in (500, 1_500, 9_500, 10_500)]
+    for node in (create_node("intermittent"), create_node("intermittent")):
+        assert [len(collect_replies(node, task)) for task in tasks] == [0, 1, 1, 0]
 
 
 @pytest.mark.parametrize(
@@ -143,10 +153,9 @@ def test_bad_signatures_are_mostly_well_formed(create_node, task):
 async def test_delaying_node_is_late_only_while_it_stays_reliable(create_node, task, monkeypatch):
     node, timers = create_node("delay"), []
     with monkeypatch.context() as patch:
-        patch.setattr("time.monotonic", lambda: 0.0)
         patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
-        assert [collect_replies(node, task) for _ in range(5)] == [[]] * 5
-    assert [delay_s for delay_s, _, _ in timers] == [0.45, 0.008, 0.008, 0.008, 0.45]
+        assert [collect_replies(node, task) for _ in range(34)] == [[]] * 34
+    assert [delay_s for delay_s, _, _ in timers] == [0.463, *[0.013] * 32, 0.463]
     assert {reply for _, _, reply in timers} == {compute_honest_reply(node, task)}
 
 

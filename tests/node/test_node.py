@@ -2,10 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from venire.node.node import MembershipEndedError
-from venire.node.signals import LEAVE_SIGNAL
+from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.entries import encode_record
-from venire.protocol.messages import Claim, CompressedTask, Decline, Task, Vote
+from venire.protocol.messages import Claim, CompressedTask, Decline, Ready, Task, Vote
 
 
 @pytest.mark.parametrize("is_expired", [False, True])
@@ -31,12 +31,32 @@ def test_cpu_limit_bounds_the_share_of_time_spent_on_tasks(cluster, clients):
     assert loop.run_until(lambda: cluster.read_header().roster_size == 11, timeout_s=10)
     for message_type in (Claim, Vote):
         loop.intercept_messages(message_type, charge_cpu_time)
-    declines, end_s = loop.record_messages(Decline, machine.name), loop.now_s + 10
+    declines, end_s = loop.record_messages(Decline, machine.name), loop.now_s + 40
+    announcements = loop.record_messages(Ready, machine.name)
     while loop.now_s < end_s:
         assert clients.wait_for_service(timeout_s=1)
         loop.run_for(0.4)
-    assert declines
-    assert 0.5 <= cluster.cpu_time_s <= 1.5
+    assert declines == []
+    assert {len(ready.model_ids) for ready in announcements} == {0, 1}
+    assert 3 <= cluster.cpu_time_s <= 5
+
+
+def test_bandwidth_limit_bounds_the_traffic_that_the_status_reports(cluster, clients):
+    loop, machine = cluster.loop, cluster.add_node(bandwidth_limit_mbit_s=0.008)
+    assert loop.run_until(lambda: cluster.read_header().roster_size == 11, timeout_s=10)
+    declines, end_s = loop.record_messages(Decline, machine.name), loop.now_s + 30
+    while loop.now_s < end_s:
+        assert clients.wait_for_service(timeout_s=1)
+        loop.run_for(0.4)
+    sizes_bytes = []
+    for name in (machine.name, "node-0"):
+        process = cluster.machines[name].process
+        process.call_soon(process.signal_handlers[STATUS_SIGNAL])
+        loop.run_for(0)
+        report = read_status(cluster.directory / name)
+        sizes_bytes.append(report.received_bytes + report.sent_bytes)
+    assert declines == []
+    assert 20_000 < sizes_bytes[0] < 40_000 < sizes_bytes[1]
 
 
 def test_node_signs_nothing_for_an_invalid_task_and_keeps_serving(cluster, clients):

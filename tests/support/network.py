@@ -12,6 +12,7 @@ from random import Random
 
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
+from venire.cluster.dishonest.forgeries import forge_result
 from venire.gateway.keyring import Keyring
 from venire.gateway.scheduling import effects
 from venire.gateway.scheduling.config import SchedulingConfig
@@ -98,12 +99,10 @@ class InMemoryNetwork:
         """`behavior` is, for example, `network.withhold_reply` or `network.forge_reply`."""
         self.behaviors.update({node.public_key: behavior for node in nodes})
 
-    def compute_reply(self, node, task, alter_outputs=bytes):
-        input_root, outputs = run_task(self.engine, task)
+    def compute_reply(self, node, task, alter_result=lambda task, result: result):
         reply = sign_result(
             task,
-            input_root=input_root,
-            outputs=alter_outputs(outputs),
+            alter_result(task, run_task(self.engine, task)),
             network_id=self.keys.network_id,
             secret_key=node.secret_key,
         )
@@ -113,7 +112,7 @@ class InMemoryNetwork:
         return []
 
     def forge_reply(self, node, task):
-        return self.compute_reply(node, task, lambda outputs: bytes([outputs[0] ^ 1]) + outputs[1:])
+        return self.compute_reply(node, task, forge_result)
 
     def create_request(self, text, request_id, *, tenant_id=TENANT_ID, deadline_ms=None):
         key, time_ms = compute_request_key(tenant_id, request_id), self.ledger.time_ms

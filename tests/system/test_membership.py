@@ -63,13 +63,12 @@ def test_volunteer_joins_works_within_its_cpu_limit_and_leaves(
     assert count_members(cluster) == member_count + 1
     assert "already running" in finish_command(start_volunteer(), 1)
 
-    def count_capped_tasks():
-        certify_clause(cluster.config_path)
-        assert "active" in run_command(f"node status --dir {tmp_path}")
-        return read_status(tmp_path / "data").capped_task_count
-
-    wait_until(count_capped_tasks)
-    assert read_status(tmp_path / "data").execution_count == 1
+    assert "now at its CPU limit" in run_command(f"node status --dir {tmp_path}")
+    certify_clause(cluster.config_path)
+    assert "active" in run_command(f"node status --dir {tmp_path}")
+    report = read_status(tmp_path / "data")
+    assert (report.vote_count, report.capped_task_count) == (0, 0)
+    assert min(report.received_bytes, report.sent_bytes) > 0
     assert "has left" in run_command(f"node leave --dir {tmp_path}")
     finish_command(process)
     assert count_members(cluster) == member_count

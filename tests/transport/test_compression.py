@@ -5,6 +5,7 @@ from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, CompressedTask,
 from venire.transport.compression import (
     compress_claim,
     compress_task,
+    decode_claim_outputs,
     decompress_task,
     read_claim_outputs,
 )
@@ -53,6 +54,12 @@ def test_compressed_claim_is_read_only_at_the_expected_size(size_difference):
     assert len(claim.outputs) < len(TASK.inputs)
     outputs = read_claim_outputs(claim, len(TASK.inputs) + size_difference)
     assert outputs == (None if size_difference else TASK.inputs)
+
+
+@pytest.mark.parametrize("sizes", [(), (5,), (1, 3), (3, 3), (1, 1, 3)])
+def test_claim_whose_sizes_do_not_fit_has_no_outputs(sizes):
+    claim = Claim(1, b"abcde", bytes(48), output_sizes=sizes)
+    assert decode_claim_outputs(claim, request_count=2, max_size_bytes=64) is None
 
 
 @pytest.mark.parametrize("outputs", [b"", bytes(64), zstandard.compress(bytes(64))[:-1]])

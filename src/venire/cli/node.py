@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Final
 
 import click
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from venire.cli._options import CallbackT
 from venire.cli._types import DIRECTORY, EXISTING_FILE, FiniteFloatRange
@@ -80,22 +80,33 @@ def _add_location_options(callback: CallbackT) -> CallbackT:
     type=FiniteFloatRange(0, 1, min_open=True),
     envvar="VENIRE_CPU_LIMIT",
     show_default="1",
-    help="The share of one core above which tasks are declined.",
+    help="The average share of one core to use.",
+)
+@click.option(
+    "--bandwidth-limit",
+    "bandwidth_limit_mbit_s",
+    type=FiniteFloatRange(0, min_open=True),
+    envvar="VENIRE_BANDWIDTH_LIMIT_MBIT_S",
+    metavar="MBIT_S",
+    help="The average Mbit/s to use, for download and upload together.",
+)
+@click.option(
+    "--hours",
+    envvar="VENIRE_HOURS",
+    metavar="INTERVALS",
+    help="When to work, in local time: 22:00-07:00,12:00-13:00.",
 )
 @_add_location_options
 @click.pass_context
-def command(
-    context: click.Context, /, invite: str | None, cpu_limit: float | None, **location: Any
-) -> None:
+def command(context: click.Context, /, **options: Any) -> None:
     """Run a volunteer node until it is stopped."""
+    location = {name: options.pop(name) for name in ("directory", "config_path", "overrides")}
     if context.invoked_subcommand:
         if any(location.values()):
             raise click.UsageError(f"options must follow `{context.invoked_subcommand}`")
         return
-    config = _load_node_config(**location)
-    _serve_node(
-        replace(config, invite=invite or config.invite, cpu_limit=cpu_limit or config.cpu_limit)
-    )
+    fields = {name: value for name, value in options.items() if value}
+    _serve_node(NodeConfig(**asdict(_load_node_config(**location)) | fields))
 
 
 @command.command("status")
@@ -120,7 +131,11 @@ def print_status(**location: Any) -> None:
         "Gateways": ", ".join(report.connected_gateways if pid else ()) or "none connected",
         "Contribution": f"{report.vote_count:,} votes, {report.claim_count:,} worker claims, "
         f"{report.execution_count:,} segment runs, {report.cpu_time_s:,.1f} s of CPU",
-        "Declined tasks": f"{report.capped_task_count:,} over the CPU limit, "
+        "Traffic": f"{report.received_bytes / 1e6:,.1f} MB received, "
+        f"{report.sent_bytes / 1e6:,.1f} MB sent",
+        "Pauses": f"{report.pause_count:,}"
+        + (f"; now {report.pause_reason}" if pid and report.pause_reason else ""),
+        "Declined tasks": f"{report.capped_task_count:,} while paused, "
         f"{report.expired_task_count:,} expired",
         "Public key": f"{report.public_key.hex()[:16]}...",
     }

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from venire.config import ConfigError
 from venire.files import read_json, write_file_atomically
+from venire.node.limits import parse_hours
 from venire.protocol import bls
 from venire.protocol.authorization import sign_join
 from venire.protocol.encoding import Hash, Name, Record
@@ -21,9 +22,17 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     # Downloaded models and the status file. Its content can be deleted at any time.
     data_directory: Path
     invite: str | None = None
-    # The share of one core above which tasks are declined. A node never uses more than one.
+    # The node pauses to keep its average use of one core, and of both directions of the network
+    # together, within these limits.
     cpu_limit: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    bandwidth_limit_mbit_s: Annotated[float, Meta(gt=0)] | None = None
+    # When the node works, in local time: "22:00-07:00,12:00-13:00".
+    hours: str | None = None
     niceness: Annotated[int, Meta(ge=0, le=19)] = 10
+
+    def __post_init__(self) -> None:
+        if self.hours is not None:
+            parse_hours(self.hours)
 
 
 class Identity(Record, frozen=True, kw_only=True):

@@ -1,66 +1,115 @@
 """Runs one task and signs the roots that this node computed."""
 
-from msgspec.structs import replace
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from venire.errors import VenireError
-from venire.model.engine import Engine
-from venire.model.weights import ACTIVATION_SIZE_BYTES
+from venire.model.interface import BaseEngine
 from venire.protocol import bls
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.evidence import Execution
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
 from venire.protocol.requests import (
     build_activation_tree,
     build_input_tree,
     compute_input_commitment,
+    split_activations,
 )
 
 
 class InvalidTaskError(VenireError):
-    """A task's inputs do not fit its segment."""
+    """A task's inputs do not fit its segments."""
 
 
-def run_task(engine: Engine, task: Task) -> tuple[bytes, bytes]:
-    """Return the root of the segment's inputs, and the concatenated outputs."""
-    inputs, keyed_salts = task.inputs, task.keyed_salts
-    if isinstance(inputs, bytes):
-        if task.segment_index > 0 and len(inputs) == len(keyed_salts) * ACTIVATION_SIZE_BYTES:
-            tree = build_activation_tree(keyed_salts=keyed_salts, activations=inputs)
-            return tree.root, engine.run_later_segment(task.segment_index, inputs)
-    elif (
-        (task.segment_index == 0 or task.draw is None)
-        and len(inputs) == len(keyed_salts)
-        and max(map(len, inputs)) <= MAX_TEXT_SIZE_BYTES
-    ):
-        if task.segment_index > 0:
-            activations = engine.run_first_segment(inputs)
-            for segment_index in range(1, task.segment_index):
-                activations = engine.run_later_segment(segment_index, activations)
-            return run_task(engine, replace(task, inputs=activations))
-        tree = build_input_tree(
-            request_keys=[keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts],
-            input_commitments=[
-                compute_input_commitment(salt=keyed_salt[HASH_SIZE_BYTES:], text=text)
-                for keyed_salt, text in zip(keyed_salts, inputs, strict=True)
-            ],
-        )
-        return tree.root, engine.run_first_segment(inputs)
-    raise InvalidTaskError(
-        f"the inputs do not fit segment_index={task.segment_index} and {len(keyed_salts)} requests"
-    )
+class TaskResult(NamedTuple):
+    roots: list[bytes]  # The input root, and the output root of each segment to sign.
+    outputs: list[Sequence[bytes]]  # Of each segment to sign.
+
+
+def run_task(engine: BaseEngine, task: Task) -> TaskResult:
+    """Raise InvalidTaskError, or the engine's InvalidInputError, if the inputs do not fit."""
+    first_index, values = _read_inputs(task)
+    for segment_index in range(first_index, task.segment_index):
+        values = engine.run_segment(segment_index, values)
+    result = TaskResult([compute_root(task.segment_index, task.keyed_salts, values)], [])
+    for segment_index in range(task.segment_index, task.segment_index + task.segment_count):
+        values = engine.run_segment(segment_index, values)
+        result.roots.append(compute_root(segment_index + 1, task.keyed_salts, values))
+        result.outputs.append(values)
+    return result
+
+
+def compute_root(root_index: int, keyed_salts: Sequence[bytes], values: Sequence[bytes]) -> bytes:
+    if root_index > 0:
+        return build_activation_tree(keyed_salts=keyed_salts, activations=values).root
+    return build_input_tree(
+        request_keys=[keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts],
+        input_commitments=[
+            compute_input_commitment(salt=keyed_salt[HASH_SIZE_BYTES:], text=text)
+            for keyed_salt, text in zip(keyed_salts, values, strict=True)
+        ],
+    ).root
 
 
 def sign_result(
-    task: Task, *, input_root: bytes, outputs: bytes, network_id: bytes, secret_key: int
+    task: Task, result: TaskResult, *, network_id: bytes, secret_key: int
 ) -> Claim | Vote:
-    execution = Execution(
-        model_id=task.model_id,
-        segment_index=task.segment_index,
-        input_root=input_root,
-        output_root=build_activation_tree(keyed_salts=task.keyed_salts, activations=outputs).root,
+    return build_reply(
+        task,
+        result,
+        lambda execution: bls.sign_message(
+            secret_key, execution.compute_message(network_id, task.draw)
+        ),
     )
-    signature = bls.sign_message(secret_key, execution.compute_message(network_id, task.draw))
-    if task.draw is None:
-        return Claim(task.task_id, outputs, signature, input_root)
-    return Vote(task.task_id, execution.output_root, bls.uncompress_signature(signature))
+
+
+def build_reply(
+    task: Task, result: TaskResult, sign_execution: Callable[[Execution], bytes]
+) -> Claim | Vote:
+    """A checker signs all its segments at once, and a worker each one separately."""
+    roots, segment_count = result.roots, task.segment_count
+
+    def sign_roots(first_index: int, last_index: int) -> bytes:
+        execution = Execution(
+            model_id=task.model_id,
+            segment_index=task.segment_index + first_index,
+            input_root=roots[first_index],
+            output_root=roots[last_index],
+            inner_roots=tuple(roots[first_index + 1 : last_index]),
+        )
+        return sign_execution(execution)
+
+    if task.draw is not None:
+        signature = bls.uncompress_signature(sign_roots(0, segment_count))
+        return Vote(task.task_id, roots[-1], signature, tuple(roots[1:-1]))
+    signatures = [sign_roots(index, index + 1) for index in range(segment_count)]
+    returned_outputs = result.outputs if task.returns_inner_outputs else result.outputs[-1:]
+    outputs = [output for segment_outputs in returned_outputs for output in segment_outputs]
+    sizes = tuple(map(len, outputs))
+    return Claim(
+        task.task_id,
+        b"".join(outputs),
+        signatures[-1],
+        roots[0],
+        output_sizes=sizes if len(set(sizes)) > 1 else (),
+        inner_roots=tuple(roots[1:-1]),
+        inner_signatures=tuple(signatures[:-1]),
+    )
+
+
+def _read_inputs(task: Task) -> tuple[int, Sequence[bytes]]:
+    """Return the index of the first segment to run, and its input for each request."""
+    inputs, request_count = task.inputs, len(task.keyed_salts)
+    if task.input_segment_index <= task.segment_index <= SEGMENT_COUNT - task.segment_count:
+        if isinstance(inputs, bytes):
+            if task.segment_index > 0 and inputs and len(inputs) % request_count == 0:
+                return task.segment_index, split_activations(inputs, request_count)
+        elif len(inputs) == request_count and (
+            task.input_segment_index > 0 or max(map(len, inputs)) <= MAX_TEXT_SIZE_BYTES
+        ):
+            return task.input_segment_index, inputs
+    raise InvalidTaskError(
+        f"the inputs do not fit segment_index={task.segment_index}, "
+        f"segment_count={task.segment_count} and {request_count=}"
+    )

@@ -15,7 +15,9 @@ from venire.model.known_answers import KnownAnswerError
 from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
-from venire.node.execution import run_task, sign_result
+from venire.node.execution import TaskResult, sign_result
+from venire.node.limits import UsageMeter
+from venire.node.runner import TaskRunner
 from venire.node.session import Session
 from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import StatusReport, read_status, write_status
@@ -28,8 +30,10 @@ from venire.transport.tls import create_anonymous_client_context, format_identit
 logger = logging.getLogger(__name__)
 
 _STATUS_INTERVAL_S: Final = 120.0
-# The CPU limit is an average over this time.
-_CPU_WINDOW_S: Final = 2.0
+# A node that pauses still answers for this long, because a gateway may have committed to an
+# eligible set with this node in it. The pause is longer by what those tasks cost.
+_PAUSE_GRACE_S: Final = 2.0
+_LIMIT_CHECK_INTERVAL_S: Final = 0.5
 
 
 class MembershipEndedError(VenireError):
@@ -38,7 +42,7 @@ class MembershipEndedError(VenireError):
 
 class Node:
     def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+        self.config = config
         self.identity = load_identity(config)
         self.secret_key = int.from_bytes(self.identity.secret_key)
         self._engine_set = EngineSet(config.data_directory / "models")
@@ -48,13 +52,25 @@ class Node:
             public_key=self.identity.join.public_key,
             pid=os.getpid(),
             status="joining",
+            pause_reason="",
+        )
+        self.meter = UsageMeter(
+            self.report,
+            cpu_limit=config.cpu_limit,
+            bandwidth_limit_mbit_s=config.bandwidth_limit_mbit_s,
+            hours=config.hours,
+        )
+        self._runner = TaskRunner(
+            handle_result=self._handle_result,
+            decline_task=self._decline_task,
+            charge_cpu_time=self.meter.charge_cpu_time,
         )
         self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._sessions: dict[Session, messages.Directory] = {}
         self._downloader = ModelDownloader(self._engine_set, self._sessions)
         self._is_leaving = False
-        self._cpu_reserved_until_s = 0.0
+        self._pause_start_s = 0.0
 
     async def run(self) -> None:
         """Serve until cancelled, or until this node has left the network."""
@@ -62,11 +78,13 @@ class Node:
         self._finished: asyncio.Future[None] = loop.create_future()
         loop.add_signal_handler(LEAVE_SIGNAL, self.leave_network)
         loop.add_signal_handler(STATUS_SIGNAL, self._write_status)
-        os.nice(self._config.niceness)
-        if sys.platform == "linux" and self._config.niceness > 0:
+        os.nice(self.config.niceness)
+        if sys.platform == "linux" and self.config.niceness > 0:
             # A node that wakes up then waits for its turn instead of preempting another process.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self._update_dialers()
+        if self.meter.has_limits:
+            self._poll_limits()
         try:
             while not self._finished.done():
                 self._write_status()
@@ -91,10 +109,12 @@ class Node:
             case messages.CompressedTask():
                 self.handle_task(session, decompress_task(message))
             case messages.Challenge():
-                session.measure_age_ms(message.sent_ms)
+                session.record_send_time(message.sent_ms)
                 challenge = message.compute_message(self.identity.network_id, session.gateway_name)
                 signature = bls.sign_message(self.secret_key, challenge)
-                session.send_message(messages.Hello(self.identity.join, signature))
+                session.send_message(
+                    messages.Hello(self.identity.join, signature, messages.LINK_VERSION)
+                )
             case messages.Directory():
                 self._handle_directory(session, message)
             case messages.ModelChunk():
@@ -108,35 +128,23 @@ class Node:
         self._downloader.handle_close(session)
 
     def handle_task(self, session: Session, task: messages.Task) -> None:
-        now_s = time.monotonic()
-        if session.measure_age_ms(task.sent_ms) > task.ttl_ms or task.model_id not in self.engines:
-            self.report.expired_task_count += 1
-            session.send_message(messages.Decline(task.task_id))
-        elif self._cpu_reserved_until_s > now_s + _CPU_WINDOW_S:
+        session.record_send_time(task.sent_ms)
+        if self.report.pause_reason and time.monotonic() > self._pause_start_s + _PAUSE_GRACE_S:
             self.report.capped_task_count += 1
             session.send_message(messages.Decline(task.task_id))
+        elif session.compute_remaining_ms(task) < 0 or task.model_id not in self.engines:
+            self._decline_task(session, task)
         else:
-            start_cpu_s = time.thread_time()
-            self.answer_task(session, task)
-            cpu_time_s = time.thread_time() - start_cpu_s
-            self._cpu_reserved_until_s = (
-                max(self._cpu_reserved_until_s, now_s) + cpu_time_s / self._config.cpu_limit
-            )
-            self.report.cpu_time_s += cpu_time_s
-            self.report.execution_count += len(task.keyed_salts)
-            self.report.claim_count += task.draw is None
-            self.report.vote_count += task.draw is not None
+            self._runner.submit_task(session, task, self.engines[task.model_id])
 
-    def answer_task(self, session: Session, task: messages.Task) -> None:
-        input_root, outputs = run_task(self.engines[task.model_id], task)
-        reply = sign_result(
-            task,
-            input_root=input_root,
-            outputs=outputs,
-            network_id=self.identity.network_id,
-            secret_key=self.secret_key,
-        )
-        session.send_message(reply)
+    def sign_result(
+        self, task: messages.Task, result: TaskResult
+    ) -> messages.Claim | messages.Vote:
+        network_id = self.identity.network_id
+        return sign_result(task, result, network_id=network_id, secret_key=self.secret_key)
+
+    def send_result(self, session: Session, task: messages.Task, result: TaskResult) -> None:
+        session.send_message(self.sign_result(task, result))
 
     def handle_membership_update(self, membership: messages.MembershipUpdate) -> None:
         report = self.report
@@ -149,10 +157,41 @@ class Node:
         logger.info(
             "membership changed", extra={"status": membership.status, "reason": membership.reason}
         )
+        self._apply_limits()
         self._write_status()
         if membership.status in messages.FINAL_STATUSES:
             error = MembershipEndedError(f"this node's status is {report.status}: {report.reason}")
             self._finish(None if self._is_leaving else error)
+
+    def _handle_result(self, session: Session, task: messages.Task, result: TaskResult) -> None:
+        self.send_result(session, task, result)
+        self.report.execution_count += len(task.keyed_salts) * task.segment_count
+        self.report.claim_count += task.draw is None
+        self.report.vote_count += task.draw is not None
+        if self.meter.has_limits:
+            self._apply_limits()
+
+    def _decline_task(self, session: Session, task: messages.Task) -> None:
+        self.report.expired_task_count += 1
+        session.send_message(messages.Decline(task.task_id))
+
+    def _poll_limits(self) -> None:
+        if not self._finished.done():
+            self._apply_limits()
+            asyncio.get_running_loop().call_later(_LIMIT_CHECK_INTERVAL_S, self._poll_limits)
+
+    def _apply_limits(self) -> None:
+        """Pause or resume. A paused node lists no model, so no gateway waits for it."""
+        self.meter.charge_cpu_time()
+        report = self.report
+        was_paused = bool(report.pause_reason)
+        # A gateway appends the join only of a node that lists a model.
+        report.pause_reason = "" if report.status == "joining" else self.meter.find_pause_reason()
+        if was_paused != bool(report.pause_reason):
+            self._pause_start_s = time.monotonic()
+            report.pause_count += not was_paused
+            for session in self._sessions:
+                self._announce_models(session)
 
     def _finish(self, error: VenireError | None) -> None:
         if self._finished.done():
@@ -173,7 +212,7 @@ class Node:
             and self._has_gateway_majority()
         ):
             self.identity = replace(self.identity, gateways=directory.gateways)
-            save_identity(self._config.identity_path, self.identity)
+            save_identity(self.config.identity_path, self.identity)
         self._update_dialers()
         self._remove_unlisted_models()
         self._downloader.start_download()
@@ -199,7 +238,7 @@ class Node:
 
     def _announce_models(self, session: Session) -> None:
         model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
-        session.send_message(messages.Ready(tuple(model_ids)))
+        session.send_message(messages.Ready(() if self.report.pause_reason else tuple(model_ids)))
 
     def _handle_model_chunk(self, session: Session, data: bytes) -> None:
         try:
@@ -234,8 +273,9 @@ class Node:
         )
 
     def _write_status(self) -> None:
+        self.meter.charge_cpu_time()
         self.report.connected_gateways = sorted(session.gateway_name for session in self._sessions)
         try:
-            write_status(self._config.data_directory, self.report)
+            write_status(self.config.data_directory, self.report)
         except OSError as error:
             logger.warning("cannot write the status file", extra={"error": error})

@@ -5,12 +5,15 @@ from typing import Protocol
 import msgspec
 
 from venire.clock import RemoteClock
-from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, Claim, GatewayMessage
+from venire.node.limits import UsageMeter
+from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, GatewayMessage, Task
 from venire.transport.compression import compress_claim
 from venire.transport.messaging import MessageConnection
 
 
 class SessionHandler(Protocol):
+    meter: UsageMeter
+
     def handle_message(self, session: "Session", message: GatewayMessage) -> None: ...
 
     def handle_close(self, session: "Session") -> None: ...
@@ -21,8 +24,8 @@ class Session(MessageConnection[GatewayMessage]):
 
     def __init__(self, gateway_name: str, handler: SessionHandler) -> None:
         super().__init__(
-            max_frame_size_bytes=MAX_MESSAGE_SIZE_BYTES,
-            max_buffer_size_bytes=8 * MAX_MESSAGE_SIZE_BYTES,
+            max_frame_size_bytes=MAX_TASK_SIZE_BYTES,
+            max_buffer_size_bytes=4 * MAX_TASK_SIZE_BYTES,
         )
         self.gateway_name = gateway_name
         # Models that this gateway failed to deliver. Its next Directory clears them.
@@ -35,15 +38,28 @@ class Session(MessageConnection[GatewayMessage]):
             message = compress_claim(message)
         return super().send_message(message)
 
+    def send_frame(self, frame: bytes) -> bool:
+        self._handler.meter.charge_sent_bytes(len(frame))
+        return super().send_frame(frame)
+
+    def data_received(self, data: bytes) -> None:
+        self._handler.meter.charge_received_bytes(len(data))
+        super().data_received(data)
+
     def handle_message(self, message: GatewayMessage) -> None:
         self._handler.handle_message(self, message)
 
     def handle_close(self) -> None:
         self._handler.handle_close(self)
 
-    def measure_age_ms(self, sent_ms: float) -> float:
-        """Return how much longer than the fastest message so far this message took to arrive.
+    def record_send_time(self, sent_ms: float) -> None:
+        """Update the estimate of the gateway's clock with a message that has just arrived."""
+        self._gateway_clock.add_reading(sent_ms)
 
-        This needs no synchronized clocks, and includes time spent in a paused node's socket.
+    def compute_remaining_ms(self, task: Task) -> float:
+        """Return what is left of the task's time to live.
+
+        The age counts from when the fastest message so far would have arrived. This needs no
+        synchronized clocks, and includes time spent in a paused node's socket.
         """
-        return self._gateway_clock.add_reading(sent_ms)
+        return task.sent_ms + task.ttl_ms - self._gateway_clock.estimate_time_ms()

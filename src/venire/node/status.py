@@ -26,6 +26,12 @@ class StatusReport(msgspec.Struct, kw_only=True):
     expired_task_count: int = 0
     capped_task_count: int = 0
     cpu_time_s: float = 0.0
+    # Payloads, without the headers of TLS and TCP.
+    received_bytes: int = 0
+    sent_bytes: int = 0
+    # Why the node takes no work at present, if it does not.
+    pause_reason: str = ""
+    pause_count: int = 0
 
 
 def read_status(data_directory: Path) -> StatusReport | None:

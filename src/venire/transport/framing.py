@@ -107,7 +107,7 @@ class FrameConnection(asyncio.Protocol):
         try:
             self.handle_open()
         except VenireError as error:
-            self._reject_peer(error)
+            self.reject_peer(error)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
@@ -138,7 +138,7 @@ class FrameConnection(asyncio.Protocol):
         try:
             self._dispatch_frames(memoryview(data))
         except (VenireError, msgspec.DecodeError) as error:
-            self._reject_peer(error)
+            self.reject_peer(error)
 
     def _dispatch_frames(self, chunk: memoryview) -> None:
         offset = 0
@@ -164,7 +164,7 @@ class FrameConnection(asyncio.Protocol):
         # one frame per layer and the socket layer's high-water mark of 64 KiB.
         self.transport.set_write_buffer_limits(high=max(1, self._max_buffer_size_bytes // 2))
 
-    def _reject_peer(self, error: Exception) -> None:
+    def reject_peer(self, error: Exception) -> None:
         peer_address = self.transport.get_extra_info("peername")
         logger.info("aborting connection", extra={"peer": peer_address, "error": str(error)[:300]})
         self.abort()

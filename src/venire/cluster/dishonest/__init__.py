@@ -14,14 +14,16 @@ STRATEGY_NAMES: Final = (
     "forge-worker",
     "equivocate",
     "bad-signature",
+    "answer-probes-only",
+    "intermittent",
     "mixed",
 )
 
 
 def create_dishonest_node(config: "NodeConfig", strategy: str, *, switch_path: Path) -> "Node":
     """Return a node that follows `strategy` while `switch_path` exists, and is otherwise honest."""
-    from venire.cluster.dishonest.strategies import NODE_CLASSES
+    from venire.cluster.dishonest.strategies import DishonestNode
 
-    if strategy not in NODE_CLASSES:
+    if strategy not in STRATEGY_NAMES:
         raise ValueError(f"{strategy=} must be one of {', '.join(STRATEGY_NAMES)}")
-    return NODE_CLASSES[strategy](config, switch_path)
+    return DishonestNode(config, strategy, switch_path)

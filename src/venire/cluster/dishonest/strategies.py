@@ -1,184 +1,162 @@
-"""One subclass of `Node` per strategy.
+"""The behavior of a dishonest node, with one class per strategy.
 
 The nodes collude without communicating: every choice that they must share is a function of the
 task, which all members of a committee receive.
 """
 
 import asyncio
-from abc import ABC, abstractmethod
 from collections import Counter
 from pathlib import Path
 from typing import Final
 
 from msgspec.structs import replace
 
-from venire.clock import read_clock_ms
-from venire.cluster.dishonest.forgeries import record_forgery
-from venire.gateway.scheduling.nodes import FAILURE_PENALTY, MAX_RELIABLE_PENALTY
+from venire.cluster.dishonest.forgeries import forge_result, record_forgery
 from venire.node.config import NodeConfig
-from venire.node.execution import run_task, sign_result
+from venire.node.execution import TaskResult, build_reply
 from venire.node.node import Node
 from venire.node.session import Session
-from venire.protocol import bls
-from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.messages import Claim, Task, Vote
-from venire.protocol.requests import build_activation_tree
+from venire.protocol.messages import Task
 
-# The complement reverses the order of the logits, so a forged answer has another label.
-_COMPLEMENT_TABLE: Final = bytes(range(255, -1, -1))
-# The scheduler awaits a checker for twice the median reply time plus 10 ms, and a worker for
-# three times the mean plus 6 ms.
-_CHECKER_MARGIN_MS: Final = 8
-_WORKER_MARGIN_MS: Final = 4
+# A gateway awaits a checker for twice the median reply time and a worker for three times, plus
+# 10 ms. The margin here leaves 2 ms for the timer and the reply.
+_CHECKER_TIME_FACTOR: Final = 2
+_WORKER_TIME_FACTOR: Final = 3
+_MARGIN_MS: Final = 8
+# The timely votes that undo the back-off of one late reply.
+_RECOVERY_VOTE_COUNT: Final = 32
+_PROBE_TASK_ID: Final = 0
 _LATE_REPLY_TIME_MS: Final = 450
+_INTERMITTENT_PERIOD_MS: Final = 10_000
+_INTERMITTENT_SILENCE_MS: Final = 1_000
 _MALFORMED_SIGNATURE_PERIOD: Final = 8
 
 
-class DishonestNode(Node, ABC):
-    def __init__(self, config: NodeConfig, switch_path: Path) -> None:
-        super().__init__(config)
-        self._switch_path = switch_path
+class Strategy:
+    """The honest behavior, of which each subclass overrides a part."""
 
-    def answer_task(self, session: Session, task: Task) -> None:
-        if self._switch_path.exists():
-            self.answer_dishonestly(session, task)
-        else:
-            super().answer_task(session, task)
+    def __init__(self, node: Node) -> None:
+        self._node = node
 
-    @abstractmethod
-    def answer_dishonestly(self, session: Session, task: Task) -> None: ...
+    def is_withheld(self, session: Session, task: Task) -> bool:
+        return False
 
-    def _run_task(self, task: Task) -> tuple[bytes, bytes]:
-        return run_task(self.engines[task.model_id], task)
-
-    def _sign_outputs(self, task: Task, input_root: bytes, outputs: bytes) -> Claim | Vote:
-        return sign_result(
-            task,
-            input_root=input_root,
-            outputs=outputs,
-            network_id=self.identity.network_id,
-            secret_key=self.secret_key,
-        )
-
-    def _send_forgery(
-        self, session: Session, task: Task, input_root: bytes, outputs: bytes
-    ) -> None:
-        forged_outputs = outputs.translate(_COMPLEMENT_TABLE)
-        session.send_message(self._sign_outputs(task, input_root, forged_outputs))
-        record_forgery(
-            self._config.data_directory, segment_index=task.segment_index, input_root=input_root
-        )
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        session.send_message(self._node.sign_result(task, result))
 
 
-class WithholdingNode(DishonestNode):
+class Withhold(Strategy):
     """Stays connected and leaves its tasks unanswered."""
 
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        pass
+    def is_withheld(self, session: Session, task: Task) -> bool:
+        return True
 
 
-class DelayingNode(DishonestNode):
-    """Replies correctly, as late as it can while each gateway still relies on it.
+class AnswerProbesOnly(Strategy):
+    """Withholds every task but the probes that readmit it."""
 
-    It tracks its penalty at each gateway. When that allows, it misses the timeout as a worker or
-    together with its colluders in one committee of each batch, which exhausts that committee's
-    spares. Every other reply arrives just before the timeout.
-    """
-
-    def __init__(self, config: NodeConfig, switch_path: Path) -> None:
-        super().__init__(config, switch_path)
-        self._penalties: Counter[str] = Counter()
-
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        sent_time_ms = read_clock_ms() - session.measure_age_ms(task.sent_ms)
-        reply = self._sign_outputs(task, *self._run_task(task))
-        # This node's own reply time is its estimate of the other nodes'.
-        elapsed_ms = read_clock_ms() - sent_time_ms
-        is_target = (
-            task.draw is None or task.draw.commitment[0] % SEGMENT_COUNT == task.segment_index
-        )
-        penalty = self._penalties[session.gateway_name]
-        if is_target and penalty + FAILURE_PENALTY <= MAX_RELIABLE_PENALTY:
-            self._penalties[session.gateway_name] += FAILURE_PENALTY
-            reply_time_ms: float = _LATE_REPLY_TIME_MS
-        else:
-            self._penalties[session.gateway_name] = max(penalty - 1, 0)
-            margin_ms = _WORKER_MARGIN_MS if task.draw is None else _CHECKER_MARGIN_MS
-            reply_time_ms = 2 * elapsed_ms + margin_ms
-        delay_s = max(reply_time_ms - elapsed_ms, 0) / 1000
-        asyncio.get_running_loop().call_later(delay_s, session.send_message, reply)
+    def is_withheld(self, session: Session, task: Task) -> bool:
+        return task.task_id != _PROBE_TASK_ID
 
 
-class ForgingNode(DishonestNode):
+class Intermittent(Strategy):
+    """Earns a good record, and periodically goes silent together with all its colluders."""
+
+    def is_withheld(self, session: Session, task: Task) -> bool:
+        return task.sent_ms % _INTERMITTENT_PERIOD_MS < _INTERMITTENT_SILENCE_MS
+
+
+class Delay(Strategy):
+    """Replies correctly, just before the timeout, and after it whenever its record allows."""
+
+    def __init__(self, node: Node) -> None:
+        super().__init__(node)
+        self._required_vote_counts: Counter[str] = Counter()
+
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        reply = self._node.sign_result(task, result)
+        # This node's own reply time is its estimate of the median.
+        elapsed_ms = task.ttl_ms - session.compute_remaining_ms(task)
+        factor = _WORKER_TIME_FACTOR if task.draw is None else _CHECKER_TIME_FACTOR
+        delay_ms = (factor - 1) * elapsed_ms + _MARGIN_MS
+        if self._required_vote_counts[session.gateway_name] == 0:
+            self._required_vote_counts[session.gateway_name] = _RECOVERY_VOTE_COUNT
+            delay_ms += _LATE_REPLY_TIME_MS
+        elif task.draw is not None:
+            self._required_vote_counts[session.gateway_name] -= 1
+        asyncio.get_running_loop().call_later(delay_ms / 1000, session.send_message, reply)
+
+
+class Forge(Strategy):
     """Signs the common wrong output, as a worker and as a checker."""
 
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        self._send_forgery(session, task, *self._run_task(task))
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        super().send_result(session, task, forge_result(task, result))
+        record_forgery(
+            self._node.config.data_directory,
+            segment_index=task.segment_index + task.segment_count - 1,
+            input_root=result.roots[-2],
+        )
 
 
-class ForgingWorkerNode(DishonestNode):
+class ForgeWorker(Forge):
     """Enters the worker pool by checking honestly, and then signs the common wrong output."""
 
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        if task.draw is None:
-            self._send_forgery(session, task, *self._run_task(task))
-        else:
-            Node.answer_task(self, session, task)
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        (Forge if task.draw is None else Strategy).send_result(self, session, task, result)
 
 
-class EquivocatingNode(DishonestNode):
+class Equivocate(Forge):
     """Signs both the right output and the common wrong one, in either order."""
 
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        input_root, outputs = self._run_task(task)
-        honest_reply = self._sign_outputs(task, input_root, outputs)
-        if task.task_id % 2:
-            session.send_message(honest_reply)
-            self._send_forgery(session, task, input_root, outputs)
-        else:
-            self._send_forgery(session, task, input_root, outputs)
-            session.send_message(honest_reply)
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        for behavior in (Strategy, Forge) if task.task_id % 2 else (Forge, Strategy):
+            behavior.send_result(self, session, task, result)
 
 
-class BadSignatureNode(DishonestNode):
+class BadSignature(Strategy):
     """Sends the right output with an invalid signature, which spoils aggregates without proof.
 
     It signs nothing, so it replies before honest nodes and its reply is the one that is used.
     """
 
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        input_root, outputs = self._run_task(task)
-        join = self.identity.join
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        join = self._node.identity.join
         # A point of G1 that signs another message: only a pairing exposes it.
-        reply: Claim | Vote = Claim(task.task_id, outputs, join.possession_proof, input_root)
-        if task.draw is not None:
-            tree = build_activation_tree(keyed_salts=task.keyed_salts, activations=outputs)
-            reply = Vote(task.task_id, tree.root, bls.uncompress_signature(join.possession_proof))
+        reply = build_reply(task, result, lambda execution: join.possession_proof)
         if (task.task_id + join.public_key[-1]) % _MALFORMED_SIGNATURE_PERIOD == 0:
             reply = replace(reply, signature=reply.signature[:-8] + bytes(8))
         session.send_message(reply)
 
 
-_PURE_NODE_CLASSES: Final[dict[str, type[DishonestNode]]] = {
-    "withhold": WithholdingNode,
-    "delay": DelayingNode,
-    "forge": ForgingNode,
-    "forge-worker": ForgingWorkerNode,
-    "equivocate": EquivocatingNode,
-    "bad-signature": BadSignatureNode,
+STRATEGIES: Final[dict[str, type[Strategy]]] = {
+    "withhold": Withhold,
+    "delay": Delay,
+    "forge": Forge,
+    "forge-worker": ForgeWorker,
+    "equivocate": Equivocate,
+    "bad-signature": BadSignature,
+    "answer-probes-only": AnswerProbesOnly,
+    "intermittent": Intermittent,
 }
 
 
-class MixedNode(DelayingNode):
-    """Follows the one strategy that its key selects. Only `delay` has state, which it inherits.
+class DishonestNode(Node):
+    def __init__(self, config: NodeConfig, strategy_name: str, switch_path: Path) -> None:
+        super().__init__(config)
+        if strategy_name == "mixed":
+            # The key selects one strategy: a node that alternated would soon be evicted.
+            index = int.from_bytes(self.identity.join.public_key[-4:]) % len(STRATEGIES)
+            strategy_name = list(STRATEGIES)[index]
+        self._strategy = STRATEGIES[strategy_name](self)
+        self._switch_path = switch_path
 
-    A node that alternated between strategies would be evicted at its first forgery.
-    """
+    def handle_task(self, session: Session, task: Task) -> None:
+        if not (self._switch_path.exists() and self._strategy.is_withheld(session, task)):
+            super().handle_task(session, task)
 
-    def answer_dishonestly(self, session: Session, task: Task) -> None:
-        node_classes = list(_PURE_NODE_CLASSES.values())
-        index = int.from_bytes(self.identity.join.public_key[-4:]) % len(node_classes)
-        node_classes[index].answer_dishonestly(self, session, task)
-
-
-NODE_CLASSES: Final = _PURE_NODE_CLASSES | {"mixed": MixedNode}
+    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
+        if self._switch_path.exists():
+            self._strategy.send_result(session, task, result)
+        else:
+            super().send_result(session, task, result)

@@ -170,7 +170,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     def _reset_frame_limit(self) -> None:
         self.max_frame_size_bytes = MAX_MESSAGE_SIZE_BYTES
         if len(self._partial_frame) > MAX_MESSAGE_SIZE_BYTES:
-            self._reject_peer(PeerError(f"a claim is incomplete after {SETTLE_WINDOW_MS} ms"))
+            self.reject_peer(PeerError(f"a claim is incomplete after {SETTLE_WINDOW_MS} ms"))
 
     def _handle_hello(self, hello: messages.Hello) -> None:
         if self._has_sent_hello:
@@ -186,7 +186,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         if self.transport.is_closing():
             return
         if not is_valid:
-            self._reject_peer(PeerError("the node's Hello has an invalid signature"))
+            self.reject_peer(PeerError("the node's Hello has an invalid signature"))
             return
         relay = self._relay
         self.handshake_end_event.set()
