@@ -141,7 +141,9 @@ async def run_benchmark(directory, options):
                 asyncio.wrap_future(pool.submit(run_client_process, *arguments, seed))
                 for seed in range(options.clients)
             ]
-            trimmer = asyncio.create_task(trim_periodically(cluster.log, options.trim_interval))
+            trimmer = asyncio.create_task(
+                trim_periodically(cluster.signer_log, options.trim_interval)
+            )
             if options.fault == "catch-up":
                 trimmer.cancel()
             await asyncio.sleep(start_s + options.duration / 2 - time.monotonic())

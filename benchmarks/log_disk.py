@@ -48,7 +48,7 @@ async def run_benchmark(directory, rate, duration, trim_outage):
             latency_s = await append_for_interval(cluster.log, record)
             positions.append(await cluster.log.get_end_position())
             if positions[0] and not trim_outage[0] <= time_s < trim_outage[1]:
-                await cluster.log.trim(positions[0])
+                await cluster.signer_log.trim(positions[0])
             sample = {
                 "time_s": time_s,
                 "wal_mib": measure_size_mib(member_directory / "wal"),

@@ -85,13 +85,14 @@ class LogCluster:
                 self.authority, directory, role="log", name=peer.name, hosts=["127.0.0.1"]
             ),
             members=self.peers,
-            **member_options,
+            **{"signer_count": 1, **member_options},
         )
 
     async def __aenter__(self):
         self.start_members(*self.indices)
         try:
             self.log = self.open_client()
+            self.signer_log = self.open_named_client("signer", "trimmer")
             await retry_until_available(self.log.get_end_position)
             if self.backend == "etcd":
                 await self.wait_for_voters(*self.indices)
@@ -115,6 +116,10 @@ class LogCluster:
         config = self.get_client_config(operation_timeout_s=operation_timeout_s, **options)
         self._clients.append(LogClient(config, tls or self.client_tls))
         return self._clients[-1]
+
+    def open_named_client(self, role, name, **options):
+        tls = issue_tls_files(self.authority, self.directory / name, role=role, name=name)
+        return self.open_client(tls, **options)
 
     def start_members(self, *indices, arguments=()):
         for index in indices:

@@ -90,7 +90,6 @@ async def test_rights_follow_the_role_and_name_of_the_certificate(cluster):
     for request in (
         *build_named_appends("gateway-0"),
         *(messages.Append(0, WRITE_ID, data) for data in ([commit], [sync], [b""], [TICK, commit])),
-        messages.Trim(0, 1000),
         messages.Revocations(build_crl(create_authority(), cluster.client_tls)),
     ):
         assert not await is_permitted(config, signer_tls, request), request
@@ -107,11 +106,11 @@ async def test_signer_limits_outlast_connections_and_affect_no_other_signer(tmp_
     async with LogCluster(tmp_path, "embedded") as cluster:
         config, read = cluster.configs[0], messages.GetEndPosition(0)
         first_tls, second_tls = (issue_signer_files(cluster, name) for name in ("first", "second"))
-        reads = [read] * (access.MAX_SIGNER_BURST_COUNT - 1)
+        reads = [read] * (access.SIGNER_LIMITS.calls_per_second * access.BURST_DURATION_S)
         assert not await is_permitted(config, first_tls, *reads, *reads)
         assert not await is_permitted(config, first_tls, *reads)
         connections = []
-        for _ in range(access.MAX_SIGNER_CONNECTION_COUNT + 1):
+        for _ in range(access.SIGNER_LIMITS.connection_count + 1):
             connections.append(await connect_to_member(config, second_tls))
             assert await connections[-1].is_answered(read)
         assert not await connections[0].is_answered(read)
@@ -121,7 +120,7 @@ async def test_signer_limits_outlast_connections_and_affect_no_other_signer(tmp_
 
 
 async def test_only_repeated_reads_of_a_signer_are_delayed():
-    signer_access = access.SignerAccess("signer-0")
+    signer_access = access.ClientAccess("signer", "signer-0")
 
     async def read_positions():
         async with asyncio.timeout(0):
@@ -144,7 +143,7 @@ async def test_revocation_reaches_every_process_and_survives_a_restart(cluster):
     files = [other_tls, *(config.tls for config in cluster.configs)]
     await wait_until_async(lambda: all(RevocationSet(tls.ca_path).digest for tls in files))
 
-    for log in (cluster.log, other_log):
+    for log in (cluster.log, cluster.signer_log, other_log):
         await log.close()
     cluster.kill_members(0)
     cluster.start_members(0)
@@ -166,7 +165,7 @@ async def test_etcd_admits_only_unrevoked_log_certificates(cluster):
     revocation = messages.Revocations(build_crl(cluster.authority, revoked.tls))
     assert await is_permitted(cluster.configs[0], cluster.client_tls, revocation)
     crl_path = cluster.configs[0].get_etcd_crl_path()
-    await wait_until_async(lambda: len(x509.load_pem_x509_crl(crl_path.read_bytes())))
+    await wait_until_async(lambda: len(x509.load_der_x509_crl(crl_path.read_bytes())))
     assert await list_verdicts(revoked.tls) == [False, False]
     assert await list_verdicts(cluster.configs[2].tls) == [True, True]
     await wait_until_async(lambda: RevocationSet(cluster.client_tls.ca_path).digest)

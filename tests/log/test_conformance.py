@@ -48,7 +48,7 @@ async def test_records_of_every_size_are_delivered_in_order(cluster):
     assert await read_records(log, records[1].position) == records[2:]
     # A position need not be that of a record.
     assert await read_records(log, records[2].position - 1) == records[2:]
-    await log.trim(records[2].position - 1)
+    await cluster.signer_log.trim(records[2].position - 1)
     assert await read_records(log, records[2].position - 1) == records[2:]
 
 
@@ -60,7 +60,7 @@ async def test_concurrent_appends_have_one_order_for_live_and_late_subscribers(c
     # Concurrent appends share a write. A position inside one is as valid as any other.
     records = await read_records(cluster.log)
     for index in range(700, 703):
-        await cluster.log.trim(records[index].position)
+        await cluster.signer_log.trim(records[index].position)
         remaining = await read_records(cluster.log, records[index].position)
         assert remaining[:300] == records[index + 1 : index + 301]
 
@@ -76,18 +76,18 @@ async def test_subscriber_catches_up_on_a_long_backlog(cluster):
 
 async def test_trim_keeps_later_records_and_the_end_position(cluster):
     log = cluster.log
-    await log.trim(5)
+    await cluster.signer_log.trim(5)
     for index in range(10):
         await log.append(b"%d" % index)
     records = await read_records(log)
     for index in (5, 5, 2):
-        await log.trim(records[index].position)
+        await cluster.signer_log.trim(records[index].position)
     assert await read_records(log, records[5].position) == records[6:]
     with pytest.raises(LogTrimmedError) as raised:
         await read_records(log, records[3].position)
     assert raised.value.trimmed_position == records[5].position
 
-    await log.trim(records[-1].position + 100)
+    await cluster.signer_log.trim(records[-1].position + 100)
     cluster.kill_members(*cluster.indices)
     cluster.start_members(*cluster.indices)
     assert await log.get_end_position() == records[-1].position
@@ -134,7 +134,7 @@ async def test_repeated_attempt_is_ignored_even_after_a_trim(cluster):
 
     await send_writes(cluster.log)
     end_position = await cluster.log.get_end_position()
-    await cluster.log.trim(end_position)
+    await cluster.signer_log.trim(end_position)
     for config in cluster.configs:
         await send_writes(cluster.open_client(addresses=(config.listen_address,)))
     assert await cluster.log.get_end_position() == end_position
@@ -142,10 +142,14 @@ async def test_repeated_attempt_is_ignored_even_after_a_trim(cluster):
 
 async def test_exceeded_quota_stops_appends_until_a_trim(backend, tmp_path):
     async with LogCluster(tmp_path, backend, quota_size_bytes=4 << 20) as cluster:
-        log = cluster.open_client(operation_timeout_s=2)
+        # No gateway can fill the log alone.
+        logs = [
+            cluster.open_named_client("gateway", f"filler-{index}", operation_timeout_s=2)
+            for index in range(24)
+        ]
         acknowledged, unconfirmed = [], set()
         for index in range(1000):
-            payload = index.to_bytes(2) * (32 << 10)
+            payload, log = index.to_bytes(2) * (32 << 10), logs[index % len(logs)]
             try:
                 await log.append(payload)
                 acknowledged.append(payload)
@@ -158,7 +162,7 @@ async def test_exceeded_quota_stops_appends_until_a_trim(backend, tmp_path):
             pytest.fail("no append exceeded the quota")
         records = await read_records(log)
         assert [record.data for record in records if record.data not in unconfirmed] == acknowledged
-        await retry_until_available(log.trim, records[-1].position)
+        await retry_until_available(cluster.signer_log.trim, records[-1].position)
         await retry_until_available(log.append, b"resumed")
         # An unconfirmed append may take effect at any later time, but at most once.
         new_payloads = [record.data for record in await read_records(log, records[-1].position)]

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 import sys
+from functools import partial
 
 import psutil
 import pytest
@@ -12,7 +13,7 @@ from tests.log.harness import TIMEOUT_S, LogCluster, WriteLoad, read_records
 from tests.support.waiting import wait_until_async
 from venire.log.etcd.backend import EtcdBackend
 from venire.log.etcd.channel import MemberChannel, create_channel_context, messages
-from venire.log.etcd.command import build_command, build_environment
+from venire.log.etcd.command import build_command, build_environment, get_peer_url
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogUnavailableError
@@ -85,7 +86,7 @@ async def test_unfenced_member_with_an_empty_disk_loses_acknowledged_records(clu
     """The control for the next test: etcd started without the launcher loses all 100 records."""
     await append_without_last_member(cluster)
     shutil.rmtree(cluster.configs[1].data_directory)
-    command = build_command(find_or_install_etcd(), cluster.configs[1])
+    command = build_command(find_or_install_etcd().path, cluster.configs[1])
     cluster.start_process(1, command, build_environment())
     await wait_until_async((cluster.configs[1].data_directory / "member/wal").exists)
     cluster.start_members(2)
@@ -132,13 +133,36 @@ async def test_two_of_five_members_rejoin_concurrently_under_load(tmp_path):
         cluster.kill_members(*indices[2:4])
 
 
+async def remove_member(cluster, index):
+    response = await cluster.call_member(2, messages.MemberListRequest())
+    [member_id] = [member.ID for member in response.members if member.name == f"log-{index}"]
+    await cluster.call_member(2, messages.MemberRemoveRequest(ID=member_id))
+
+
+async def test_dead_learner_does_not_block_the_recovery_of_another_member(tmp_path):
+    async with LogCluster(tmp_path, "etcd", member_count=5) as cluster:
+        cluster.kill_members(0, 1)
+        await cluster.log.append(b"kept")
+        await remove_member(cluster, 0)
+        peer_urls = [get_peer_url(cluster.peers[0])]
+        await cluster.call_member(2, messages.MemberAddRequest(peerURLs=peer_urls, isLearner=True))
+        shutil.rmtree(cluster.configs[1].data_directory)
+        # Member 0 returns with an intact disk that belongs to a removed Raft ID.
+        for index in (1, 0):
+            cluster.start_members(index)
+            await wait_until_async(partial(cluster.is_etcd_running, index), timeout_s=90)
+            await cluster.wait_for_voters(index)
+        cluster.kill_members(2, 3)
+        assert [record.data for record in await read_records(cluster.log)] == [b"kept"]
+
+
 async def test_foreign_writes_do_not_disturb_the_log(cluster):
     async with WriteLoad(cluster) as load:
         for _ in range(5):
             await cluster.call_member(0, messages.PutRequest(key=b"other", value=b"value"))
         await cluster.call_member(0, messages.PutRequest(key=RECORD_KEY, value=b"malformed"))
     records = await read_records(cluster.log)
-    await cluster.log.trim(records[30].position)
+    await cluster.signer_log.trim(records[30].position)
     assert (await read_records(cluster.log, records[30].position))[:5] == load.received[31:36]
 
 
@@ -152,7 +176,7 @@ async def test_database_file_shrinks_after_a_delayed_trim(cluster):
     await wait_until_async(lambda: min(measure_sizes_mib()) >= 40)
     await cluster.log.append(b"last trimmed record")
     position = await cluster.log.get_end_position()
-    await cluster.log.trim(position)
+    await cluster.signer_log.trim(position)
     expected = []
     async with asyncio.timeout(TIMEOUT_S):
         # etcd counts the trimmed pages as free only after further writes.

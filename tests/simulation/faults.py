@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME, DiskStore
-from venire.gateway.trimming import compute_trim_position
 from venire.node.signals import LEAVE_SIGNAL
 from venire.protocol.entries import encode_record
+from venire.signer.trimming import compute_trim_position
 
 FAULT_NAMES = (
     "crash_replica",

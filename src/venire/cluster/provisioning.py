@@ -101,6 +101,7 @@ class Provisioner:
             state_directory=self._layout.get_key_directory(peer.name) / "state",
             tls=self._issue_tls_files("log", peer.name),
             members=self._list_log_peers(),
+            signer_count=self._settings.signer_count,
         )
         write_config(self._layout.get_config_path(peer.name), config)
         return ProcessSpec(name=peer.name, role="log")

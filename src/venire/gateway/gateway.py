@@ -11,7 +11,6 @@ from venire.gateway.dispatcher import Dispatcher
 from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
 from venire.gateway.requests import RequestService
 from venire.gateway.store.follower import Follower
-from venire.gateway.trimming import trim_log
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 
@@ -42,7 +41,6 @@ class Gateway:
             self._tasks.run(),
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
-            trim_log(self.follower),
             self.dispatcher.run(),
             self.dispatcher.track_round_trip(),
             self.dispatcher.registrar.run(),

@@ -1,99 +1,111 @@
 """What a client may do in the log, by the role and the name in its certificate.
 
-Gateways are trusted for liveness. Signers are not, so a signer can only read and append clock
-readings, at a bounded cost to the member.
+No single client is trusted for liveness, so each one's cost to the member is bounded.
 """
 
 import asyncio
-from typing import Final
+from typing import Final, NamedTuple
 
-from venire.log.messages import Append, ClientMessage, Revocations, Trim, WriteId
-from venire.protocol.entries import Accept, Ban, ReportAbsence, Tick, decode_record
+from venire.log import messages
+from venire.log.messages import Append, ClientMessage, WriteId
+from venire.protocol.entries import Tick, decode_record, get_author
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import PeerError
 from venire.transport.rates import TokenBucket
 
-# An honest signer sends about 5 messages a second, and 15 while it resubscribes after a trim.
-# Opening a connection counts as a message. Beyond this rate the connection is aborted.
-MAX_SIGNER_MESSAGES_PER_SECOND: Final = 20
-MAX_SIGNER_BURST_COUNT: Final = 40
-# An honest signer has two connections. Beyond this number, a new one replaces the oldest.
-MAX_SIGNER_CONNECTION_COUNT: Final = 4
-# A signer may read one buffer of stored records again in this time.
-SIGNER_READ_INTERVAL_S: Final = 0.5
+
+class ClientLimits(NamedTuple):
+    # Beyond either rate, with a burst of `BURST_DURATION_S`, the connection is aborted.
+    calls_per_second: int
+    # New connections and subscriptions.
+    openings_per_second: int
+    # Beyond this number, a new connection replaces the oldest.
+    connection_count: int
+    # Buffers of stored records that the client reads again. Beyond this rate, the read waits.
+    repeated_reads_per_second: int
+
+
+# An honest signer has two connections, makes 5 calls a second, and opens 10 subscriptions a second
+# after a trim.
+SIGNER_LIMITS: Final = ClientLimits(20, 20, 4, 2)
+# Each process of a gateway may have its own client.
+GATEWAY_LIMITS: Final = ClientLimits(4_000, 320, 64, 32)
+BURST_DURATION_S: Final = 2
 _MAX_TICK_SIZE_BYTES: Final = 256
 
 
 class ClientAccess:
-    """The rights of a gateway. An instance outlives connections, so redialing gains nothing."""
+    """An instance outlives connections, so redialing gains nothing."""
 
-    def __init__(self, name: str) -> None:
-        self._name = name
-
-    def admit_connection(self, connection: FrameConnection) -> None:
-        """Raise PeerError if the client may not connect now."""
-
-    def check_message(self, message: ClientMessage, now_s: float) -> None:
-        """Raise PeerError if the client may not send `message`."""
-        for data in message.records if isinstance(message, Append) else ():
-            entry, _ = decode_record(data)
-            if isinstance(entry, Accept | Ban | ReportAbsence) and entry.gateway != self._name:
-                raise PeerError(f"{self._name} sent an entry with gateway={entry.gateway!r}")
-
-    def get_write_id(self, append: Append) -> WriteId | None:
-        return append.write_id
-
-    async def wait_for_read(self, last_position: int) -> None:
-        """Return once the client may receive the stored records up to `last_position`."""
-
-
-class SignerAccess(ClientAccess):
-    def __init__(self, name: str) -> None:
-        super().__init__(name)
-        self._messages = TokenBucket(
-            tokens_per_second=MAX_SIGNER_MESSAGES_PER_SECOND, capacity=MAX_SIGNER_BURST_COUNT
-        )
-        self._revocation_messages = TokenBucket(tokens_per_second=1, capacity=5)
-        self._reads = TokenBucket(tokens_per_second=1 / SIGNER_READ_INTERVAL_S, capacity=4)
+    def __init__(self, role: str, name: str) -> None:
+        if role not in ("gateway", "signer"):
+            raise PeerError(f"a client with {role=} is not a replica")
+        self.name = name
+        self.is_signer = role == "signer"
+        self._limits = limits = SIGNER_LIMITS if self.is_signer else GATEWAY_LIMITS
+        self._calls = _create_bucket(limits.calls_per_second)
+        self._openings = _create_bucket(limits.openings_per_second)
+        self._reads = _create_bucket(limits.repeated_reads_per_second)
+        # A connection sends at most one set a second, and answers each heartbeat at most once.
+        self._revocation_sets = _create_bucket(limits.connection_count / 2)
+        self._progress_reports = _create_bucket(2 / messages.HEARTBEAT_INTERVAL_S)
         self._connections: list[FrameConnection] = []
         self._read_position = 0
 
+    @property
+    def is_connected(self) -> bool:
+        return any(connection.is_open for connection in self._connections)
+
     def admit_connection(self, connection: FrameConnection) -> None:
-        self._take_token(self._messages, connection.last_received_s)
+        """Raise PeerError if the client may not connect now."""
+        self._take_token(self._openings, connection.last_received_s)
         self._connections = [*(other for other in self._connections if other.is_open), connection]
-        if len(self._connections) > MAX_SIGNER_CONNECTION_COUNT:
+        if len(self._connections) > self._limits.connection_count:
             self._connections[0].abort()
 
     def check_message(self, message: ClientMessage, now_s: float) -> None:
-        self._take_token(self._messages, now_s)
+        """Raise PeerError if the client may not send `message`."""
         match message:
-            case Append(records=[data]) if _is_tick(data):
-                pass
-            case Append() | Trim():
-                raise PeerError(f"{self._name} is a signer, which may only append clock readings")
-            case Revocations():
-                self._take_token(self._revocation_messages, now_s)
+            case messages.Subscribe():
+                self._take_token(self._openings, now_s)
+            case messages.Revocations():
+                self._take_token(self._revocation_sets, now_s)
+            case messages.Progress():
+                self._take_token(self._progress_reports, now_s)
+            case _:
+                self._take_token(self._calls, now_s)
+        if isinstance(message, Append):
+            self._check_records(message.records)
 
     def get_write_id(self, append: Append) -> WriteId | None:
         """Writer IDs are stored forever, and a repeated clock reading has no effect."""
-        return None
+        return None if self.is_signer else append.write_id
 
     async def wait_for_read(self, last_position: int) -> None:
-        """Only repeated reads are delayed, so that a signer can catch up at any append rate."""
+        """Only repeated reads are delayed, so that a client can catch up at any append rate."""
         loop = asyncio.get_running_loop()
         while last_position <= self._read_position and not self._reads.take_token(loop.time()):
-            await asyncio.sleep(SIGNER_READ_INTERVAL_S / 5)
+            await asyncio.sleep(0.2 / self._limits.repeated_reads_per_second)
         self._read_position = max(self._read_position, last_position)
+
+    def _check_records(self, records: list[bytes]) -> None:
+        if self.is_signer:
+            if len(records) > 1 or not _is_tick(records[0]):
+                raise PeerError(f"{self.name} is a signer, which may only append clock readings")
+            return
+        for data in records:
+            if (author := get_author(decode_record(data)[0])) not in (None, self.name):
+                raise PeerError(f"{self.name} sent an entry with {author=}")
 
     def _take_token(self, bucket: TokenBucket, now_s: float) -> None:
         if not bucket.take_token(now_s):
-            raise PeerError(f"{self._name} exceeded a signer's message rate")
+            raise PeerError(f"{self.name} exceeded a message rate of {self._limits}")
 
 
-def create_access(role: str, name: str) -> ClientAccess:
-    if role not in ("gateway", "signer"):
-        raise PeerError(f"a client with {role=} is not a replica")
-    return ClientAccess(name) if role == "gateway" else SignerAccess(name)
+def _create_bucket(tokens_per_second: float) -> TokenBucket:
+    return TokenBucket(
+        tokens_per_second=tokens_per_second, capacity=tokens_per_second * BURST_DURATION_S
+    )
 
 
 def _is_tick(data: bytes) -> bool:

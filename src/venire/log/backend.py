@@ -24,6 +24,10 @@ class Backend(ABC):
         """`through_position` must be between 1 and the end position."""
 
     @abstractmethod
+    async def erase_trimmed_records(self) -> None:
+        """Return once no file of this member holds a record that was trimmed before the call."""
+
+    @abstractmethod
     async def fill_buffer(self, buffer: RecordBuffer) -> None:
         """Add every record after `buffer.end_position`, or raise LogTrimmedError."""
 

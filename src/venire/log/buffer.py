@@ -21,6 +21,8 @@ class RecordBuffer:
 
     def __init__(self, after_position: int) -> None:
         self.end_position = after_position
+        # The consumer has processed the records up to here, because it asked for more.
+        self.consumed_position = self._taken_position = after_position
         self._records: list[LogRecord] = []
         self._size_bytes = 0
         self._error: BaseException | None = None
@@ -51,12 +53,14 @@ class RecordBuffer:
         await self._writable_event.wait()
 
     async def take_records(self) -> list[LogRecord]:
+        self.consumed_position = self._taken_position
         while not self._records:
             if self._error is not None:
                 raise self._error
             self._readable_event.clear()
             await self._readable_event.wait()
         records, self._records = self._records, []
+        self._taken_position = self.end_position
         self._size_bytes = 0
         self._writable_event.set()
         return records

@@ -59,6 +59,8 @@ class LogClient(OrderedLog):
         return (await self._run_operation("read", self._members.send_request(request))).end_position
 
     async def trim(self, through_position: int) -> None:
+        # Each member counts the votes by itself.
+        self._members.send_to_unselected(messages.Trim(next(self._call_ids), through_position))
         request = messages.Trim(next(self._call_ids), through_position)
         await self._run_operation("trim", self._members.send_request(request))
 

@@ -5,6 +5,7 @@ from typing import Annotated, Final, Literal
 
 import msgspec
 
+from venire.protocol.limits import MAX_SIGNER_COUNT
 from venire.transport.dialing import parse_address
 from venire.transport.tls import TlsFiles, format_identity
 
@@ -55,6 +56,10 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
     tls: TlsFiles
     # Appends fail while the database is larger than this.
     quota_size_bytes: Annotated[int, msgspec.Meta(ge=1 << 20)] = 8 << 30
+    # The number of signers in the policy. A trim needs the votes of a majority of them.
+    signer_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIGNER_COUNT)] = 5
+    # Trimmed records are erased from the member's files at least this often.
+    erasure_interval_s: Annotated[float, msgspec.Meta(ge=1, le=23 * 3600)] = 6 * 3600
 
     # The remaining fields apply to etcd only. `members` includes this member.
     members: tuple[LogPeer, ...] = ()
@@ -85,7 +90,7 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
         return self.etcd_listen_address or self.get_own_peer().etcd_address
 
     def get_etcd_crl_path(self) -> Path:
-        return self.state_directory / "etcd-crl.pem"
+        return self.state_directory / "etcd-crl.der"
 
     def get_peer_listen_address(self) -> str:
         return self.peer_listen_address or self.get_own_peer().peer_address

@@ -28,10 +28,13 @@ class CallConnection(LogConnection[MemberMessage]):
         revocations: RevocationSet,
         handle_reply: Callable[[messages.Reply], None],
         handle_state_change: Callable[[], None],
+        get_consumed_position: Callable[[], int | None],
     ) -> None:
         super().__init__(revocations)
         self._handle_reply = handle_reply
         self._handle_state_change = handle_state_change
+        self._get_consumed_position = get_consumed_position
+        self._reported_position: int | None = None
         self._next_revocation_s = 0.0
         self._silent_check_count = 0
         self.heartbeat = messages.Heartbeat(0, b"", "no reply")
@@ -60,12 +63,20 @@ class CallConnection(LogConnection[MemberMessage]):
                 self._handle_reply(message)
             case messages.Heartbeat():
                 self.heartbeat, self._silent_check_count = message, 0
+                if message.requests_progress:
+                    self._report_progress()
                 is_different = message.revocations_digest != self._revocations.digest
                 if is_different and self.last_received_s >= self._next_revocation_s:
                     self._next_revocation_s = self.last_received_s + _REVOCATION_INTERVAL_S
                     self.send_message(messages.Revocations(self._revocations.encode_pem()))
             case messages.Revocations():
                 self._revocations.merge_pem(message.pem)
+
+    def _report_progress(self) -> None:
+        position = self._get_consumed_position()
+        if position is not None and position != self._reported_position:
+            self._reported_position = position
+            self.send_message(messages.Progress(position))
 
 
 class SubscriptionConnection(LogConnection[MemberMessage]):

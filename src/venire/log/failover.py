@@ -56,6 +56,7 @@ class MemberPool:
         self._revocations = RevocationSet(tls.ca_path)
         self._loop = asyncio.get_running_loop()
         self._replies: dict[int, asyncio.Future[Reply]] = {}
+        self._latest_buffer: RecordBuffer | None = None
         addresses = random.sample(config.addresses, len(config.addresses))
         self._members = [_Member(address, self._create_connection()) for address in addresses]
         self._route = (self._members[0], self._members[0].connection)
@@ -100,8 +101,15 @@ class MemberPool:
         finally:
             del self._replies[request.call_id]
 
+    def send_to_unselected(self, request: Request) -> None:
+        """Send a request once to every other connected member, and ignore the replies."""
+        for member in self._members:
+            if member is not self._route[0]:
+                member.connection.send_message(request)
+
     async def fill_buffer(self, buffer: RecordBuffer) -> None:
         """Subscribe at the selected member until cancelled."""
+        self._latest_buffer = buffer
         create_connection = partial(SubscriptionConnection, self._revocations, buffer)
         while True:
             async with asyncio.TaskGroup() as tasks:
@@ -118,7 +126,12 @@ class MemberPool:
         )
 
     def _create_connection(self) -> CallConnection:
-        return CallConnection(self._revocations, self._handle_reply, self._select_route)
+        return CallConnection(
+            self._revocations, self._handle_reply, self._select_route, self._get_consumed_position
+        )
+
+    def _get_consumed_position(self) -> int | None:
+        return self._latest_buffer.consumed_position if self._latest_buffer else None
 
     def _replace_connection(self, member: _Member) -> CallConnection:
         member.connection = self._create_connection()

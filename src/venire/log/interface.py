@@ -72,9 +72,10 @@ class OrderedLog(ABC):
 
     @abstractmethod
     async def trim(self, through_position: int) -> None:
-        """Discard the records up to `through_position`, which is capped at the end position.
+        """Vote to discard the records up to `through_position`, capped at the end position.
 
-        A back end may retain a few of them until a later trim.
+        They are discarded once a threshold of signers has voted for them. A back end may retain a
+        few of them until a later trim.
         """
 
     @abstractmethod

@@ -49,6 +49,8 @@ class GetEndPosition(Message, frozen=True):
 
 
 class Trim(Message, frozen=True):
+    """A signer's vote to trim. From a gateway it has no effect."""
+
     call_id: int
     through_position: _Counter
 
@@ -57,6 +59,12 @@ class Subscribe(Message, frozen=True):
     """Turns a connection into a subscription, which receives only `Records` and `Trimmed`."""
 
     after_position: _Counter
+
+
+class Progress(Message, frozen=True):
+    """A signer has processed the records up to `position`."""
+
+    position: _Counter
 
 
 class Revocations(Message, frozen=True):
@@ -76,6 +84,8 @@ class Heartbeat(Message, frozen=True):
     revocations_digest: bytes
     # The most likely cause if a call to this member times out.
     failure: str
+    # Whether the client should answer with its `Progress`, if that has changed.
+    requests_progress: bool = False
 
 
 class Records(Message, frozen=True):
@@ -90,7 +100,7 @@ class Trimmed(Message, frozen=True):
 
 
 Request: TypeAlias = Append | GetEndPosition | Trim
-ClientMessage: TypeAlias = Request | Subscribe | Revocations
+ClientMessage: TypeAlias = Request | Subscribe | Progress | Revocations
 MemberMessage: TypeAlias = Reply | Heartbeat | Revocations | Records | Trimmed
 
 

@@ -36,6 +36,7 @@ class DataState(enum.Enum):
     EMPTY = "has lost its database"
     OUTDATED = "is older than the member's last run"
     COPIED = "was copied, or its ownership or permissions changed"
+    REMOVED = "belongs to a member that the others have removed"
     UNVERIFIED = "cannot be verified, because the state directory was lost"
 
 

@@ -2,20 +2,24 @@
 
 import asyncio
 import logging
-from contextlib import suppress
+from collections import Counter
+from contextlib import nullcontext, suppress
 from functools import cache
 from typing import Final
 
 import msgspec
 
 from venire.log import messages
-from venire.log.access import create_access
+from venire.log.access import ClientAccess
 from venire.log.backend import Backend
 from venire.log.config import LogMemberConfig
+from venire.log.erasure import erase_periodically
 from venire.log.fanout import Fanout
+from venire.log.quota import GatewayQuota
+from venire.log.signer_reports import SignerReports
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.dialing import enable_keepalive, parse_address
-from venire.transport.messaging import encode_message
+from venire.transport.messaging import PeerError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_server_context, get_peer_identity, reload_certificates
 
@@ -23,16 +27,23 @@ logger = logging.getLogger(__name__)
 
 # A call is dropped after this time, which bounds their number in an outage. Its client repeats it.
 _CALL_TIMEOUT_S: Final = 10.0
+# A call holds up to 1 MiB. Beyond this number from one client, its connection is aborted.
+_MAX_PENDING_CALL_COUNT: Final = 256
 
 
 class LogServer:
     def __init__(self, config: LogMemberConfig, backend: Backend) -> None:
         self._config = config
-        self.backend = backend
+        self._backend = backend
         self.tasks = BackgroundTasks()
         self.fanout = Fanout(backend, self.tasks)
         self.revocations = RevocationSet(config.tls.ca_path)
-        self.get_access = cache(create_access)
+        self.get_access = cache(ClientAccess)
+        self.reads = SignerReports(config.signer_count)
+        self._trim_votes = SignerReports(config.signer_count)
+        self._trimmed_position = 0
+        self._quotas: dict[ClientAccess, GatewayQuota] = {}
+        self._call_counts: Counter[ClientAccess] = Counter()
         self.connections: set[_ClientConnection] = set()
 
     async def run(self) -> None:
@@ -47,6 +58,7 @@ class LogServer:
                 self.tasks.run(),
                 self.fanout.run(),
                 self._send_heartbeats(),
+                erase_periodically(config, self._backend),
                 self.revocations.follow_file(),
                 reload_certificates(config.tls, context),
             )
@@ -55,18 +67,63 @@ class LogServer:
             for connection in tuple(self.connections):
                 connection.abort()
 
+    def start_call(self, connection: "_ClientConnection", request: messages.Request) -> None:
+        if self._call_counts[connection.access] >= _MAX_PENDING_CALL_COUNT:
+            raise PeerError(f"{connection.access.name} exceeded {_MAX_PENDING_CALL_COUNT=}")
+        self._call_counts[connection.access] += 1
+        self.tasks.start(self._answer_request(connection, request))
+
+    async def _answer_request(
+        self, connection: "_ClientConnection", request: messages.Request
+    ) -> None:
+        client, end_position = connection.access, 0
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_CALL_TIMEOUT_S):
+                match request:
+                    case messages.Append():
+                        await self._append_records(client, request)
+                    case messages.GetEndPosition():
+                        end_position = await self._backend.read_end_position()
+                    case messages.Trim():
+                        self._trim_votes.add_report(client, request.through_position)
+                        await self._trim_records(self._trim_votes.get_agreed_position() or 0)
+            if not connection.send_message(messages.Reply(request.call_id, end_position)):
+                connection.abort()
+        self._call_counts[client] -= 1
+
+    async def _append_records(self, client: ClientAccess, append: messages.Append) -> None:
+        if not (client.is_signer or client in self._quotas):
+            self._quotas[client] = GatewayQuota(
+                self._config, self.reads, lambda: self.fanout.delivered_position
+            )
+        quota = self._quotas.get(client)
+        async with quota.charge_records(append.records) if quota else nullcontext():
+            await self._backend.write_records(client.get_write_id(append), append.records)
+
+    async def _trim_records(self, through_position: int) -> None:
+        if through_position > self._trimmed_position and (
+            position := min(through_position, await self._backend.read_end_position())
+        ):
+            await self._backend.trim_records(position)
+            self._trimmed_position = max(self._trimmed_position, position)
+        for quota in self._quotas.values():
+            quota.release_space(self._trimmed_position)
+
     async def _send_heartbeats(self) -> None:
         while True:
-            heartbeat = messages.Heartbeat(
-                self.fanout.delivered_position,
-                self.revocations.digest,
-                self.backend.describe_failure(),
-            )
-            frame = encode_message(heartbeat)
             for connection in self.connections:
                 if not self.fanout.is_subscriber(connection):
-                    connection.send_frame(frame)
+                    connection.send_message(self._build_heartbeat(connection.access))
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+
+    def _build_heartbeat(self, client: ClientAccess) -> messages.Heartbeat:
+        excess = self._quotas[client].describe_excess() if client in self._quotas else None
+        return messages.Heartbeat(
+            self.fanout.delivered_position,
+            self.revocations.digest,
+            excess or self._backend.describe_failure(),
+            requests_progress=client.is_signer,
+        )
 
 
 class _ClientConnection(messages.LogConnection[messages.ClientMessage]):
@@ -78,8 +135,8 @@ class _ClientConnection(messages.LogConnection[messages.ClientMessage]):
 
     def handle_open(self) -> None:
         super().handle_open()
-        self._access = self._server.get_access(*get_peer_identity(self.transport))
-        self._access.admit_connection(self)
+        self.access = self._server.get_access(*get_peer_identity(self.transport))
+        self.access.admit_connection(self)
         enable_keepalive(self.transport)
         self._server.connections.add(self)
 
@@ -88,27 +145,14 @@ class _ClientConnection(messages.LogConnection[messages.ClientMessage]):
         self._server.fanout.remove_subscriber(self)
 
     def handle_message(self, message: messages.ClientMessage) -> None:
-        self._access.check_message(message, self.last_received_s)
+        self.access.check_message(message, self.last_received_s)
         match message:
             case messages.Subscribe():
-                self._server.fanout.add_subscriber(self, self._access, message.after_position)
+                self._server.fanout.add_subscriber(self, self.access, message.after_position)
             case messages.Revocations():
                 self._revocations.merge_pem(message.pem)
                 self.send_message(messages.Revocations(self._revocations.encode_pem()))
+            case messages.Progress():
+                self._server.reads.add_report(self.access, message.position)
             case _:
-                self._server.tasks.start(self._answer_request(message))
-
-    async def _answer_request(self, request: messages.Request) -> None:
-        backend, end_position = self._server.backend, 0
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_CALL_TIMEOUT_S):
-                if isinstance(request, messages.Append):
-                    await backend.write_records(self._access.get_write_id(request), request.records)
-                else:
-                    end_position = await backend.read_end_position()
-                if isinstance(request, messages.Trim) and (
-                    position := min(request.through_position, end_position)
-                ):
-                    await backend.trim_records(position)
-            if not self.send_message(messages.Reply(request.call_id, end_position)):
-                self.abort()
+                self._server.start_call(self, message)

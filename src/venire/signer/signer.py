@@ -26,6 +26,7 @@ from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
 from venire.signer.config import SignerConfig, load_signer_keys
+from venire.signer.trimming import vote_for_trims
 from venire.transport.messaging import encode_message
 
 logger = logging.getLogger(__name__)
@@ -64,7 +65,11 @@ class Signer(Replica):
 
     async def serve(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         await self.run(
-            self._apply_entries(), self._start_signing(), self._append_ticks(), *coroutines
+            self._apply_entries(),
+            self._start_signing(),
+            self._append_ticks(),
+            vote_for_trims(self),
+            *coroutines,
         )
 
     def _get_subscription_position(self) -> int:

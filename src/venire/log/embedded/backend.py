@@ -44,6 +44,9 @@ class EmbeddedBackend(Backend):
             await self._retry_transaction(partial(self._store.trim_records, position))
             await asyncio.sleep(0)
 
+    async def erase_trimmed_records(self) -> None:
+        await self._retry_transaction(self._store.erase_trimmed_records)
+
     async def fill_buffer(self, buffer: RecordBuffer) -> None:
         while True:
             while buffer.end_position >= self._store.end_position:

@@ -100,6 +100,11 @@ class LogStore:
                 self._database.execute("UPDATE trimmed SET position = ?", (position,))
             self.trimmed_position = position
 
+    def erase_trimmed_records(self) -> None:
+        """Rewrite the database without its free space, and empty the write-ahead log."""
+        with self._open_transaction():
+            self._database.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")
+
     def close(self) -> None:
         self._database.close()
 

@@ -7,32 +7,30 @@ from typing import Any
 
 from venire.log.backend import Backend
 from venire.log.buffer import RecordBuffer
-from venire.log.config import LogClientConfig, LogMemberConfig
+from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import messages
 from venire.log.etcd.layout import (
     MAX_BATCH_RECORD_COUNT,
     RECORD_KEY,
     REVISION_OFFSET,
     WRITER_KEY_PREFIX,
+    build_raft_transaction,
     encode_batch,
 )
-from venire.log.etcd.router import RevisionRangeError, Router
+from venire.log.etcd.local import LocalEtcd, RevisionRangeError
+from venire.log.etcd.maintenance import Maintenance
 from venire.log.etcd.subscription import Subscription
 from venire.log.messages import WriteId
+from venire.runtime import run_together
 
 
 class EtcdBackend(Backend):
     def __init__(self, config: LogMemberConfig, context: ssl.SSLContext) -> None:
-        addresses = (peer.etcd_address for peer in config.get_other_peers())
-        self._config = LogClientConfig(
-            (config.get_etcd_listen_address(), *addresses),
-            # An election timeout is at least ten round trips, and an attempt needs two.
-            attempt_timeout_s=max(config.election_timeout_ms / 4, 100) / 1000,
-        )
-        self._router = Router(self._config, context)
+        self._etcd = LocalEtcd(config, context)
+        self._maintenance = Maintenance(config, self._etcd)
 
     async def run(self) -> None:
-        await self._router.run_probes()
+        await run_together(self._etcd.watch_leader(), self._maintenance.reclaim_space())
 
     async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> None:
         request = messages.TxnRequest()
@@ -48,13 +46,13 @@ class EtcdBackend(Backend):
             request.success.add().request_put.key = writer_key
         put = request.success.add().request_put
         put.key, put.value = RECORD_KEY, encode_batch(records)
-        await self._router.call_cluster(request)
+        await self._etcd.send_request(request)
 
     async def read_end_position(self) -> int:
         request = messages.RangeRequest(key=RECORD_KEY, keys_only=True)
-        reads = [asyncio.create_task(self._router.call_cluster(request))]
+        reads = [asyncio.create_task(self._etcd.send_request(request))]
         try:
-            completed, _ = await asyncio.wait(reads, timeout=self._config.attempt_timeout_s)
+            completed, _ = await asyncio.wait(reads, timeout=4 * self._etcd.poll_interval_s)
             if not completed:
                 # If a read reaches a new leader before its first commit, etcd 3.4.16 blocks all
                 # linearizable reads on that member for over 5 s. Writes are unaffected.
@@ -71,16 +69,17 @@ class EtcdBackend(Backend):
         request = messages.CompactionRequest(revision=version + REVISION_OFFSET)
         # The error means that the log is already trimmed at least this far.
         with contextlib.suppress(RevisionRangeError):
-            await self._router.call_cluster(request)
+            await self._etcd.send_request(request)
+
+    async def erase_trimmed_records(self) -> None:
+        await self._maintenance.erase_trimmed_records()
 
     async def fill_buffer(self, buffer: RecordBuffer) -> None:
-        await Subscription(self._router, buffer, self._config).fill_buffer()
+        await Subscription(self._etcd, buffer).fill_buffer()
 
     def describe_failure(self) -> str:
-        return self._router.describe_failure()
+        return self._etcd.failure
 
     async def _read_through_raft(self, read: Any) -> Any:
-        request = messages.TxnRequest(success=[{"request_range": read}])
-        # The branch never runs, but it makes etcd order the transaction like a write.
-        request.failure.add().request_delete_range.key = WRITER_KEY_PREFIX
-        return (await self._router.call_cluster(request)).responses[0].response_range
+        response = await self._etcd.send_request(build_raft_transaction(read))
+        return response.responses[0].response_range

@@ -3,6 +3,9 @@
 import asyncio
 import logging
 
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+
 from venire.files import write_file_atomically
 from venire.log.config import LogMemberConfig
 from venire.transport.authority import create_authority, issue_crl
@@ -15,7 +18,9 @@ logger = logging.getLogger(__name__)
 def write_crl(config: LogMemberConfig, revocations: RevocationSet) -> None:
     """etcd takes a single CRL and does not check its issuer, so a temporary key signs it."""
     pem = issue_crl(create_authority(), revocations.list_serial_numbers())
-    write_file_atomically(config.get_etcd_crl_path(), pem.encode())
+    # 3.6 reads only DER. Earlier series read both encodings.
+    der = x509.load_pem_x509_crl(pem.encode()).public_bytes(Encoding.DER)
+    write_file_atomically(config.get_etcd_crl_path(), der)
 
 
 async def update_crl(config: LogMemberConfig, revocations: RevocationSet) -> None:

@@ -6,15 +6,16 @@ import logging
 import os
 import signal
 import sys
-from pathlib import Path
 
+from venire.files import write_file_atomically
 from venire.log.config import LogMemberConfig
+from venire.log.etcd import install
 from venire.log.etcd.bootstrap import wait_for_new_peers
 from venire.log.etcd.command import build_command, build_environment
 from venire.log.etcd.crl import write_crl
-from venire.log.etcd.install import find_or_install_etcd
+from venire.log.etcd.maintenance import delete_leftover_files
 from venire.log.etcd.monitor import monitor_member
-from venire.log.etcd.rejoin import connect_to_quorum, rejoin_cluster
+from venire.log.etcd.rejoin import connect_to_quorum, is_removed_from_cluster, rejoin_cluster
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
 from venire.runtime import cancel_tasks, tune_garbage_collector
@@ -26,23 +27,22 @@ logger = logging.getLogger(__name__)
 
 def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
     """Replace this process with etcd. Returns only if it is stopped earlier."""
-    executable = find_or_install_etcd()
     detector = RollbackDetector(config, database_name="member/wal")
     config.data_directory.chmod(0o700)
     if trust_data and not detector.database_path.exists():
         raise LogError(f"--trust-data requires an etcd database in {config.data_directory}")
     state = DataState.CURRENT if trust_data else detector.get_state()
     write_crl(config, RevocationSet(config.tls.ca_path))
-    is_prepared = False
+    etcd: install.Etcd | None = None
 
     async def prepare_member() -> None:
-        nonlocal is_prepared
-        await _prepare_data_directory(executable, config, state)
-        is_prepared = True
+        nonlocal etcd
+        etcd = await _prepare_data_directory(config, state)
 
     run_service(prepare_member(), name=config.name)
-    if not is_prepared:
+    if etcd is None:
         return
+    delete_leftover_files(config)
     detector.mark_current()
     # etcd inherits the write end, so the monitor reads end-of-file when etcd exits.
     read_descriptor, write_descriptor = os.pipe()
@@ -64,20 +64,29 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
         # libuv's exit handler would join the parent's worker threads, and crash.
         os._exit(0)
     os.set_inheritable(write_descriptor, True)
-    os.execve(executable, build_command(executable, config), build_environment())
+    os.execve(etcd.path, build_command(etcd.path, config), build_environment())
 
 
-async def _prepare_data_directory(
-    executable: Path, config: LogMemberConfig, state: DataState
-) -> None:
-    is_first_start = state is DataState.NEW and await _is_new_cluster(config)
-    if not (is_first_start or state is DataState.CURRENT):
+async def _prepare_data_directory(config: LogMemberConfig, state: DataState) -> install.Etcd:
+    version_path = config.state_directory / "etcd-version"
+    version = install.parse_version(version_path.read_text()) if version_path.exists() else None
+    if state is DataState.CURRENT and await is_removed_from_cluster(config):
+        state = DataState.REMOVED
+    if state is DataState.CURRENT:
+        etcd = install.find_or_install_etcd(version or install.guess_unrecorded_version())
+    elif state is DataState.NEW and await _is_new_cluster(config):
+        etcd = install.find_or_install_etcd()
+    else:
         logger.warning(
             "fenced: waiting for a quorum of the other members to catch up from",
             extra={"reason": f"the data directory {state.value}"},
         )
-        await rejoin_cluster(executable, config)
-    logger.info("starting etcd", extra={"executable": executable})
+        etcd = await rejoin_cluster(config)
+    release = install.format_version(etcd.version)
+    if etcd.version != version:
+        write_file_atomically(version_path, release.encode())
+    logger.info("starting etcd", extra={"executable": etcd.path, "version": release})
+    return etcd
 
 
 async def _is_new_cluster(config: LogMemberConfig) -> bool:

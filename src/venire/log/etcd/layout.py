@@ -5,10 +5,11 @@ last record of a batch has the position `version * MAX_BATCH_RECORD_COUNT`. The 
 the format version.
 """
 
-from typing import Annotated, Final
+from typing import Annotated, Any, Final
 
 import msgspec
 
+from venire.log.etcd.channel import messages
 from venire.log.messages import MAX_WRITE_RECORD_COUNT
 
 RECORD_KEY: Final = b"venire/1/record"
@@ -23,6 +24,14 @@ MAX_BATCH_RECORD_COUNT: Final = MAX_WRITE_RECORD_COUNT
 _BATCH_DECODER: Final[msgspec.msgpack.Decoder[list[bytes]]] = msgspec.msgpack.Decoder(
     Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_BATCH_RECORD_COUNT)]
 )
+
+
+def build_raft_transaction(*reads: Any, padding_size_bytes: int = 0) -> Any:
+    """Return a transaction that adds no revision, but that etcd logs and orders like a write."""
+    request = messages.TxnRequest(success=[{"request_range": read} for read in reads])
+    # Without a comparison, this branch never runs.
+    request.failure.add().request_delete_range.key = WRITER_KEY_PREFIX + bytes(padding_size_bytes)
+    return request
 
 
 def encode_batch(records: list[bytes]) -> bytes:

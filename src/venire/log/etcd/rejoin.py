@@ -5,12 +5,13 @@ import contextlib
 import itertools
 import logging
 import shutil
-from pathlib import Path
+import time
 from typing import Any, Final
 
-from venire.log.config import LogMemberConfig
+from venire.log.config import LogMemberConfig, LogPeer
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.etcd.command import build_command, build_environment, get_peer_url
+from venire.log.etcd.install import Etcd, find_or_install_etcd, parse_version
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogError
 
@@ -20,8 +21,29 @@ _POLL_INTERVAL_S: Final = 0.1
 _RETRY_INTERVAL_S: Final = 0.5
 # A learner exits if the membership changes while it starts. Repeated exits have a local cause.
 _MAX_LEARNER_START_COUNT: Final = 5
+# In election timeouts, so 15 s by default. A learner with a small database needs 1 to 11 s.
+_LEARNER_TIMEOUT_FACTOR: Final = 75
 # Runs its arguments and kills them if standard input closes without a line: the launcher has died.
 _SUPERVISOR_SCRIPT: Final = 'exec 3<&0; (read -r _ <&3 || kill -KILL $$) & exec "$@"'
+
+
+class _LearnerSlot:
+    """etcd admits one learner, so one that is dead, cut off or unable to catch up blocks the rest.
+
+    A learner has no vote, so removing it is safe. The timeout doubles with each removal, so that
+    two slow learners cannot remove each other forever.
+    """
+
+    def __init__(self, config: LogMemberConfig) -> None:
+        self._timeout_s = _LEARNER_TIMEOUT_FACTOR * config.election_timeout_ms / 1000
+        self._deadlines_s: dict[int, float] = {}
+        self._overdue_ids: set[int] = set()
+
+    def is_overdue(self, learner_id: int) -> bool:
+        now_s, timeout_s = time.monotonic(), self._timeout_s * 2 ** len(self._overdue_ids)
+        if now_s > self._deadlines_s.setdefault(learner_id, now_s + timeout_s):
+            self._overdue_ids.add(learner_id)
+        return learner_id in self._overdue_ids
 
 
 async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
@@ -39,16 +61,37 @@ async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-async def rejoin_cluster(executable: Path, config: LogMemberConfig) -> None:
+async def is_removed_from_cluster(config: LogMemberConfig) -> bool:
+    """Return whether a quorum lacks this member, as after a removal that raced its promotion.
+
+    etcd exits on such a member. Peers that do not reply at once are left to the next start.
+    """
+    peer_url, context = get_peer_url(config.get_own_peer()), create_channel_context(config.tls)
+
+    async def is_absent_at_peer(peer: LogPeer) -> bool:
+        channel = MemberChannel(peer.etcd_address, context)
+        with contextlib.closing(channel), contextlib.suppress(*CALL_ERRORS):
+            async with asyncio.timeout(config.election_timeout_ms / 1000):
+                await channel.send_request(messages.RangeRequest(key=RECORD_KEY, count_only=True))
+                response = await channel.send_request(messages.MemberListRequest())
+            return not any(_is_own_member(config, item, peer_url) for item in response.members)
+        return False
+
+    return any(await asyncio.gather(*map(is_absent_at_peer, config.get_other_peers())))
+
+
+async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
     """Return once the data directory belongs to a stopped voting member with a new Raft ID.
 
     The old data is deleted only after a quorum of the other members has removed the old ID.
     """
+    etcd = find_or_install_etcd(parse_version(await _read_cluster_version(config)))
+    slot = _LearnerSlot(config)
     for _ in range(_MAX_LEARNER_START_COUNT):
-        member_id, peer_urls = await _register_learner(config)
+        member_id, peer_urls = await _register_learner(config, slot)
         if (member_directory := config.data_directory / "member").exists():
             shutil.rmtree(member_directory)
-        command = build_command(executable, config, existing_urls=peer_urls)
+        command = build_command(etcd.path, config, existing_urls=peer_urls)
         learner = await asyncio.create_subprocess_exec(
             *("/bin/sh", "-c", _SUPERVISOR_SCRIPT, "etcd-learner", *command),
             stdin=asyncio.subprocess.PIPE,
@@ -58,7 +101,7 @@ async def rejoin_cluster(executable: Path, config: LogMemberConfig) -> None:
             while learner.returncode is None:
                 if await _try_promotion(config, member_id):
                     logger.info("caught up and promoted", extra={"member_id": f"{member_id:x}"})
-                    return
+                    return etcd
                 await asyncio.sleep(_POLL_INTERVAL_S)
         finally:
             assert learner.stdin is not None
@@ -72,7 +115,20 @@ async def rejoin_cluster(executable: Path, config: LogMemberConfig) -> None:
     raise LogError(f"etcd exited {_MAX_LEARNER_START_COUNT} times as a learner: see its output")
 
 
-async def _register_learner(config: LogMemberConfig) -> tuple[int, dict[str, str]]:
+async def _read_cluster_version(config: LogMemberConfig) -> str:
+    while True:
+        channel = await connect_to_quorum(config)
+        with contextlib.closing(channel), contextlib.suppress(*CALL_ERRORS):
+            return str((await _call_member(config, channel, messages.StatusRequest())).version)
+
+
+def _is_own_member(config: LogMemberConfig, member: Any, peer_url: str) -> bool:
+    return member.name == config.name or peer_url in member.peerURLs
+
+
+async def _register_learner(
+    config: LogMemberConfig, slot: _LearnerSlot
+) -> tuple[int, dict[str, str]]:
     """Return the new member ID, and the peer URL of every member by name."""
     peer_url = get_peer_url(config.get_own_peer())
     while True:
@@ -80,7 +136,10 @@ async def _register_learner(config: LogMemberConfig) -> tuple[int, dict[str, str
             with contextlib.closing(await connect_to_quorum(config)) as channel:
                 response = await _call_member(config, channel, messages.MemberListRequest())
                 for member in response.members:
-                    if member.name == config.name or peer_url in member.peerURLs:
+                    if _is_own_member(config, member, peer_url) or (
+                        member.isLearner and slot.is_overdue(member.ID)
+                    ):
+                        logger.info("removing a member", extra={"peer_url": member.peerURLs[0]})
                         request = messages.MemberRemoveRequest(ID=member.ID)
                         await _call_member(config, channel, request)
                 request = messages.MemberAddRequest(peerURLs=[peer_url], isLearner=True)

@@ -14,10 +14,9 @@ from grpclib.client import Stream
 from grpclib.const import Cardinality
 
 from venire.log.buffer import LogContinuityError, RecordBuffer
-from venire.log.config import LogClientConfig
 from venire.log.etcd.channel import CALL_ERRORS, messages, start_call
 from venire.log.etcd.layout import MAX_BATCH_RECORD_COUNT, RECORD_KEY, REVISION_OFFSET, decode_batch
-from venire.log.etcd.router import QuotaExceededError, RevisionRangeError, Router
+from venire.log.etcd.local import LocalEtcd, QuotaExceededError, RevisionRangeError
 from venire.log.interface import LogRecord, LogTrimmedError
 
 logger = logging.getLogger(__name__)
@@ -29,46 +28,27 @@ _PAGE_REVISION_COUNT: Final = 64
 
 
 class Subscription:
-    def __init__(self, router: Router, buffer: RecordBuffer, config: LogClientConfig) -> None:
-        self._router = router
+    def __init__(self, etcd: LocalEtcd, buffer: RecordBuffer) -> None:
+        self._etcd = etcd
         self._buffer = buffer
-        self._attempt_timeout_s = config.attempt_timeout_s
         self._next_revision = buffer.end_position // MAX_BATCH_RECORD_COUNT + 1 + REVISION_OFFSET
 
     async def fill_buffer(self) -> None:
-        """Follow the router's selected member until cancelled, or raise LogTrimmedError."""
+        """Run until cancelled, or raise LogTrimmedError."""
         while True:
-            route_change = self._router.route_change
             reader = start_call(self._read_records())
             try:
-                await self._wait_for_reader(reader, route_change)
+                await asyncio.wait((reader,))
+                reader.result()
             except (*CALL_ERRORS, LogContinuityError, RevisionRangeError) as error:
                 if isinstance(error, LogContinuityError):
                     logger.warning("restarting the watch", extra={"error": error})
-                self._router.request_probes()
-                await asyncio.wait((route_change,), timeout=self._attempt_timeout_s)
+                await asyncio.sleep(self._etcd.poll_interval_s)
             finally:
                 reader.cancel()
 
-    async def _wait_for_reader(
-        self, reader: asyncio.Task[None], route_change: asyncio.Future[None]
-    ) -> None:
-        while not route_change.done():
-            previous_position = self._buffer.end_position
-            await asyncio.wait(
-                (reader, route_change),
-                timeout=1.5 * self._attempt_timeout_s,
-                return_when=asyncio.FIRST_COMPLETED,
-            )
-            if reader.done():
-                reader.result()
-                return
-            # The log is never idle for long, so silence suggests a paused or partitioned member.
-            if self._buffer.end_position == previous_position and not self._buffer.is_full:
-                self._router.request_probes()
-
     async def _read_records(self) -> None:
-        """Catch up, then watch the selected member. Return if the watch falls behind."""
+        """Catch up, then watch. Return if the watch falls behind."""
         await self._buffer.wait_for_space()
         while self._is_lagging(revision := await self._read_current_revision()):
             await self._read_pages(revision)
@@ -87,7 +67,7 @@ class Subscription:
 
     async def _read_current_revision(self) -> int:
         request = messages.RangeRequest(key=RECORD_KEY, count_only=True, serializable=True)
-        return int((await self._router.call_cluster(request)).header.revision)
+        return int((await self._etcd.send_request(request)).header.revision)
 
     async def _read_pages(self, last_revision: int) -> None:
         while self._next_revision <= last_revision:
@@ -111,11 +91,11 @@ class Subscription:
         ]
         request = messages.TxnRequest(success=[{"request_range": read} for read in reads])
         try:
-            response = await self._router.call_cluster(request, wait_for_space=False)
+            response = await self._etcd.send_request(request, wait_for_space=False)
         except QuotaExceededError:
             # A full member rejects even read-only transactions, and the log can be trimmed only
             # after its subscribers have caught up.
-            return [await self._router.call_cluster(reads[0])]
+            return [await self._etcd.send_request(reads[0])]
         return [result.response_range for result in response.responses]
 
     async def _raise_if_trimmed(self) -> None:
@@ -138,7 +118,7 @@ class Subscription:
                 key=RECORD_KEY, start_revision=start_revision, fragment=True
             )
         )
-        async with self._router.channel.open_stream(request, Cardinality.STREAM_STREAM) as stream:
+        async with self._etcd.channel.open_stream(request, Cardinality.STREAM_STREAM) as stream:
             await stream.send_message(request)
             await stream.recv_message()
             yield stream

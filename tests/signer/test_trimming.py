@@ -2,8 +2,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.fakes import FAKE_MANIFEST
-from venire.gateway.trimming import compute_trim_position
 from venire.protocol.policy import GatewaySpec, Policy, SignerSpec
+from venire.signer.trimming import compute_trim_position
 
 # 0 stands for a replica that reports no status.
 POSITIONS = st.lists(st.integers(0, 9), min_size=1, max_size=7)
@@ -34,7 +34,17 @@ def test_trim_position_is_the_last_that_survives_a_minority_crash_and_a_lost_dis
     assert compute_trim_position(policy, reported) == max(filter(is_safe, range(10)))
 
 
-def test_gateways_trim_only_what_a_majority_of_gateways_holds(cluster):
+def test_log_is_trimmed_later_while_a_minority_of_each_role_is_down(cluster, monkeypatch):
+    monkeypatch.setattr("venire.signer.trimming._TRIM_INTERVAL_S", 2.0)
+    for name in ("signer-0", "signer-1", "gateway-0"):
+        cluster.machines[name].process.crash()
+    position = cluster.log.get_end_position()
+    cluster.loop.run_for(30)
+    assert cluster.log.trimmed_position <= position
+    assert cluster.loop.run_until(lambda: cluster.log.trimmed_position > position, timeout_s=60)
+
+
+def test_signers_trim_only_what_a_majority_of_gateways_holds(cluster):
     for name in ("gateway-1", "gateway-2"):
         cluster.machines[name].process.crash()
     cluster.loop.run_for(60)
