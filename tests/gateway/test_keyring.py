@@ -1,0 +1,78 @@
+import pytest
+from msgspec.structs import replace
+
+from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.merkle import MerkleTree
+from venire.protocol.payloads import decode_itemized_payload, hash_items
+from venire.protocol.requests import build_activation_tree, compute_input_commitment
+
+TEXTS = [b"", b"short", b"x" * MAX_TEXT_SIZE_BYTES]
+TENANT_IDS = [b"a" * 16, b"b" * 16, b"a" * 16]
+KEYS = SALTS = [bytes([index]) * 32 for index in range(3)]
+OUTPUTS = [b"aaaa", b"bbbb", b"cccc"]
+
+
+@pytest.mark.parametrize("rules_version", [1, 2])
+def test_payloads_records_and_salts_of_an_old_generation_stay_valid(rules_version):
+    keyring, request = Keyring(bytes(32)), {"request_key": KEYS[0], "text": b"text"}
+    inputs = keyring.encrypt_inputs(TENANT_IDS, TEXTS, rules_version=rules_version)
+    outputs = keyring.encrypt_outputs(KEYS, SALTS, OUTPUTS, rules_version=rules_version)
+    record, record_key = keyring.encrypt_record(b"value"), keyring.derive_record_key(b"label")
+    salt = keyring.derive_salt(**request)
+    commitment = compute_input_commitment(salt=salt, text=b"text")
+
+    keyring.add_secret(1, b"\x01" * 32)
+    keyring.activate_generation(1)
+
+    assert list(map(keyring.open_inputs(inputs).read_text, range(3))) == TEXTS
+    opened = keyring.open_outputs(outputs, KEYS)
+    assert list(map(opened.read_output, range(3))) == OUTPUTS
+    expected = build_activation_tree(keyed_salts=[2 * key for key in KEYS], activations=OUTPUTS)
+    assert MerkleTree(opened.leaves).root == expected.root
+    assert keyring.decrypt_record(record) == b"value"
+    assert keyring.derive_record_key(b"label") == record_key
+    assert keyring.derive_salt(**request) != salt
+    assert keyring.find_salt(**request, input_commitment=commitment) == salt
+    assert keyring.find_salt(**request | {"text": b"other"}, input_commitment=commitment) is None
+
+
+def test_old_secret_reads_nothing_of_a_new_generation():
+    old, new = Keyring(bytes(32)), Keyring(bytes(32))
+    new.add_secret(1, b"\x01" * 32)
+    new.activate_generation(1)
+    with pytest.raises(UnreadablePayloadError, match="generation=1"):
+        old.open_inputs(new.encrypt_inputs(TENANT_IDS, TEXTS, rules_version=2))
+    old.add_secret(1, bytes(32))
+    with pytest.raises(UnreadablePayloadError, match="cannot decrypt"):
+        old.decrypt_record(new.encrypt_record(b"value"))
+
+
+def test_erasing_an_item_keeps_the_others_and_the_items_hash():
+    keyring = Keyring(bytes(32))
+    payload = keyring.encrypt_inputs(TENANT_IDS, TEXTS, rules_version=2)
+    itemized = decode_itemized_payload(payload)
+    erased = itemized.erase_items(0b010).erase_items(0b010).encode()
+    opened = keyring.open_inputs(erased)
+    assert itemized.items[1] not in erased
+    assert hash_items(erased) == hash_items(payload) != b""
+    assert opened.tenant_masks == {TENANT_IDS[0]: 0b101, TENANT_IDS[1]: 0b010}
+    assert [opened.read_text(0), opened.read_text(2)] == TEXTS[::2]
+    for index in (1, 3):
+        with pytest.raises(UnreadablePayloadError):
+            opened.read_text(index)
+
+
+def test_every_other_change_of_a_payload_changes_the_items_hash():
+    payload = Keyring(bytes(32)).encrypt_inputs(TENANT_IDS, TEXTS, rules_version=2)
+    itemized = decode_itemized_payload(payload).erase_items(0b011)
+    first, second, third = itemized.items
+    for changes in [
+        {"preamble": b""},
+        {"erased_bitmap": b"\x01"},
+        {"erased_bitmap": b"\x07"},
+        {"items": [first, second, third + b"x"]},
+        {"items": [first + second, b"", third]},
+        {"items": [first + second, third], "erased_bitmap": b"\x01"},
+    ]:
+        assert hash_items(replace(itemized, **changes).encode()) != hash_items(payload)
