@@ -181,6 +181,29 @@ mutation gives a valid file with other text, and there checks only for crashes.
 A contract of 7.7 million characters takes 1.7 s as text, 5.8 s and 374 MiB as `.docx`, and 12.5 s as
 PDF. The slowest probe, 2.6 million isolated numbers, is rejected after 20 s.
 
+## Hidden text and earlier layouts
+
+Only direct `w:vanish` formatting was honored, so a "not" in a hidden character style reversed a
+sentence. Hiding is now resolved through character, paragraph and table styles and the document's
+defaults, before anything is read, which also covers text boxes and notes in hidden runs.
+
+PDFium's text layer ignores optional content, and its API has no access to the catalog. Rendering
+each text object would detect a hidden layer too, at the cost of a bitmap per object; it was not
+built. pypdf reads the default view instead, only in files that have layers, and tags the hidden ones.
+
+The three contracts were converted by LibreOffice 7.4. The largest has a "Source:" footer on each of
+its 96 original pages, which no longer end where the new pages do.
+
+| Largest contract, against its text file | PDF: places where clauses differ | PDF: equal clauses in another section | `.docx`: places |
+| --- | --- | --- | --- |
+| Before | 103 | 34 | 95 |
+| Footers and page numbers found inside the text | 13 | 2 | 0 |
+| And paragraph ends from the line spacing | 8 | 0 | 0 |
+
+Removing every line that repeats would delete the subheadings of repeated schedules, so a footer must
+also interrupt two different sentences. The rule changes 15 of CUAD's 510 text files, whose footers
+had been missed.
+
 ## Four-digit section numbers
 
 The three contracts have none, so their 617 headings were renumbered from 301 and from 1301.

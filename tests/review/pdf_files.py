@@ -25,18 +25,20 @@ def build_nested_forms(*, depth, call_count):
     ] + [build_stream(draw_lines("Nested text."), entries)]
 
 
-def build_pdf(content, *other_objects, page_entries=b"", catalog_entries=b"", font=HELVETICA):
+def build_pdf(
+    content, *other_objects, page_entries=b"", catalog_entries=b"", resources=b"", font=HELVETICA
+):
     """Return a page of FIRST_PAGE_TEXT and a page of `content`, in which /X is object 7."""
     page = (
         b"<</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Contents %d 0 R"
-        b"/Resources<</Font<</F<</Type/Font%s>>>>/XObject<</X 7 0 R>>>>%s>>"
+        b"/Resources<</Font<</F<</Type/Font%s>>>>/XObject<</X 7 0 R>>%s>>%s>>"
     )
     objects = [
         b"<</Type/Catalog/Pages 2 0 R%s>>" % catalog_entries,
         b"<</Type/Pages/Kids[3 0 R 5 0 R]/Count 2>>",
-        page % (4, HELVETICA, b""),
+        page % (4, HELVETICA, b"", b""),
         build_stream(draw_lines(FIRST_PAGE_TEXT)),
-        page % (6, font, page_entries),
+        page % (6, font, resources, page_entries),
         content,
         *other_objects,
     ]

@@ -54,6 +54,26 @@ INCOMPLETE_FILES = {
         ["Exhibit A"],
         "a typed annotation on page 2",
     ),
+    "file_attachment_annotation": (
+        build_pdf(
+            build_stream(HEADING),
+            build_stream(b"pears,9"),
+            page_entries=b"/Annots[<</Subtype/FileAttachment/Rect[72 600 90 620]"
+            b"/FS<</Type/Filespec/F(prices.csv)/EF<</F 7 0 R>>>>>>]",
+        ),
+        ["Exhibit A"],
+        "an attached file on page 2",
+    ),
+    "unpainted_text": (
+        build_pdf(build_stream(HEADING + b"3 Tr " + draw_lines("Tax too."))),
+        ["Exhibit A"],
+        "hidden text on page 2",
+    ),
+    "text_outside_page": (
+        build_pdf(build_stream(HEADING + b"1 0 0 1 900 0 cm " + draw_lines("Tax too."))),
+        ["Exhibit A"],
+        "hidden text on page 2",
+    ),
     "font_without_unicode": (
         build_pdf(
             build_stream(b"BT /F 12 Tf 72 700 Td <00040005> Tj ET"),
@@ -130,7 +150,7 @@ def test_scan_without_ocr_is_recorded(lines, has_notice, pdf_path):
     canvas.drawImage(ImageReader(Image.new("L", (8, 8))), 72, 750, 120, 40)
     canvas.showPage()
     for index, line in enumerate(lines):
-        canvas.drawString(72, 600 - 14 * index, line)
+        canvas.drawString(72, 600 - 14 * index, line, mode=3 if index else 0)
     draw_scanned_page(canvas)
     canvas.save()
     notices = ["[Not reviewed: an image on page 2.]"] * has_notice
@@ -142,6 +162,52 @@ def test_content_outside_text_layer_is_recorded(name):
     content, lines, description = INCOMPLETE_FILES[name]
     expected = [FIRST_PAGE_TEXT, *lines, f"[Not reviewed: {description}.]"]
     assert extract_clauses(content, suffix=".pdf", encoding="") == expected
+
+
+# Objects 8 and 9 are layers with equal content, and object 10 is the condition under test.
+LAYER = b"<</Type/OCG/Name(Draft)>>"
+
+
+@pytest.mark.parametrize("carrier", ["marked_text", "marked_form", "form", "annotation"])
+@pytest.mark.parametrize(
+    ("configuration", "condition", "is_hidden"),
+    [
+        (b"/OFF[10 0 R]", LAYER, True),
+        (b"/OFF[8 0 R]", LAYER, False),
+        (b"/BaseState/OFF", LAYER, True),
+        (b"/BaseState/OFF/ON[10 0 R]", LAYER, False),
+        (
+            b"/AS[<</Event/View/Category[/View]/OCGs[10 0 R]>>]",
+            b"<</Type/OCG/Name(Draft)/Usage<</View<</ViewState/OFF>>>>>>",
+            True,
+        ),
+        (b"/OFF[8 0 R]", b"<</Type/OCMD/OCGs 8 0 R>>", True),
+        (b"/OFF[8 0 R]", b"<</Type/OCMD/OCGs[8 0 R 9 0 R]>>", False),
+        (b"/OFF[8 0 R]", b"<</Type/OCMD/OCGs[8 0 R 9 0 R]/P/AllOn>>", True),
+        (b"", b"<</Type/OCMD/VE[/And 8 0 R[/Not 9 0 R]]>>", True),
+    ],
+)
+def test_default_view_decides_whether_layer_is_read(carrier, configuration, condition, is_hidden):
+    text = b"BT /F 12 Tf 72 600 Td (Tax too.) Tj ET "
+    operations = {
+        "marked_text": b"/OC /L BDC %s EMC" % text,
+        "marked_form": b"/OC /L BDC /X Do EMC",
+        "form": b"/X Do",
+        "annotation": b"",
+    }
+    form_entries = b"/Subtype/Form/BBox[0 0 612 792]" + b"/OC 10 0 R" * (carrier == "form")
+    annotations = b"/Annots[<</Subtype/FreeText/Rect[0 0 612 792]/AP<</N 7 0 R>>/OC 10 0 R>>]"
+    content = build_pdf(
+        build_stream(draw_lines("Fees apply.") + operations[carrier]),
+        *(build_stream(text, form_entries), LAYER, LAYER, condition),
+        page_entries=annotations * (carrier == "annotation"),
+        resources=b"/Properties<</L 10 0 R>>" * carrier.startswith("marked"),
+        catalog_entries=b"/OCProperties<</OCGs[8 0 R 9 0 R 10 0 R]/D<<%s>>>>" % configuration,
+    )
+    assert extract_clauses(content, suffix=".pdf", encoding="")[1:] == [
+        "Fees apply.",
+        "[Not reviewed: a hidden layer.]" if is_hidden else "Tax too.",
+    ]
 
 
 def test_dynamic_form_is_rejected():

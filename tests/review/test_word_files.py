@@ -16,7 +16,7 @@ from tests.review.word_files import (
 )
 from venire.review.errors import DocumentError
 from venire.review.extraction.clauses import extract_clauses
-from venire.review.extraction.numbering import MAX_STYLE_DEPTH
+from venire.review.extraction.styles import MAX_STYLE_DEPTH
 from venire.review.limits import MAX_FILE_SIZE_BYTES
 
 
@@ -107,6 +107,82 @@ def test_printed_text_is_read_once():
         "Boxed text.",
         "A footnote.",
     ]
+
+
+def build_style(style_id, style_type, content="<w:rPr><w:vanish/></w:rPr>", attributes=""):
+    return f'<w:style w:type="{style_type}" w:styleId="{style_id}" {attributes}>{content}</w:style>'
+
+
+HIDDEN_STYLES = "".join(
+    [
+        build_style("Hidden", "character"),
+        build_style("Inherited", "character", '<w:basedOn w:val="Hidden"/>'),
+        build_style(
+            "Shown", "character", '<w:basedOn w:val="Hidden"/><w:rPr><w:vanish w:val="0"/></w:rPr>'
+        ),
+        build_style("Note", "paragraph"),
+        build_style("Draft", "table"),
+    ]
+)
+SHOWN = '<w:vanish w:val="0"/>'
+
+
+@pytest.mark.parametrize(
+    ("run_style", "paragraph_style", "table_style", "other_styles", "is_hidden"),
+    [
+        ("Hidden", "", "", "", True),
+        ("Inherited", "", "", "", True),
+        ("Shown", "", "", "", False),
+        ("", "Note", "", "", True),
+        ("", "", "Draft", "", True),
+        ("Hidden", "Note", "", "", False),
+        ("", "", "", "", False),
+        ("", "", "", build_style("Normal", "paragraph", attributes='w:default="1"'), True),
+        (
+            "",
+            "",
+            "",
+            "<w:docDefaults><w:rPrDefault><w:rPr><w:vanish/></w:rPr></w:rPrDefault></w:docDefaults>",
+            True,
+        ),
+    ],
+    ids=lambda value: str(value)[:14],
+)
+def test_styles_decide_whether_text_is_hidden(
+    run_style, paragraph_style, table_style, other_styles, is_hidden
+):
+    runs = [
+        build_run("Supplier shall ", SHOWN),
+        build_run("not ", f'<w:rStyle w:val="{run_style}"/>'),
+        build_run("be liable.", SHOWN),
+    ]
+    row = build_row(
+        f'<w:p><w:pPr><w:pStyle w:val="{paragraph_style}"/></w:pPr>{"".join(runs)}</w:p>'
+    )
+    body = f'<w:tbl><w:tblPr><w:tblStyle w:val="{table_style}"/></w:tblPr>{row}</w:tbl>'
+    assert read_word_clauses(body, styles=HIDDEN_STYLES + other_styles) == [
+        "Supplier shall be liable." if is_hidden else "Supplier shall not be liable."
+    ]
+
+
+def test_hidden_paragraph_hides_its_number_text_box_and_footnote():
+    numbered = build_list_reference(1, 1)
+    body = f"""
+    <w:p><w:pPr><w:pStyle w:val="Note"/>{numbered}</w:pPr>{build_run("Drafting note.")}
+      <w:r><w:txbxContent>{build_paragraph("Boxed text.")}</w:txbxContent></w:r>
+      <w:r><w:footnoteReference w:id="1"/></w:r></w:p>
+    {build_paragraph("Fees ", f"{numbered}<w:rPr><w:vanish/></w:rPr>")}
+    <w:p>{build_run("apply.")}<w:del><w:r><w:footnoteReference w:id="2"/></w:r></w:del>
+      <w:r><w:footnoteReference w:id="3"/></w:r></w:p>
+    """
+    footnotes = "".join(
+        f'<w:footnote w:id="{note_id}">{build_paragraph(text)}</w:footnote>'
+        for note_id, text in enumerate(["Hidden.", "Deleted.", "Net of tax."], start=1)
+    )
+    clauses = read_word_clauses(
+        body, styles=HIDDEN_STYLES, numbering=NUMBERING, footnotes=footnotes
+    )
+    assert clauses == ["1.2 Fees apply.", "Net of tax."]
 
 
 def test_form_fields_and_ruby_base_are_read():

@@ -8,8 +8,8 @@ from typing import Final, NamedTuple
 
 from docx.oxml.ns import qn
 
-from venire.review.errors import DocumentError
 from venire.review.extraction.elements import Element, get_value, is_enabled, parse_integer
+from venire.review.extraction.styles import StyleSheet
 
 _PLACEHOLDER: Final = re.compile(r"%([1-9])")
 _LEVEL_COUNT: Final = 9
@@ -17,8 +17,6 @@ _ROMAN_DIGITS: Final = ("", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "i
 # These two bound the length of a label. A larger number is written in decimal.
 _MAX_NON_DECIMAL_NUMBER: Final = 999
 _MAX_TEMPLATE_LENGTH: Final = 100
-# Every paragraph visits each of its base styles. A longer chain raises DocumentError.
-MAX_STYLE_DEPTH: Final = 64
 
 
 class _Level(NamedTuple):
@@ -30,6 +28,7 @@ class _Level(NamedTuple):
     is_legal: bool
     # The level restarts after a paragraph whose level index is below this.
     restart_limit: int
+    is_hidden: bool
 
 
 class _List(NamedTuple):
@@ -41,8 +40,8 @@ class _List(NamedTuple):
 
 
 class ParagraphNumbering:
-    def __init__(self, *, definitions: Element, styles: Element) -> None:
-        self._styles = {style.get(qn("w:styleId")): style for style in styles.iter(qn("w:style"))}
+    def __init__(self, *, definitions: Element, styles: StyleSheet) -> None:
+        self._styles = styles
         self._lists = _parse_lists(definitions)
 
     def assign_label(self, paragraph: Element) -> str:
@@ -59,6 +58,8 @@ class ParagraphNumbering:
                 counters.setdefault(index, other_level.start)
             elif level_index < min(index, other_level.restart_limit):
                 counters.pop(index, None)
+        if level.is_hidden:
+            return ""
         if level.number_format == "bullet":
             return "\N{BULLET}"
         numbers = {
@@ -70,13 +71,7 @@ class ParagraphNumbering:
 
     def _find_list_level(self, paragraph: Element) -> tuple[_List, int] | None:
         """Resolve the list and level index through the paragraph's style and its base styles."""
-        styles: dict[str | None, Element] = {}
-        style_id = get_value(paragraph, "w:pPr/w:pStyle")
-        while style_id in self._styles and style_id not in styles:
-            if len(styles) == MAX_STYLE_DEPTH:
-                raise DocumentError(f"a style inherits through more than {MAX_STYLE_DEPTH=} styles")
-            styles[style_id] = self._styles[style_id]
-            style_id = get_value(styles[style_id], "w:basedOn")
+        styles = self._styles.resolve_chain(get_value(paragraph, "w:pPr/w:pStyle"), "paragraph")
 
         def get_inherited_value(path: str) -> str:
             values = (get_value(source, path) for source in (paragraph, *styles.values()))
@@ -126,6 +121,7 @@ def _parse_levels(parent: Element) -> dict[int, _Level]:
             style_id=get_value(level, "w:pStyle"),
             is_legal=is_enabled(level, "w:isLgl"),
             restart_limit=parse_integer(get_value(level, "w:lvlRestart"), default=_LEVEL_COUNT),
+            is_hidden=is_enabled(level, "w:rPr/w:vanish"),
         )
         for level in islice(parent.iter(qn("w:lvl")), _LEVEL_COUNT)
     }

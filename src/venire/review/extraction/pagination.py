@@ -25,7 +25,7 @@ _NUMBER: Final = re.compile(r"(?<![\d.,])\d{1,4}(?![\d.,])")
 # Consecutive numbers that are closer than this are content, such as the cells of a table.
 _MIN_PAGE_CHARACTER_COUNT: Final = 200
 # A header or a footer has at most this many lines, each of at most this length.
-_MAX_RUNNING_LINE_COUNT: Final = 3
+MAX_RUNNING_LINE_COUNT: Final = 3
 _MAX_RUNNING_LINE_LENGTH: Final = 300
 # An excerpt can start at any page, but a larger number that rises with the pages is a year.
 _MAX_FIRST_PAGE_NUMBER: Final = 999
@@ -55,8 +55,13 @@ def separate_running_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
     return pages, headers + footers[::-1]
 
 
+def parse_page_number(line: str) -> int | None:
+    match = _PAGE_NUMBER.fullmatch(" ".join(line.split()))
+    return int(match[1]) if match else None
+
+
 def is_page_number(line: str) -> bool:
-    return _PAGE_NUMBER.fullmatch(" ".join(line.split())) is not None
+    return parse_page_number(line) is not None
 
 
 def _find_page_numbers(text: str) -> set[int]:
@@ -80,7 +85,7 @@ def _find_page_numbers(text: str) -> set[int]:
 def _strip_leading_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
     page_counts: Counter[_LineKey] = Counter()
     for page_index, page in enumerate(pages):
-        lines = [line for line in page if line.strip()][:_MAX_RUNNING_LINE_COUNT]
+        lines = [line for line in page if line.strip()][:MAX_RUNNING_LINE_COUNT]
         page_counts.update({key for line in lines for key in _list_line_keys(line, page_index)})
 
     def is_body_line(line: str, page_index: int) -> bool:
@@ -99,7 +104,7 @@ def _strip_leading_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
         body_indices = (
             index
             for line_count, index in enumerate(line_indices, start=1)
-            if line_count > _MAX_RUNNING_LINE_COUNT or is_body_line(page[index], page_index)
+            if line_count > MAX_RUNNING_LINE_COUNT or is_body_line(page[index], page_index)
         )
         body_index = next(body_indices, len(page))
         stripped_pages.append(page[body_index:])

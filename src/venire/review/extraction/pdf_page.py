@@ -1,13 +1,17 @@
 """The text of one PDF page, and the content that this text lacks."""
 
+import ctypes
 import re
 from contextlib import closing
+from itertools import pairwise
+from statistics import median_low
 from typing import Final, NamedTuple
 
 import pypdfium2
 from pypdfium2 import raw
 
 from venire.review.errors import DocumentError
+from venire.review.extraction.pdf_visibility import compute_bounds, deactivate_hidden_text
 
 # Images may be a scan without OCR if they cover this share of their page and fewer characters.
 _MIN_SCAN_AREA_RATIO: Final = 0.1
@@ -16,6 +20,18 @@ _MIN_OCR_CHARACTER_COUNT: Final = 200
 _MAX_UNMAPPED_RATIO: Final = 0.02
 # PDFium returns the code of a glyph that has no Unicode mapping.
 _CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f]")
+# PDFium replaces a hyphen and the line break after it with U+FFFE.
+_LINE: Final = re.compile(r"[^\n\ufffe]*[\n\ufffe]|.+")
+_MIN_PARAGRAPH_SPACING_RATIO: Final = 1.4
+# By subtype: the annotations whose content is a file.
+_EMBEDDED_CONTENT: Final = {
+    raw.FPDF_ANNOT_FILEATTACHMENT: "an attached file",
+    raw.FPDF_ANNOT_SOUND: "a recording",
+    raw.FPDF_ANNOT_MOVIE: "a recording",
+    raw.FPDF_ANNOT_SCREEN: "a recording",
+    raw.FPDF_ANNOT_RICHMEDIA: "an embedded object",
+    raw.FPDF_ANNOT_THREED: "an embedded object",
+}
 
 
 class PageContent(NamedTuple):
@@ -30,15 +46,16 @@ class _ImageCoverage(NamedTuple):
 
 
 def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
-    omissions = []
     # Flattening moves form values and typed annotations into the text layer of the reloaded page.
     # `PdfPage.flatten` refuses a document without a form.
     with closing(document[page_index]) as page:
-        if any(_lacks_appearance(page, index) for index in range(raw.FPDFPage_GetAnnotCount(page))):
-            omissions.append("a typed annotation")
+        indices = range(raw.FPDFPage_GetAnnotCount(page))
+        omissions = sorted(filter(None, {_prepare_annotation(page, index) for index in indices}))
         if raw.FPDFPage_Flatten(page, raw.FLAT_NORMALDISPLAY) == raw.FLATTEN_FAIL:
             raise DocumentError(f"the annotations of page {page_index + 1} are unreadable")
     with closing(document[page_index]) as page:
+        if deactivate_hidden_text(page):
+            omissions.append("hidden text")
         text_page = page.get_textpage()
         images = [
             _measure_image(image, text_page)
@@ -49,19 +66,45 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
             omissions.append("an image")
         if _has_unmapped_text(text_page):
             omissions.append("text in an unreadable font")
-        # PDFium replaces a hyphen and the line break after it with U+FFFE.
-        text = text_page.get_text_range(errors="replace").replace("\ufffe", "-\n")
+        text = _read_text(text_page)
     text = _CONTROL_CHARACTER.sub("\N{REPLACEMENT CHARACTER}", text)
     return PageContent(text, has_image=bool(images), omissions=omissions)
 
 
-def _lacks_appearance(page: pypdfium2.PdfPage, annotation_index: int) -> bool:
-    """Return whether the annotation is typed text that viewers draw and flattening discards."""
+def _read_text(text_page: pypdfium2.PdfTextPage) -> str:
+    """Return the lines of a page, with a blank line wherever they are unusually far apart."""
+    lines = _LINE.findall(text_page.get_text_range(errors="replace"))
+    baselines = []
+    text_index = 0
+    x, y = ctypes.c_double(), ctypes.c_double()
+    for line in lines:
+        character_index = raw.FPDFText_GetCharIndexFromTextIndex(text_page, text_index)
+        raw.FPDFText_GetCharOrigin(text_page, character_index, x, y)
+        baselines.append(y.value)
+        text_index += len(line.encode("utf-16-le")) // 2
+    gaps = [upper - lower for upper, lower in pairwise(baselines)]
+    line_spacing = median_low([gap for gap in gaps if gap > 0] or [0])
+    text = "".join(
+        line + "\n" * (gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing)
+        for line, gap in zip(lines, [*gaps, 0], strict=False)
+    )
+    return text.replace("\ufffe", "-\n")
+
+
+def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str | None:
+    """Keep flattening from showing a hidden annotation, and describe content that it discards."""
     annotation = raw.FPDFPage_GetAnnot(page, annotation_index)
-    is_typed = raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_FREETEXT
+    subtype = raw.FPDFAnnot_GetSubtype(annotation)
     has_appearance = raw.FPDFAnnot_HasKey(annotation, b"AP")
+    if raw.FPDFAnnot_GetFlags(annotation) & raw.FPDF_ANNOT_FLAG_NOVIEW:
+        raw.FPDFAnnot_SetFlags(annotation, raw.FPDF_ANNOT_FLAG_HIDDEN)
+        description = "a hidden annotation"
+    elif subtype == raw.FPDF_ANNOT_FREETEXT and not has_appearance:
+        description = "a typed annotation"
+    else:
+        description = None
     raw.FPDFPage_CloseAnnot(annotation)
-    return bool(is_typed and not has_appearance)
+    return _EMBEDDED_CONTENT.get(subtype, description)
 
 
 def _has_unmapped_text(text_page: pypdfium2.PdfTextPage) -> bool:
@@ -71,11 +114,7 @@ def _has_unmapped_text(text_page: pypdfium2.PdfTextPage) -> bool:
 
 
 def _measure_image(image: pypdfium2.PdfObject, text_page: pypdfium2.PdfTextPage) -> _ImageCoverage:
-    bounds, container = image.get_bounds(), image.container
-    # The bounds of an image in a form XObject are in the coordinates of that form.
-    while container is not None:
-        bounds, container = container.get_matrix().on_rect(*bounds), container.container
-    left, bottom, right, top = bounds
+    left, bottom, right, top = bounds = compute_bounds(image)
     page_width, page_height = image.page.get_size()
     return _ImageCoverage(
         area_ratio=(right - left) * (top - bottom) / max(page_width * page_height, 1),

@@ -13,12 +13,15 @@ _FLATE_FILTER: Final = re.compile(rb"/Filter\[?(/ASCII85Decode)?/FlateDecode")
 _TEXTLESS_STREAM: Final = re.compile(rb"/Subtype/Image|/Type/XRef|/Type/Metadata")
 
 
-def has_damaged_stream(document: pypdfium2.PdfDocument) -> bool:
+def save_uniform_copy(document: pypdfium2.PdfDocument) -> bytes:
+    """PDFium exposes no objects, but its copy of a file is decrypted and has a uniform syntax."""
+    document.save(buffer := BytesIO(), flags=pypdfium2.raw.FPDF_REMOVE_SECURITY)
+    return buffer.getvalue()
+
+
+def has_damaged_stream(uniform_copy: bytes) -> bool:
     """Return whether a compressed stream that can hold text is truncated or fails its checksum."""
-    # PDFium exposes no streams, but its copy of a file is decrypted and has a uniform syntax.
-    buffer = BytesIO()
-    document.save(buffer, flags=pypdfium2.raw.FPDF_REMOVE_SECURITY)
-    for pdf_object in buffer.getvalue().split(b"\r\nendobj\r\n"):
+    for pdf_object in uniform_copy.split(b"\r\nendobj\r\n"):
         dictionary, _, remainder = pdf_object.partition(b">>stream\r\n")
         data = remainder.removesuffix(b"\r\nendstream")
         match = _FLATE_FILTER.search(dictionary)

@@ -4,6 +4,7 @@ import webencodings
 
 from venire.review.errors import DocumentError
 from venire.review.extraction.pagination import separate_running_lines, split_pages
+from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count
 
@@ -22,4 +23,5 @@ def extract_text_paragraphs(content: bytes, encoding: str) -> list[str]:
         raise DocumentError("the file has NUL characters: it is binary, or needs --encoding utf-16")
     check_character_count(len(text))
     pages, running_lines = separate_running_lines(split_pages(text))
-    return unwrap_lines(pages) + running_lines
+    lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
+    return unwrap_lines([lines]) + running_lines + embedded_lines

@@ -4,7 +4,7 @@ import lzma
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator
-from typing import Final
+from typing import Final, NamedTuple
 
 from docx.document import Document
 from docx.opc.constants import RELATIONSHIP_TYPE
@@ -16,6 +16,9 @@ from venire.review.extraction.elements import Element, get_value, is_enabled, pa
 from venire.review.extraction.numbering import ParagraphNumbering
 from venire.review.extraction.package import open_word_document
 from venire.review.extraction.pagination import is_page_number
+from venire.review.extraction.repagination import separate_embedded_lines
+from venire.review.extraction.styles import StyleSheet
+from venire.review.extraction.visibility import TextVisibility
 from venire.review.limits import check_character_count
 from venire.review.omissions import format_omission_notice
 from venire.review.structure import CELL_SEPARATOR
@@ -43,8 +46,15 @@ _OMISSIONS: Final = {
     "{http://schemas.microsoft.com/office/drawing/2014/chartex}chart": "a chart",
 }
 _DRAWING_TAGS: Final = {_TEXT_BOX, _TEXT_PATH, _DRAWING_PARAGRAPH, *_OMISSIONS}
+_ID: Final = qn("w:id")
+_NOTE_RELATIONSHIPS: Final = {
+    qn("w:footnoteReference"): RELATIONSHIP_TYPE.FOOTNOTES,
+    qn("w:endnoteReference"): RELATIONSHIP_TYPE.ENDNOTES,
+}
+_DELETION_TAGS: Final = (qn("w:del"), qn("w:moveFrom"))
 _SKIPPED_TAGS: Final = {
-    *map(qn, ("w:del", "w:moveFrom", "w:pPr", "w:rPr")),
+    *_DELETION_TAGS,
+    *map(qn, ("w:pPr", "w:rPr")),
     # A pronunciation guide.
     qn("w:rt"),
     # A second copy of a text box, for older readers.
@@ -75,6 +85,11 @@ _PARSE_ERRORS: Final = (
 )
 
 
+class _Formatting(NamedTuple):
+    numbering: ParagraphNumbering
+    visibility: TextVisibility
+
+
 def extract_word_paragraphs(content: bytes) -> list[str]:
     """Return the paragraphs and table rows of the body, then notes, headers and footers."""
     paragraphs = []
@@ -90,40 +105,62 @@ def extract_word_paragraphs(content: bytes) -> list[str]:
         # The cause can quote a part's name, which must not control a terminal.
         message = f"the file is damaged, encrypted or not a .docx: {str(error)!r:.300}"
         raise DocumentError(message) from error
-    return paragraphs
+    body, running_lines = separate_embedded_lines(paragraphs)
+    return body + running_lines
 
 
 def _read_document(document: Document) -> Iterator[str]:
-    numbering = ParagraphNumbering(
-        definitions=_parse_part(document, RELATIONSHIP_TYPE.NUMBERING),
-        styles=_parse_part(document, RELATIONSHIP_TYPE.STYLES),
+    styles = StyleSheet(_parse_part(document, RELATIONSHIP_TYPE.STYLES))
+    definitions = _parse_part(document, RELATIONSHIP_TYPE.NUMBERING)
+    formatting = _Formatting(
+        ParagraphNumbering(definitions=definitions, styles=styles), TextVisibility(styles)
     )
-    yield from _read_blocks(document.element, numbering)
-    yield from _read_notes(document, RELATIONSHIP_TYPE.FOOTNOTES, "w:footnote", numbering)
-    yield from _read_notes(document, RELATIONSHIP_TYPE.ENDNOTES, "w:endnote", numbering)
-    yield from dict.fromkeys(_read_running_paragraphs(document, numbering))
+    all_references = _identify_notes(document.element.iter(*_NOTE_RELATIONSHIPS))
+    formatting.visibility.remove_hidden_runs(document.element)
+    yield from _read_blocks(document.element, formatting)
+    yield from _read_notes(document, all_references, formatting)
+    yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
+
+
+def _identify_notes(references: Iterable[Element]) -> set[tuple[str, str]]:
+    """Return the tag and the ID of the note that each of `references` names."""
+    return {(item.tag.removesuffix("Reference"), item.get(_ID)) for item in references}
 
 
 def _read_notes(
-    document: Document, relationship_type: str, tag: str, numbering: ParagraphNumbering
+    document: Document, all_references: set[tuple[str, str]], formatting: _Formatting
 ) -> Iterator[str]:
-    root = _parse_part(document, relationship_type)
-    yield from _read_blocks(root, numbering)
-    referenced_ids = {item.get(qn("w:id")) for item in document.element.iter(qn(f"{tag}Reference"))}
-    if referenced_ids - {note.get(qn("w:id")) for note in root.iter(qn(tag))}:
+    """Read the footnotes and endnotes, except those whose references are hidden or deleted."""
+    visible_references = _identify_notes(
+        reference
+        for reference in document.element.iter(*_NOTE_RELATIONSHIPS)
+        if next(reference.iterancestors(*_DELETION_TAGS), None) is None
+    )
+    hidden_references = all_references - visible_references
+    found_notes = set()
+    for relationship_type in _NOTE_RELATIONSHIPS.values():
+        root = _parse_part(document, relationship_type)
+        for note in list(root.iter(qn("w:footnote"), qn("w:endnote"))):
+            found_notes.add(key := (note.tag, note.get(_ID)))
+            if key in hidden_references:
+                note.clear()
+        formatting.visibility.remove_hidden_runs(root)
+        yield from _read_blocks(root, formatting)
+    if visible_references - found_notes:
         yield format_omission_notice("a missing footnote or endnote")
 
 
-def _read_running_paragraphs(document: Document, numbering: ParagraphNumbering) -> Iterator[str]:
+def _read_running_paragraphs(document: Document, formatting: _Formatting) -> Iterator[str]:
     references = document.element.iter(qn("w:headerReference"), qn("w:footerReference"))
     for part in dict.fromkeys(
         document.part.related_parts[item.get(qn("r:id"))] for item in references
     ):
         root = parse_xml(part.blob)
+        formatting.visibility.remove_hidden_runs(root)
         # A logo needs no notice.
         for image in list(root.iter(*_IMAGE_TAGS)):
             image.getparent().remove(image)
-        yield from (text for text in _read_blocks(root, numbering) if not is_page_number(text))
+        yield from (text for text in _read_blocks(root, formatting) if not is_page_number(text))
 
 
 def _parse_part(document: Document, relationship_type: str) -> Element:
@@ -143,28 +180,34 @@ def _find_outermost(elements: Iterable[Element], *tags: str) -> Iterator[Element
             yield from _find_outermost(child, *tags)
 
 
-def _read_blocks(elements: Iterable[Element], numbering: ParagraphNumbering) -> Iterator[str]:
+def _read_blocks(elements: Iterable[Element], formatting: _Formatting) -> Iterator[str]:
     fragments: list[str] = []
+    label = ""
     for block in _find_outermost(elements, *_BLOCK_TAGS):
         if block.tag == _UNCONVERTED_CONTENT:
             raise DocumentError("the file embeds unconverted content: open it in Word and save it")
         if block.tag == _ROW:
-            yield from _read_row(block, numbering)
+            yield from _read_row(block, formatting)
             continue
         fragments.append(_read_inline_text(block))
         # A paragraph whose mark is deleted merges into the next and takes no number.
         if not any(is_enabled(block, f"w:pPr/w:rPr/w:{tag}") for tag in ("del", "moveFrom")):
-            yield f"{numbering.assign_label(block)} {''.join(fragments)}".strip()
-            fragments = []
-        yield from _read_drawings(block, numbering)
+            next_label = formatting.numbering.assign_label(block)
+            # One whose mark is hidden merges too, but is counted.
+            if not formatting.visibility.has_hidden_mark(block):
+                yield f"{label or next_label} {''.join(fragments)}".strip()
+                fragments, label = [], ""
+            elif fragments[-1]:
+                label = label or next_label
+        yield from _read_drawings(block, formatting)
     if fragments:
-        yield "".join(fragments)
+        yield f"{label} {''.join(fragments)}".strip()
 
 
-def _read_drawings(paragraph: Element, numbering: ParagraphNumbering) -> Iterator[str]:
+def _read_drawings(paragraph: Element, formatting: _Formatting) -> Iterator[str]:
     for element in _find_outermost([paragraph], *_DRAWING_TAGS):
         if element.tag == _TEXT_BOX:
-            yield from _read_blocks(element, numbering)
+            yield from _read_blocks(element, formatting)
         elif element.tag == _TEXT_PATH:
             yield element.get("string", "")
         elif element.tag == _DRAWING_PARAGRAPH:
@@ -173,13 +216,13 @@ def _read_drawings(paragraph: Element, numbering: ParagraphNumbering) -> Iterato
             yield format_omission_notice(_OMISSIONS[element.tag])
 
 
-def _read_row(row: Element, numbering: ParagraphNumbering) -> Iterator[str]:
+def _read_row(row: Element, formatting: _Formatting) -> Iterator[str]:
     if is_enabled(row, "w:trPr/w:del"):
         return
     # A cell's first paragraph continues the row. Its other paragraphs stay separate.
     texts: list[str] = []
     for cell in _find_outermost(row, _CELL, *_BLOCK_TAGS):
-        for index, paragraph in enumerate(filter(None, _read_blocks([cell], numbering))):
+        for index, paragraph in enumerate(filter(None, _read_blocks([cell], formatting))):
             if index > 0:
                 yield CELL_SEPARATOR.join(texts)
                 texts = []
