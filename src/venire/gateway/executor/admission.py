@@ -1,0 +1,167 @@
+"""Decides whether a request can finish by its deadline, and in which lane it waits."""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Final
+
+from venire.gateway.executor.congestion import CongestionWindow
+from venire.gateway.executor.lane import Lane
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, Request, estimate_cost_ms
+from venire.protocol.manifest import ModelManifest
+
+# A long queue absorbs a burst. Once a tenant overflows it, the overload is sustained, and a queue
+# longer than this would only add latency and delay the recovery, as in CoDel.
+_OVERLOAD_WAIT_MS: Final = 1_000
+# A tenant may hold as many bytes as remain free, so that one alone takes half.
+_MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
+# The memory of a request besides its text, here and in each replica's ledger.
+_REQUEST_SIZE_BYTES: Final = 2048
+
+
+@dataclass(slots=True)
+class _Tenant:
+    size_bytes: int = 0
+    # The cost of its recent interactive requests, admitted or not, with exponential decay.
+    offered_cost_ms: float = 0.0
+    offer_time_ms: float = 0.0
+    is_overloaded: bool = False
+
+    def add_offer(self, cost_ms: float, now_ms: float) -> None:
+        decay = math.exp(4 * min(self.offer_time_ms - now_ms, 0) / _OVERLOAD_WAIT_MS)
+        self.offered_cost_ms = self.offered_cost_ms * decay + cost_ms
+        self.offer_time_ms = now_ms
+
+
+class Admission:
+    def __init__(self, window: CongestionWindow) -> None:
+        self._window = window
+        self._manifests: Mapping[bytes, ModelManifest] = {}
+        self._tenants: dict[bytes, _Tenant] = {}
+        self._size_bytes = 0
+        # The requests without an outcome, by key, and the lanes by model ID and `is_background`.
+        self.requests: dict[bytes, Request] = {}
+        self.lanes: dict[tuple[bytes, bool], Lane] = {}
+
+    def set_models(self, manifests: Mapping[bytes, ModelManifest]) -> None:
+        """Drop the requests of retired models, which the ledger refuses at their deadlines."""
+        if manifests.keys() == self._manifests.keys():
+            return
+        self.remove_requests(
+            [key for key, request in self.requests.items() if request.model_id not in manifests]
+        )
+        self._manifests = manifests
+        self.lanes = {
+            (model_id, is_background): self.lanes.get((model_id, is_background))
+            or Lane(model_id, is_background=is_background)
+            for is_background in (False, True)
+            for model_id in manifests
+        }
+
+    def compute_retry_delay_ms(
+        self,
+        *,
+        tenant_id: bytes,
+        model_id: bytes,
+        text_size_bytes: int,
+        timeout_ms: float,
+        is_bulk: bool,
+        weight: float,
+        now_ms: float,
+    ) -> float | None:
+        """Return None to admit a request, or else how long its client should wait."""
+        if model_id not in self._manifests or not self.requests:
+            return None
+        tenant = self._tenants.get(tenant_id) or _Tenant()
+        cost_ms = estimate_cost_ms(self._manifests[model_id], text_size_bytes)
+        tenant.add_offer(0.0, now_ms)
+        lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=is_bulk)
+        own_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=is_bulk)
+        wait_ms = self._estimate_wait_ms(
+            lane,
+            own_cost_ms
+            + lane.queue.compute_cost_ahead_ms(
+                tenant_id, cost_ms=own_cost_ms + cost_ms, weight=weight
+            ),
+        )
+        batch_cost_ms = min(lane.queue.cost_ms, self._window.get_batch_cost_limit_ms())
+        # Half of the slack is a reserve for new tenants and for errors of the estimate.
+        max_wait_ms = (timeout_ms - lane.estimate_duration_ms(max(batch_cost_ms, cost_ms))) / 2
+        if not is_bulk:
+            tenant.is_overloaded &= own_cost_ms > 0
+            if tenant.is_overloaded:
+                max_wait_ms = min(max_wait_ms, _OVERLOAD_WAIT_MS)
+        if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
+            wait_ms <= max_wait_ms
+            # In these two cases the deadline is at fault, not the load.
+            or not (lane.queue or lane.batches)
+            or (timeout_ms < lane.min_duration_ms and not self._is_heavy(tenant))
+        ):
+            return None
+        if not is_bulk:
+            tenant.is_overloaded = True
+            tenant.add_offer(cost_ms, now_ms)
+        return max(wait_ms - max(max_wait_ms, 0), _OVERLOAD_WAIT_MS)
+
+    def add_request(self, request: Request, now_ms: float) -> None:
+        """Queue `request` in place of any other with its key."""
+        self.remove_requests([request.key])
+        tenant_id, model_id = request.tenant_id, request.model_id
+        if model_id not in self._manifests:
+            return
+        request.arrival_time_ms, request.is_active = now_ms, True
+        request.cost_ms = estimate_cost_ms(self._manifests[model_id], len(request.text))
+        self.requests[request.key] = request
+        tenant = self._tenants.get(tenant_id) or self._tenants.setdefault(tenant_id, _Tenant())
+        self._add_size(tenant, len(request.text) + _REQUEST_SIZE_BYTES)
+        tenant.add_offer(0.0 if request.is_bulk else request.cost_ms, now_ms)
+        lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=request.is_bulk)
+        queued_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=True)
+        lane.queue.push(request)
+        if not lane.is_background and queued_cost_ms > self._window.get_batch_cost_limit_ms():
+            for backlog_request in lane.queue.take_tenant_requests(tenant_id):
+                self.lanes[model_id, True].queue.push(backlog_request)
+
+    def remove_requests(self, request_keys: Iterable[bytes]) -> None:
+        for key in request_keys:
+            if request := self.requests.pop(key, None):
+                request.is_active = False
+                for is_background in (False, True):
+                    self.lanes[request.model_id, is_background].queue.discard(request)
+                tenant = self._tenants[request.tenant_id]
+                self._add_size(tenant, -len(request.text) - _REQUEST_SIZE_BYTES)
+                if not tenant.size_bytes:
+                    del self._tenants[request.tenant_id]
+
+    def _add_size(self, tenant: _Tenant, size_bytes: int) -> None:
+        tenant.size_bytes += size_bytes
+        self._size_bytes += size_bytes
+
+    def _is_heavy(self, tenant: _Tenant) -> bool:
+        """Return whether the tenant alone would make the foreground's batches slow."""
+        return tenant.offered_cost_ms > self._window.get_batch_cost_limit_ms() / 4
+
+    def _select_lane(
+        self, tenant_id: bytes, tenant: _Tenant, model_id: bytes, *, is_bulk: bool
+    ) -> Lane:
+        """After a burst has ended, the tenant's new requests overtake its backlog."""
+        background = self.lanes[model_id, True]
+        if is_bulk or (
+            self._is_heavy(tenant)
+            and background.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False)
+        ):
+            return background
+        return self.lanes[model_id, False]
+
+    def _estimate_wait_ms(self, lane: Lane, cost_ahead_ms: float) -> float:
+        """Apply Little's law to the part of the window that the lane can count on."""
+        size = self._window.size
+        others = sum(item.compute_occupancy() for item in self.lanes.values() if item is not lane)
+        batch_count = max(size - others, 1.0)
+        batch_cost_ms = max(
+            FULL_BATCH_COST_MS * min(size, 1.0), lane.estimates.batch_total.median_cost_ms
+        )
+        wait_ms = cost_ahead_ms / batch_cost_ms * lane.estimate_duration_ms(batch_cost_ms)
+        if lane.batches:
+            wait_ms += lane.estimates.batch_service.median_ms / 2
+        return wait_ms / batch_count

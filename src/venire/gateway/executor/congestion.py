@@ -1,0 +1,51 @@
+"""Congestion control: how much work a gateway may have in flight.
+
+Saturated CPUs and a saturated uplink both show as a rise in the median vote's service time. Work
+beyond that point adds no throughput. It spreads the reply times, so that honest nodes look
+absent, and each skipped node enlarges a quorum.
+"""
+
+from typing import Final
+
+from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_timeout_ms
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
+
+# In full batches. The lower bound keeps the overhead below a third of a task's cost, and the
+# upper one bounds the activations in memory.
+_MIN_SIZE: Final = 1 / 8
+_MAX_SIZE: Final = 64
+# Smaller batches cost more per request, so only this much queueing justifies them.
+_MAX_QUEUEING_MS: Final = 250
+
+
+class CongestionWindow:
+    def __init__(self) -> None:
+        self.size = 1.0
+        # By model ID: the service time per cost without queueing.
+        self._base_ratios: dict[bytes, float] = {}
+
+    def get_batch_cost_limit_ms(self) -> float:
+        return FULL_BATCH_COST_MS * min(self.size, 1.0)
+
+    def record_batch(
+        self, model_id: bytes, *, cost_ms: float, vote_ms: float, share: float, is_limited: bool
+    ) -> None:
+        """Adjust the size by at most half of `share`, the part of it that the batch occupied.
+
+        `cost_ms` and `vote_ms` are the cost and the median service time of a checker's task.
+        `is_limited` tells whether requests are waiting for the window.
+        """
+        ratio = vote_ms / (cost_ms + TASK_OVERHEAD_MS)
+        base_ratio = min(self._base_ratios.get(model_id, ratio), ratio)
+        if vote_ms > _MAX_QUEUEING_MS + MAX_SLOWDOWN * cost_ms:
+            self.size = max(self.size - share / 4, _MIN_SIZE)
+        elif self.size < 1:
+            self.size = min(self.size + share / 4, 1.0)
+        elif vote_ms <= compute_timeout_ms(base_ratio * (cost_ms + TASK_OVERHEAD_MS)):
+            self.size = min(self.size + is_limited * share / 2, _MAX_SIZE)
+        elif self.size > 1:
+            self.size = max(self.size - share / 2, 1.0)
+        else:
+            # One batch alone is this slow, so the pool itself may have become slower.
+            base_ratio += (ratio - base_ratio) / _MAX_SIZE
+        self._base_ratios[model_id] = base_ratio

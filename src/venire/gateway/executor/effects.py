@@ -1,0 +1,64 @@
+"""What the executor asks its driver to do. Any effect may be lost; none may be altered."""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from typing import Any, Final, TypeAlias
+
+from venire.protocol.entries import Entry
+from venire.protocol.messages import Task
+
+STAGE_NAMES: Final = ("queue", "execute", "draw", "check", "verify", "settle")
+
+
+@dataclass(frozen=True, slots=True)
+class SendTask:
+    """The driver calls `Executor.handle_cached_delivery` if it uses a cache for any recipient."""
+
+    task: Task
+    public_keys: list[bytes]
+    direct_keys: Collection[bytes] = ()  # The recipients for which it must not use a cache.
+
+
+@dataclass(frozen=True, slots=True)
+class PrepareInputs:
+    """About `recipient_count` checkers will get the inputs of `task` after the next draw."""
+
+    task: Task
+    recipient_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class AppendEntry:
+    """The driver calls `Executor.handle_append_failure` if the append is not confirmed."""
+
+    entry: Entry
+    payload: bytes = b""
+
+
+@dataclass(frozen=True, slots=True)
+class RunJob:
+    """The driver passes the pure `function(*arguments)` to `Executor.handle_job_result`."""
+
+    job_id: int
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class FlushAccepts:
+    """A batch has started, so the `Accept` entries of its requests must not wait any longer."""
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class BatchReport:
+    """Measurements of a settled batch."""
+
+    request_count: int
+    commit_count: int
+    stage_durations_ms: dict[str, float]  # By the members of STAGE_NAMES.
+    # Per committee, for the commit that settled.
+    asked_counts: list[int]
+    signer_counts: list[int]
+
+
+Effect: TypeAlias = SendTask | PrepareInputs | AppendEntry | RunJob | FlushAccepts | BatchReport

@@ -1,0 +1,282 @@
+"""What one gateway has observed about each node, and whom it therefore excludes from its draws.
+
+No choice here affects what a certificate proves. Nothing is shared with other gateways.
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass
+from enum import Enum
+from typing import Final
+
+from venire.gateway.executor.latency import MIN_TTL_MS
+from venire.protocol.eligibility import compute_eligible_floor
+from venire.protocol.epochs import Epoch
+from venire.protocol.limits import MAX_COMMITTEE_SIZE
+from venire.protocol.quorum import get_quorum_rule
+
+# A timeout adds up to 1 to a node's penalty, and this many timely votes take 1 off.
+VOTES_PER_PENALTY: Final = 12
+# A penalty of up to 1 has no back-off. At 2 it is MIN_TTL_MS, and each further 1 multiplies it.
+_BACKOFF_FACTOR: Final = 4
+_MAX_PENALTY: Final = 6
+# One node in back-off returns per this many timely votes, which bounds the share of tasks that
+# repeat offenders can miss.
+_VOTES_PER_READMISSION: Final = 64
+_MAX_PROBE_INTERVAL_MS: Final = _BACKOFF_FACTOR * MIN_TTL_MS
+# How long an invalid or forged signature excludes its sender, and a former member is remembered.
+_QUARANTINE_MS: Final = 3_600_000
+
+
+class NodeState(Enum):
+    """Every state but ELIGIBLE excludes a roster member from the draws."""
+
+    ELIGIBLE = "eligible"
+    # It has no connection, or announces no model.
+    OFFLINE = "offline"
+    # A task has timed out, and it has sent nothing since.
+    SUSPECTED = "suspected"
+    # It replies, but has timed out repeatedly.
+    BACKED_OFF = "backed_off"
+    # It sent an invalid signature or signed a wrong output.
+    QUARANTINED = "quarantined"
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class NodeConnection:
+    model_ids: Collection[bytes]
+    invite_key: bytes
+    round_trip_ms: float = 0.0
+    can_run_spans: bool = True  # False for a node that speaks version 1 of the messages.
+
+
+@dataclass(slots=True, eq=False)
+class NodeRecord:
+    """Read-only outside this module."""
+
+    public_key: bytes
+    state: NodeState = NodeState.OFFLINE
+    is_member: bool = False
+    connection: NodeConnection = NodeConnection(model_ids=(), invite_key=b"")  # noqa: RUF009
+    penalty: float = 0.0
+    # When its back-off or its quarantine ends.
+    release_time_ms: float = 0.0
+    # When it last answered a task in time.
+    reply_time_ms: float = 0.0
+    # While a task is unanswered past its timeout: when lateness starts to count against the node,
+    # how much of it counts in full, and when the next probe is due.
+    penalty_time_ms: float | None = None
+    timeout_ms: float = 0.0
+    probe_time_ms: float = 0.0
+    # How many of its next tasks must bypass the caches.
+    direct_task_count: int = 0
+
+    def is_eligible(self, model_id: bytes) -> bool:
+        return self.state is NodeState.ELIGIBLE and model_id in self.connection.model_ids
+
+    def is_reachable(self, model_id: bytes) -> bool:
+        return self.state is not NodeState.QUARANTINED and model_id in self.connection.model_ids
+
+
+class FailureDetector:
+    def __init__(self, epoch: Epoch) -> None:
+        self._records: dict[bytes, NodeRecord] = {}
+        self._records_by_invite: dict[bytes, NodeRecord] = {}
+        # The roster members in each state, in a deterministic order.
+        self._members: dict[NodeState, dict[NodeRecord, None]] = {key: {} for key in NodeState}
+        self._excluded_keys: dict[bytes, set[bytes]] = {}  # By model ID.
+        self._roster: frozenset[bytes] = frozenset()
+        self._readmission_credit = 0.0
+        self._sweep_time_ms = 0.0
+        # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
+        self.failure_rate = 0.0
+        self.set_epoch(epoch, dishonest_count=len(epoch.roster))
+
+    def get_record(self, public_key: bytes) -> NodeRecord:
+        record = self._records.get(public_key)
+        if record is None:
+            record = self._records[public_key] = NodeRecord(public_key)
+        return record
+
+    def get_excluded_keys(self, model_id: bytes) -> Collection[bytes]:
+        return self._excluded_keys.get(model_id, self._roster)
+
+    def count_eligible_nodes(self, model_id: bytes) -> int:
+        return len(self._roster) - len(self.get_excluded_keys(model_id))
+
+    def count_members_by_state(self) -> dict[str, int]:
+        return {state.value: len(records) for state, records in self._members.items()}
+
+    def list_members(self, state: NodeState) -> list[NodeRecord]:
+        return list(self._members[state])
+
+    def can_reach_quorum(self, model_id: bytes) -> bool:
+        """Return whether the eligible nodes are a quorum of an average committee."""
+        eligible_count = self.count_eligible_nodes(model_id)
+        if not eligible_count:
+            return False
+        set_size = max(eligible_count, self._min_set_size)
+        rule = get_quorum_rule(roster_size=set_size, dishonest_count=self._dishonest_count)
+        signer_count = rule.committee_size * eligible_count // set_size
+        return signer_count >= rule.compute_quorum_size(rule.committee_size - signer_count)
+
+    def set_epoch(self, epoch: Epoch, *, dishonest_count: int) -> None:
+        self._dishonest_count = dishonest_count
+        # Rules version 1 has no reference size in its epochs, and draws from the whole roster.
+        self._min_set_size = compute_eligible_floor(epoch.reference_size) or len(epoch.roster)
+        previous_roster, self._roster = self._roster, frozenset(epoch.roster)
+        changed_keys = previous_roster ^ self._roster
+        if self._excluded_keys.keys() != epoch.manifests.keys():
+            self._excluded_keys = {model_id: set() for model_id in epoch.manifests}
+            changed_keys |= self._roster
+        for public_key in sorted(changed_keys):
+            record = self.get_record(public_key)
+            record.is_member = public_key in self._roster
+            self._set_state(record, record.state)
+
+    def set_connection(self, public_key: bytes, connection: NodeConnection, now_ms: float) -> None:
+        record = self.get_record(public_key)
+        record.connection = connection
+        previous = self._records_by_invite.get(connection.invite_key, record)
+        self._records_by_invite[connection.invite_key] = record
+        if previous is not record:
+            self._apply_penalty(previous, now_ms)
+            record.penalty = max(record.penalty, previous.penalty)
+            record.release_time_ms = max(record.release_time_ms, previous.release_time_ms)
+            if previous.state is NodeState.QUARANTINED:
+                self._set_state(record, previous.state)
+        self._apply_penalty(record, now_ms)
+        self._update_state(record)
+
+    def record_message(self, record: NodeRecord, now_ms: float) -> None:
+        """End a suspicion. A node can recognize a probe, so this never lowers its penalty."""
+        if record.penalty_time_ms is not None:
+            self._apply_penalty(record, now_ms)
+            self._update_state(record)
+
+    def record_timely_vote(self, record: NodeRecord, now_ms: float) -> None:
+        record.reply_time_ms = now_ms
+        if record.penalty:
+            record.penalty = max(record.penalty - 1 / VOTES_PER_PENALTY, 0.0)
+        if record.direct_task_count:
+            record.direct_task_count -= 1
+        self._readmission_credit += 1 / _VOTES_PER_READMISSION
+        self.failure_rate -= self.failure_rate / MAX_COMMITTEE_SIZE
+
+    def record_missing_votes(self, vote_count: int) -> None:
+        self.failure_rate += (1 - self.failure_rate) * vote_count / MAX_COMMITTEE_SIZE
+
+    def record_timeout(
+        self, record: NodeRecord, *, timeout_ms: float, is_at_fault: bool, now_ms: float
+    ) -> None:
+        """`is_at_fault` is False if the pool, this gateway or a poor estimate may be the cause."""
+        if record.penalty_time_ms is None:
+            # TCP needs about three round trips to replace a lost packet.
+            loss_delay_ms = 3 * record.connection.round_trip_ms
+            record.penalty_time_ms = now_ms + loss_delay_ms if is_at_fault else math.inf
+            record.timeout_ms, record.probe_time_ms = timeout_ms, now_ms + MIN_TTL_MS
+            self._update_state(record)
+
+    def record_cached_timeout(self, record: NodeRecord) -> None:
+        """A cache may be the cause, and must not be able to exclude a node."""
+        record.direct_task_count = _BACKOFF_FACTOR
+
+    def record_refusal(self, record: NodeRecord, now_ms: float) -> None:
+        """The node declined a task, or sent an unusable reply."""
+        self._raise_penalty(record, 1.0, now_ms)
+        self._update_state(record)
+
+    def quarantine_node(self, record: NodeRecord, now_ms: float) -> None:
+        record.release_time_ms = now_ms + _QUARANTINE_MS
+        self._set_state(record, NodeState.QUARANTINED)
+
+    def readmit_nodes(self, now_ms: float) -> None:
+        """End back-offs at the permitted rate, and at once where too few members would remain.
+
+        More nodes in back-off than can be dishonest mean that the timeouts were too short.
+        """
+        records = self._members[NodeState.BACKED_OFF]
+        spare_count = len(self._members[NodeState.ELIGIBLE]) - 3 * self._dishonest_count
+        forced_count = max(len(records) - self._dishonest_count, -spare_count)
+        if not all(map(self.can_reach_quorum, self._list_announced_models(records))):
+            forced_count = len(records)
+        for index, record in enumerate(sorted(records, key=lambda record: record.penalty)):
+            if index >= forced_count:
+                if self._readmission_credit < 1:
+                    break
+                if record.release_time_ms > now_ms:
+                    continue
+                self._readmission_credit -= 1
+            record.release_time_ms = 0.0
+            self._update_state(record)
+        self._readmission_credit = min(self._readmission_credit, 1.0)
+        if now_ms >= self._sweep_time_ms:
+            self._sweep_time_ms = now_ms + _MAX_PROBE_INTERVAL_MS
+            self._expire_records(now_ms)
+
+    def collect_probe_targets(self, now_ms: float) -> list[NodeRecord]:
+        """A paused node answers its backlog when it resumes. Probes cover lost messages."""
+        suspected = self._members[NodeState.SUSPECTED]
+        records = [record for record in suspected if record.probe_time_ms <= now_ms]
+        for record in records:
+            record.probe_time_ms = now_ms + _MAX_PROBE_INTERVAL_MS
+        return records
+
+    def _list_announced_models(self, records: Collection[NodeRecord]) -> list[bytes]:
+        return [
+            model_id
+            for model_id in self._excluded_keys
+            if self.count_eligible_nodes(model_id) + len(records) > self._dishonest_count
+            and any(model_id in record.connection.model_ids for record in records)
+        ]
+
+    def _apply_penalty(self, record: NodeRecord, now_ms: float) -> None:
+        start_ms, record.penalty_time_ms = record.penalty_time_ms, None
+        if start_ms is not None and start_ms <= now_ms:
+            lateness = (now_ms - start_ms) / record.timeout_ms
+            self._raise_penalty(record, min((1 + lateness) / 2, 1.0), start_ms)
+
+    def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:
+        record.penalty = min(record.penalty + increase, _MAX_PENALTY)
+        if record.penalty > 1:
+            backoff_ms = MIN_TTL_MS * _BACKOFF_FACTOR ** (record.penalty - 2)
+            record.release_time_ms = max(record.release_time_ms, failure_time_ms + backoff_ms)
+
+    def _expire_records(self, now_ms: float) -> None:
+        for record in [item for item in self._records.values() if item.state in _EXPIRING_STATES]:
+            if record.release_time_ms > now_ms:
+                continue
+            if record.state is NodeState.QUARANTINED:
+                self._set_state(record, NodeState.OFFLINE)
+                self._update_state(record)
+            elif not record.is_member and (
+                not record.release_time_ms or record.release_time_ms + _QUARANTINE_MS < now_ms
+            ):
+                del self._records[record.public_key]
+                if self._records_by_invite.get(record.connection.invite_key) is record:
+                    del self._records_by_invite[record.connection.invite_key]
+
+    def _update_state(self, record: NodeRecord) -> None:
+        if record.state is NodeState.QUARANTINED:
+            state = NodeState.QUARANTINED
+        elif not record.connection.model_ids:
+            state = NodeState.OFFLINE
+        elif record.penalty_time_ms is not None:
+            state = NodeState.SUSPECTED
+        else:
+            state = NodeState.BACKED_OFF if record.release_time_ms else NodeState.ELIGIBLE
+        self._set_state(record, state)
+
+    def _set_state(self, record: NodeRecord, state: NodeState) -> None:
+        self._members[record.state].pop(record, None)
+        record.state = state
+        if record.is_member:
+            self._members[state][record] = None
+        for model_id, excluded_keys in self._excluded_keys.items():
+            if record.is_member and not record.is_eligible(model_id):
+                excluded_keys.add(record.public_key)
+            else:
+                excluded_keys.discard(record.public_key)
+
+
+_EXPIRING_STATES: Final = (NodeState.OFFLINE, NodeState.QUARANTINED)

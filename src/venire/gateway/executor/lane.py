@@ -1,0 +1,80 @@
+"""The queue, estimates and running batches of one model at one priority."""
+
+import math
+
+from venire.gateway.executor.batch import Batch
+from venire.gateway.executor.congestion import CongestionWindow
+from venire.gateway.executor.fair_queue import FairQueue
+from venire.gateway.executor.latency import LatencyEstimates
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, Request
+from venire.protocol.limits import SEGMENT_COUNT
+
+
+class Lane:
+    """Background lanes hold bulk requests and backlogs, which no other request waits behind."""
+
+    def __init__(self, model_id: bytes, *, is_background: bool) -> None:
+        self.model_id = model_id
+        self.is_background = is_background
+        self.queue = FairQueue()
+        self.estimates = LatencyEstimates()
+        # Each with its share of the congestion window.
+        self.batches: dict[Batch, float] = {}
+        self.min_duration_ms = math.inf
+        self._last_start_time_ms = -math.inf
+
+    def compute_occupancy(self) -> float:
+        return sum(self.batches.values())
+
+    def estimate_duration_ms(self, cost_ms: float) -> float:
+        """Return the time from the start of a batch of `cost_ms` to its settlement."""
+        return self.estimates.batch_total.estimate_ms(cost_ms) * (
+            1 if self.min_duration_ms < math.inf else SEGMENT_COUNT / 2
+        )
+
+    def is_batch_due(self, window: CongestionWindow, now_ms: float) -> bool:
+        """Return whether to start a batch if the window allows it.
+
+        A batch costs about 200 signatures whatever its size. As in Nagle's algorithm, a partial
+        one therefore waits for the previous one, but not for its network round trips. Batches
+        thus grow by themselves when the pool, the log or this gateway slows down.
+        """
+        if not self.queue:
+            return False
+        if not self.batches or self.queue.cost_ms >= window.get_batch_cost_limit_ms():
+            return True
+        return now_ms - self._last_start_time_ms >= self.estimates.batch_service.estimate_ms(0)
+
+    def take_requests(
+        self, window: CongestionWindow, *, log_time_ms: float, now_ms: float
+    ) -> tuple[list[Request], float]:
+        """Remove the requests of the next batch, and return them with its share of `window`.
+
+        A backlog leaves to their refusal the requests that can no longer finish in time.
+        Otherwise it would fill every batch with requests that expire during it.
+        """
+        self._last_start_time_ms = now_ms
+        limit_ms, min_deadline_ms = window.get_batch_cost_limit_ms(), -math.inf
+        if self.queue.cost_ms > limit_ms:
+            min_deadline_ms = log_time_ms + self.estimates.batch_total.median_ms
+        requests: list[Request] = []
+        cost_ms = 0.0
+        for request in self.queue.iterate_requests():
+            if requests and cost_ms + request.cost_ms > limit_ms:
+                cost_ms = max(cost_ms, limit_ms)
+                break
+            if request.deadline_ms >= min_deadline_ms or len(self.queue) == 1:
+                requests.append(request)
+                cost_ms += request.cost_ms
+        return requests, min(cost_ms / FULL_BATCH_COST_MS, 1.0)
+
+    def record_settlement(self, batch: Batch, now_ms: float) -> None:
+        times, estimates = batch.measure_times(now_ms), self.estimates
+        self.min_duration_ms = min(self.min_duration_ms, times.total_ms)
+        for estimate, duration_ms in (
+            (estimates.claim, times.claim_ms),
+            (estimates.vote, times.vote_ms),
+            (estimates.batch_service, times.service_ms),
+            (estimates.batch_total, times.total_ms),
+        ):
+            estimate.add_sample(cost_ms=batch.cost_ms, duration_ms=duration_ms)

@@ -1,0 +1,82 @@
+"""Estimates how long a task takes, and derives every timeout from that.
+
+A reply time is the sum of whole network round trips, which follow from the node's distance and
+the task's bytes, and of a service time, which includes all computing and queueing.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from statistics import median_low
+from typing import Final
+
+from venire.gateway.executor.request import TASK_OVERHEAD_MS
+
+# Added to every timeout, for the scheduling jitter of three processes.
+TIMEOUT_MARGIN_MS: Final = 8.0
+# A task's shortest time to live, and the wait for a committee of which few members reply.
+MIN_TTL_MS: Final = 1_000
+# A node may be this much slower than the reference core before its time counts as queueing.
+MAX_SLOWDOWN: Final = 4
+_SAMPLE_COUNT: Final = 9
+# RFC 6928. A connection is idle between tasks, so each transfer is in slow start.
+_INITIAL_TCP_WINDOW_BYTES: Final = 14_600
+
+
+class DurationEstimate:
+    """The median of the latest samples, scaled up for work that costs more than theirs did."""
+
+    def __init__(self) -> None:
+        self._costs_ms: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self._durations_ms: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self.median_cost_ms = self.median_ms = 0.0
+
+    def add_sample(self, *, cost_ms: float, duration_ms: float) -> None:
+        self._costs_ms.append(cost_ms)
+        self._durations_ms.append(duration_ms)
+        self.median_cost_ms = median_low(self._costs_ms)
+        self.median_ms = median_low(self._durations_ms)
+
+    def estimate_ms(self, cost_ms: float) -> float:
+        if not self._costs_ms:
+            return MAX_SLOWDOWN * (cost_ms + TIMEOUT_MARGIN_MS)
+        ratio = (cost_ms + TASK_OVERHEAD_MS) / (self.median_cost_ms + TASK_OVERHEAD_MS)
+        return self.median_ms * max(ratio, 1.0)
+
+
+@dataclass(frozen=True, slots=True)
+class LatencyEstimates:
+    """The service times of the first claim, the median vote and a batch, and a batch's total."""
+
+    claim: DurationEstimate = field(default_factory=DurationEstimate)
+    vote: DurationEstimate = field(default_factory=DurationEstimate)
+    batch_service: DurationEstimate = field(default_factory=DurationEstimate)
+    batch_total: DurationEstimate = field(default_factory=DurationEstimate)
+
+
+def count_round_trips(size_bytes: int) -> int:
+    """Return the round trips in which TCP delivers `size_bytes` and a short reply returns."""
+    return max(math.ceil(math.log2(size_bytes / _INITIAL_TCP_WINDOW_BYTES + 1)), 1)
+
+
+def compute_service_time_ms(
+    reply_time_ms: float, *, round_trip_ms: float, round_trip_count: int
+) -> float:
+    """A warm connection needs fewer than `round_trip_count`, so subtract only those that fit."""
+    service_time_ms = reply_time_ms - round_trip_count * round_trip_ms
+    return service_time_ms if service_time_ms >= 0 else reply_time_ms % round_trip_ms
+
+
+def compute_timeout_ms(
+    median_service_ms: float, *, round_trip_ms: float = 0.0, round_trip_count: int = 1
+) -> float:
+    """Return the reply time at which a node is late.
+
+    Tasks that share a queue finish evenly between 0 and twice the median. Half a round trip
+    allows for the network's jitter.
+    """
+    return 2 * median_service_ms + TIMEOUT_MARGIN_MS + (round_trip_count + 0.5) * round_trip_ms
+
+
+def compute_ttl_ms(timeout_ms: float) -> int:
+    return max(round(MAX_SLOWDOWN * timeout_ms), MIN_TTL_MS)

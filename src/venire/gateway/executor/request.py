@@ -1,0 +1,59 @@
+"""A request as the executor sees it, and the limits of one batch."""
+
+from dataclasses import dataclass
+from typing import Final
+
+from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES, SEGMENT_COUNT
+from venire.protocol.manifest import ModelManifest
+from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES
+
+# Costs are milliseconds per segment on a reference core, as measured in docs/performance.md.
+# Only their ratios matter, because `latency` measures the real pool.
+TASK_OVERHEAD_MS: Final = 0.7
+_MACS_PER_MS: Final = 150e6
+_BYTES_PER_MS: Final = 200e3
+# A larger batch would save under 6% of its cost, and delay every request in it.
+FULL_BATCH_COST_MS: Final = 16 * TASK_OVERHEAD_MS
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class Request:
+    key: bytes
+    salt: bytes
+    input_commitment: bytes
+    text: bytes
+    model_id: bytes
+    deadline_ms: int  # In log time.
+    tenant_id: bytes = b""
+    is_bulk: bool = False
+    weight: float = 1.0  # The tenant's share of the capacity, relative to other tenants.
+    # The executor sets these fields.
+    arrival_time_ms: float = 0.0
+    cost_ms: float = 0.0
+    is_active: bool = True
+
+
+def estimate_cost_ms(manifest: ModelManifest, text_size_bytes: int) -> float:
+    """Return a request's mean cost per segment.
+
+    It is at least the request's share of each protocol limit, so that requests whose costs sum
+    to FULL_BATCH_COST_MS or less always fit one task, one claim and one log entry.
+    """
+    inner_count = SEGMENT_COUNT - 1
+    size_bytes = text_size_bytes + inner_count * manifest.estimate_activation_size(text_size_bytes)
+    compute_ms = manifest.estimate_segment_macs(text_size_bytes) / _MACS_PER_MS
+    max_claim_size_bytes = compute_max_claim_size(manifest, text_size_bytes)
+    limit_share = max(
+        1 / (MAX_BATCH_SIZE + 0.5),
+        text_size_bytes / MAX_BATCH_TEXT_SIZE_BYTES,
+        max_claim_size_bytes / MAX_TASK_DATA_SIZE_BYTES,
+    )
+    return max(
+        compute_ms + size_bytes / SEGMENT_COUNT / _BYTES_PER_MS, limit_share * FULL_BATCH_COST_MS
+    )
+
+
+def compute_max_claim_size(manifest: ModelManifest, text_size_bytes: int) -> int:
+    """Return the most bytes that the outputs of all segments can have for one text."""
+    activation_size_bytes = manifest.compute_max_activation_size(text_size_bytes)
+    return (SEGMENT_COUNT - 1) * activation_size_bytes + manifest.output_size_bytes

@@ -1,0 +1,51 @@
+"""Chooses workers: one with a good record, and one newcomer that competes for its position."""
+
+from collections import deque
+from collections.abc import Container, Iterator
+from itertools import chain
+from random import Random
+from typing import Final
+
+from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
+
+# Few enough that a worker has proved itself within seconds, and enough to spread the uploads.
+_POOL_SIZE: Final = 16
+
+
+class WorkerPool:
+    """The faster worker of each settled batch stays, so the pool drifts to near and fast nodes."""
+
+    def __init__(self, detector: FailureDetector, random: Random) -> None:
+        self._detector = detector
+        self._random = random
+        self._proven: deque[NodeRecord] = deque(maxlen=_POOL_SIZE)
+        self._candidates: deque[NodeRecord] = deque(maxlen=_POOL_SIZE)
+
+    def add_proven_worker(self, node: NodeRecord) -> None:
+        if node not in self._proven:
+            self._proven.append(node)
+
+    def add_candidate(self, node: NodeRecord) -> None:
+        """`node` was the first to vote in a verified quorum."""
+        self._candidates.append(node)
+
+    def choose_workers(
+        self, model_id: bytes, worker_count: int, unusable: Container[NodeRecord]
+    ) -> list[NodeRecord]:
+        """Return up to `worker_count` distinct, eligible roster members."""
+        workers: list[NodeRecord] = []
+        for index in range(worker_count):
+            proven = () if index else self._random.sample(self._proven, len(self._proven))
+            for node in chain(proven, self._iterate_newcomers()):
+                is_new = node not in unusable and node not in workers
+                if is_new and node.is_member and node.is_eligible(model_id):
+                    workers.append(node)
+                    break
+        return workers
+
+    def _iterate_newcomers(self) -> Iterator[NodeRecord]:
+        while self._candidates:
+            yield self._candidates.pop()
+        members = self._detector.list_members(NodeState.ELIGIBLE)
+        while members:
+            yield members.pop(self._random.randrange(len(members)))
