@@ -29,6 +29,7 @@ from venire.protocol.evidence import Draw, Evidence, Execution, build_execution,
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.messages import Task, TaskReply
+from venire.protocol.payloads import hash_items
 from venire.protocol.quorum import compute_dishonest_count, get_quorum_rule
 from venire.protocol.requests import build_input_tree
 
@@ -401,13 +402,16 @@ class Batch:
         )
         outputs = self._pipeline.get_inputs(SEGMENT_COUNT, commit.roots[-1])
         salts = [request.salt for request in self.requests]
-        payload = self._identity.keyring.encrypt_items([b"".join(outputs), *salts])
+        payload = self._identity.keyring.encrypt_outputs(
+            self._request_keys, salts, outputs, rules_version=epoch.policy.rules_version
+        )
         entry = Settle(
             evidence=evidence,
             randomness=commit.randomness,
             request_keys=self._request_keys,
             input_commitments=self._input_commitments,
             payload_hash=hash_payload(payload),
+            items_hash=hash_items(payload),
         )
         commit.settle_time_ms = self._progress_time_ms = now_ms
         return [effects.AppendEntry(entry, payload)]

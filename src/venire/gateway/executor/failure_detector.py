@@ -5,7 +5,7 @@ No choice here affects what a certificate proves. Nothing is shared with other g
 
 import math
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum
 from typing import Final
 
@@ -57,7 +57,7 @@ class NodeRecord:
     public_key: bytes
     state: NodeState = NodeState.OFFLINE
     is_member: bool = False
-    connection: NodeConnection = NodeConnection(model_ids=(), invite_key=b"")  # noqa: RUF009
+    connection: NodeConnection = NodeConnection(model_ids=(), invite_key=b"")
     penalty: float = 0.0
     # When its back-off or its quarantine ends.
     release_time_ms: float = 0.0
@@ -147,6 +147,11 @@ class FailureDetector:
                 self._set_state(record, previous.state)
         self._apply_penalty(record, now_ms)
         self._update_state(record)
+
+    def remove_connection(self, public_key: bytes) -> None:
+        if record := self._records.get(public_key):
+            record.connection = replace(record.connection, model_ids=())
+            self._update_state(record)
 
     def record_message(self, record: NodeRecord, now_ms: float) -> None:
         """End a suspicion. A node can recognize a probe, so this never lowers its penalty."""
@@ -243,7 +248,8 @@ class FailureDetector:
             record.release_time_ms = max(record.release_time_ms, failure_time_ms + backoff_ms)
 
     def _expire_records(self, now_ms: float) -> None:
-        for record in [item for item in self._records.values() if item.state in _EXPIRING_STATES]:
+        states = (NodeState.OFFLINE, NodeState.QUARANTINED)
+        for record in [item for item in self._records.values() if item.state in states]:
             if record.release_time_ms > now_ms:
                 continue
             if record.state is NodeState.QUARANTINED:
@@ -277,6 +283,3 @@ class FailureDetector:
                 excluded_keys.add(record.public_key)
             else:
                 excluded_keys.discard(record.public_key)
-
-
-_EXPIRING_STATES: Final = (NodeState.OFFLINE, NodeState.QUARANTINED)
