@@ -18,7 +18,7 @@ class BatchStatistics:
         }
 
     def record_batch(self, report: BatchReport) -> None:
-        counters = self._counters
+        counters = self.counters
         counters.batches += 1
         counters.commits += report.commit_count
         counters.requests += report.request_count
@@ -27,6 +27,6 @@ class BatchStatistics:
         counters.signers += sum(report.signer_counts)
         durations_ms = report.stage_durations_ms
         for stage, duration_ms in (*durations_ms.items(), ("total", sum(durations_ms.values()))):
-            histogram = self._stage_durations[stage]
+            histogram = self.stage_durations[stage]
             histogram.counts[bisect_left(_BOUNDS_MS, duration_ms)] += report.request_count
             histogram.sum_ms += duration_ms * report.request_count
