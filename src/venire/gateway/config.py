@@ -27,6 +27,11 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     secret_path: Path
     # Holds `<model ID in hex>.model` for each model of the policy except the shipped one.
     model_directory: Path | None = None
+    # The budget for sending tasks and models directly while a cache could carry them. At 0, the
+    # caches are always tried first. Without a budget, only a congested uplink diverts to them.
+    max_direct_mbit_s: Annotated[float, Meta(ge=0)] | None = None
+    # Where HTTP caches other than volunteers' pull ciphertext: docs/caches.md.
+    origin_listen_address: str | None = None
     # Child processes that share the node connections and their TLS work.
     relay_count: Annotated[int, Meta(ge=1, le=64)] = 3
     scheduling: SchedulingConfig = SchedulingConfig()
@@ -35,3 +40,5 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
         super().__post_init__()
         parse_address(self.api_listen_address)
         parse_address(self.node_listen_address)
+        if self.origin_listen_address is not None:
+            parse_address(self.origin_listen_address)
