@@ -26,6 +26,7 @@ from venire.review.structure import is_heading
 SAMPLE_FILERS = {"blueflyinc", "optimizedtransportationmanagementinc", "phasebiopharmaceuticalsinc"}
 # A training text is dropped if its word trigrams have this Jaccard index with a held-out text's.
 NEAR_DUPLICATE_SIMILARITY = 0.7
+METADATA_LABELS = {"document_name", "parties", "agreement_date", "effective_date"}
 WORD = re.compile(r"[A-Za-z0-9]+")
 
 
@@ -38,12 +39,16 @@ def parse_filer(contract_id):
     return "".join(WORD.findall(re.split(r"_\d| - ", contract_id)[0])).lower()
 
 
+def parse_label(question):
+    return "_".join(WORD.findall(question["id"].rpartition("__")[2])).lower()
+
+
 def list_spans(questions, labels):
     """Return (start, end, label) for each of a contract's annotations with one of `labels`."""
     return [
         (answer["answer_start"], answer["answer_start"] + len(answer["text"]), label)
         for question in questions
-        if (label := "_".join(WORD.findall(question["id"].rpartition("__")[2])).lower()) in labels
+        if (label := parse_label(question)) in labels
         for answer in question["answers"]
     ]
 
@@ -106,16 +111,22 @@ def main():
     parser.add_argument("cuad_path", type=Path)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument(
+        "--all-categories", action="store_true", help="also those that train.jsonl lacks"
+    )
     arguments = parser.parse_args()
     train_rows = read_rows(arguments.data_directory / "train.jsonl")
     validation_rows = read_rows(arguments.data_directory / "validation.jsonl")
     labels = {row["label"] for row in train_rows}
+    contracts = json.loads(arguments.cuad_path.read_bytes())["data"]
+    if arguments.all_categories:
+        labels = set(map(parse_label, contracts[0]["paragraphs"][0]["qas"])) - METADATA_LABELS
     output_names = {parse_filer(row["contract_id"]): "examples" for row in train_rows}
     output_names |= {parse_filer(row["contract_id"]): "evaluation" for row in validation_rows}
     output_names |= dict.fromkeys(SAMPLE_FILERS, "evaluation")
 
     outputs = defaultdict(list)
-    for contract in json.loads(arguments.cuad_path.read_bytes())["data"]:
+    for contract in contracts:
         name = output_names.get(parse_filer(contract["title"]), "tuning")
         outputs[name] += label_clauses(contract, labels)
     examples = [
