@@ -27,7 +27,7 @@ def network():
 
 def check_reply(network, reply, *, request_id="answered", text=TEXT):
     checker = AnswerChecker(
-        network.create_verifier(), {network.keys.model_id: network.engine}, TENANT_ID
+        network.create_verifier(), {network.keys.model_id: network.engine}, [TENANT_ID]
     )
     return checker.check_replies([(request_id, text, msgspec.json.encode(reply))])
 
@@ -62,7 +62,7 @@ def test_wrong_output_with_a_valid_certificate_is_detected():
 
 
 def test_unknown_model_is_an_error_and_not_a_wrong_answer(network):
-    checker = AnswerChecker(network.create_verifier(), {bytes(32): network.engine}, TENANT_ID)
+    checker = AnswerChecker(network.create_verifier(), {bytes(32): network.engine}, [TENANT_ID])
     body = msgspec.json.encode(network.get_reply("answered"))
     with pytest.raises(BenchError, match=network.keys.model_id.hex()):
         checker.check_replies([("answered", TEXT, body)])

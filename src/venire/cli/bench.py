@@ -23,6 +23,7 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, Fini
 from venire.cluster.bench.scenarios import SCENARIO_DEFAULTS, Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.settings import MAX_LOCAL_NODE_COUNT
+from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 
 if TYPE_CHECKING:
     from venire.cluster.bench.faults import FaultConfig
@@ -68,7 +69,32 @@ _add_load_options = _combine_options(
         "bulk_request_count",
         type=click.IntRange(1, 1_000_000),
         default=Workload.bulk_request_count,
-        help="Clauses in the bulk scenario.",
+        help="Clauses in the scenarios bulk and burst.",
+    ),
+    click.option(
+        "--polls",
+        "polls_per_minute",
+        type=FiniteFloatRange(0, 600_000),
+        default=0,
+        help="GET calls per minute for the newest request IDs.",
+    ),
+    click.option(
+        "--background-rate",
+        "background_rate_per_minute",
+        type=FiniteFloatRange(1, 10_000_000),
+        default=Workload.background_rate_per_minute,
+        help="The noisy tenant's requests per minute.",
+    ),
+    click.option(
+        "--background-text-size",
+        "background_text_size_bytes",
+        type=click.IntRange(32, MAX_TEXT_SIZE_BYTES),
+        help="Bytes per text of the noisy tenant or the burst.",
+    ),
+    click.option(
+        "--background-deadline-ms",
+        type=click.IntRange(1, MAX_DEADLINE_MS),
+        help="The deadline of the noisy tenant or the burst.",
     ),
     click.option(
         "--processes",
@@ -92,6 +118,12 @@ _add_fault_options = _combine_options(
         type=FiniteFloatRange(0, 100_000),
         show_default="5% of the nodes",
         help="Joins plus leaves per minute.",
+    ),
+    click.option(
+        "--varied",
+        "is_varied",
+        is_flag=True,
+        help="Pauses last 0.1 to 60 s, and a third of a new cluster's nodes are 5 times slower.",
     ),
 )
 _add_report_options = _combine_options(
@@ -127,6 +159,12 @@ _add_client_config = click.option(
 @_add_schedule_options
 @_add_load_options
 @_add_fault_options
+@click.option(
+    "--other-tenant",
+    "is_other_tenant",
+    is_flag=True,
+    help="Another tenant sends the bulk or burst.",
+)
 @click.option(
     "--dir",
     "cluster_directory",
@@ -173,12 +211,16 @@ def command(
     evicted or banned. The subcommands run the same parts on separate machines.
 
     \b
-    Scenario  Rate    Seconds
-    steady    30,000  60       Poisson arrivals at each --rate in turn.
-    idle      120     30       Lone requests. Faults are off by default.
-    failover  30,000  60       A gateway, a signer and the log leader are killed.
-    bulk      6,000   30       One bulk submission beside the interactive rate.
-    overload  30,000  3 x 20   The rate, ten times the rate, and the rate again.
+    Scenario      Rate    Seconds
+    steady        30,000  60       Poisson arrivals at each --rate in turn.
+    step          30,000  30       No warm-up, and the dishonest nodes have already turned.
+    idle          120     30       Lone requests. Faults are off by default.
+    failover      30,000  60       A gateway, a signer and the log leader are killed.
+    crashes       30,000  90       Every 30 s, a crash leaves 49% of the nodes absent for 15 s.
+    bulk          6,000   30       One bulk submission beside the interactive rate.
+    burst         6,000   30       The same clauses as concurrent single requests.
+    overload      30,000  3 x 20   The rate, ten times the rate, and the rate again.
+    noisy-tenant  6,000   3 x 20   Another tenant overloads the network in the second phase.
     """
     if sys.platform != "linux":
         raise click.ClickException("the benchmark needs Linux")

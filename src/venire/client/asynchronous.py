@@ -1,7 +1,6 @@
 """The asyncio client."""
 
 import secrets
-import time
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
 from pathlib import Path
@@ -85,9 +84,7 @@ class AsyncClient:
         body = msgspec.json.encode(submission)
 
         async def submit_request(endpoint: Endpoint) -> Reply:
-            send_time_s = time.monotonic()
-            reply, hint = await endpoint.post_submission(body)
-            self._pool.balancer.record_hint(endpoint, hint, send_time_s)
+            reply = await endpoint.fetch_value("/v1/requests", Reply, body)
             await self._check_outcome(endpoint, reply, submission)
             return reply
 

@@ -88,7 +88,7 @@ class ChunkSubmitter:
         distrusted: set[Endpoint] = set()
         has_logged = False
         while self.pending:
-            endpoints = self.pool.order_endpoints(is_bulk=True)
+            endpoints = self.pool.order_endpoints()
             endpoint = next(item for item in endpoints if item not in distrusted)
             pending_count = len(self.pending)
             try:

@@ -12,8 +12,7 @@ from yarl import URL
 from venire.client.config import create_https_context, parse_gateway_url
 from venire.client.connector import ShieldedConnector
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
-from venire.protocol.api import BATCH_HINT_HEADER, BatchHint, Problem, parse_batch_hint
-from venire.protocol.certificate import Reply
+from venire.protocol.api import Problem
 
 Value = TypeVar("Value")
 
@@ -47,11 +46,6 @@ class Endpoint:
         """GET the percent-encoded `path`, or POST `body` to it."""
         async with self._open_response(path, body) as response:
             return self.decode_value(await self._read_body(response), value_type)
-
-    async def post_submission(self, body: bytes) -> tuple[Reply, BatchHint | None]:
-        async with self._open_response("/v1/requests", body) as response:
-            hint = parse_batch_hint(response.headers.get(BATCH_HINT_HEADER, ""))
-            return self.decode_value(await self._read_body(response), Reply), hint
 
     async def stream_lines(
         self, path: str, body: bytes | None = None

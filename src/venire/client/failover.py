@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import time
 from collections.abc import Sequence
 from typing import Any, Final
 
@@ -51,13 +50,11 @@ class GatewayPool:
         if not task.cancelled():
             task.exception()
 
-    def order_endpoints(self, *, is_bulk: bool = False) -> list[Endpoint]:
+    def order_endpoints(self) -> list[Endpoint]:
         """Return the healthy gateways in order of preference, followed by the others."""
         healthy = [endpoint for endpoint in self.endpoints if self.is_healthy(endpoint)]
         unhealthy = random.sample(list(self._recovery_tasks), len(self._recovery_tasks))
-        if is_bulk:
-            return self.balancer.rank_by_load(healthy) + unhealthy
-        return self.balancer.rank_by_next_batch(healthy, time.monotonic()) + unhealthy
+        return self.balancer.rank_by_load(healthy) + unhealthy
 
     def is_healthy(self, endpoint: Endpoint) -> bool:
         return endpoint not in self._recovery_tasks

@@ -1,7 +1,7 @@
 """Checks stored replies: each verifies offline, matches its request and has the right output."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -30,11 +30,11 @@ def load_engines(model_paths: Iterable[Path]) -> dict[bytes, BaseEngine]:
 
 class AnswerChecker:
     def __init__(
-        self, verifier: Verifier, engines: Mapping[bytes, BaseEngine], tenant_id: bytes
+        self, verifier: Verifier, engines: Mapping[bytes, BaseEngine], tenant_ids: Collection[bytes]
     ) -> None:
         self._verifier = verifier
         self._engines = engines
-        self._tenant_id = tenant_id
+        self._tenant_ids = tenant_ids
 
     def check_replies(self, items: Iterable[tuple[str, str, bytes]]) -> AnswerFindings:
         findings = AnswerFindings()
@@ -58,7 +58,9 @@ class AnswerChecker:
         reply = decode_reply(body)
         if (reply.request_id, reply.text) != (request_id, text):
             raise VerificationError("the reply is for another request ID or text")
-        self._verifier.verify_reply(reply, tenant_id=self._tenant_id)
+        reply = self._verifier.verify_reply(reply)
+        if reply.certificate is None or reply.certificate.tenant_id not in self._tenant_ids:
+            raise VerificationError("the certificate is for another tenant")
         if reply.output is None or not isinstance(reply.certificate, Certificate):
             return reply
         model_id = reply.certificate.evidence.model_id
@@ -67,6 +69,6 @@ class AnswerChecker:
                 f"cannot recompute the outputs of model {model_id.hex()}: "
                 "pass its file to `venire bench check --model`"
             )
-        if [reply.output.logits] != self._engines[model_id].run_model([text.encode()]):
-            raise VerificationError("the certified logits differ from the locally computed ones")
+        if [reply.output] != self._engines[model_id].compute_outputs([text]):
+            raise VerificationError("the certified output differs from the locally computed one")
         return reply

@@ -1,7 +1,6 @@
 """One bulk submission through the client library, which verifies each answer as it arrives."""
 
 import asyncio
-import secrets
 from pathlib import Path
 from typing import Final
 
@@ -14,16 +13,16 @@ from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.texts import derive_text, load_texts
 
 # The submission starts at this fraction of the first timed phase.
-_START_FRACTION: Final = 0.05
+START_FRACTION: Final = 0.05
 
 
 def submit_bulk(
     config: LoadConfig, schedule: Schedule, request_count: int, directory: Path
 ) -> None:
-    id_prefix, source_texts = secrets.token_hex(4), load_texts(config.texts_path)
+    id_prefix, source_texts = config.id_prefix, load_texts(config.texts_path)
     request_ids = [f"{id_prefix}-{index}" for index in range(request_count)]
     texts = [derive_text(source_texts, request_id) for request_id in request_ids]
-    start_s = schedule.compute_timed_offset(_START_FRACTION)
+    start_s = schedule.compute_timed_offset(START_FRACTION)
 
     async def submit_texts() -> None:
         network = config.client

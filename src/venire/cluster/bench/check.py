@@ -37,10 +37,10 @@ def _export_log(client: ClientConfig, url: str, log_directory: Path) -> LogSumma
 
 @cache
 def _load_checker(
-    log_directory: Path, genesis_path: Path, tenant_id: bytes, *model_paths: Path
+    log_directory: Path, genesis_path: Path, tenant_ids: frozenset[bytes], *model_paths: Path
 ) -> AnswerChecker:
     engines = load_engines(model_paths)
-    return AnswerChecker(load_verifier(log_directory, genesis_path), engines, tenant_id)
+    return AnswerChecker(load_verifier(log_directory, genesis_path), engines, tenant_ids)
 
 
 def _check_replies(
@@ -51,7 +51,11 @@ def _check_replies(
 
 
 def check_results(
-    client: ClientConfig, directory: Path, model_paths: Sequence[Path]
+    client: ClientConfig,
+    directory: Path,
+    model_paths: Sequence[Path],
+    *,
+    other_api_key: str | None = None,
 ) -> CheckResult:
     """Check the replies and the nodes that `directory` describes, and save the result there."""
     reply_directories = results.list_reply_directories(directory)
@@ -79,7 +83,7 @@ def check_results(
             _load_checker,
             log_directories[longest_url],
             client.genesis_path,
-            parse_tenant_id(client.api_key),
+            frozenset(map(parse_tenant_id, filter(None, (client.api_key, other_api_key)))),
             *model_paths,
         )
         findings = list(executor.map(partial(_check_replies, load_checker), reply_directories))

@@ -11,7 +11,6 @@ from urllib.parse import urlsplit
 from httptools import HttpParserError, HttpResponseParser
 
 from venire.client.failover import DRAIN_TIMEOUT_S
-from venire.protocol.api import BATCH_HINT_HEADER, BatchHint, parse_batch_hint
 from venire.transport.tls_stream import connect_tls
 
 # The status with which a connection error is reported.
@@ -19,7 +18,6 @@ CONNECTION_ERROR: Final = 0
 # Connecting costs several requests' CPU time, so without a bound one stall causes a longer one.
 _MAX_CONNECTING_COUNT: Final = 32
 _HANDSHAKE_TIMEOUT_S: Final = 10.0
-_BATCH_HINT_HEADER: Final = BATCH_HINT_HEADER.lower().encode()
 
 ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 
@@ -27,11 +25,10 @@ ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 class Exchange:
     """One request. `handle_response` is called once, unless the exchange is cancelled first."""
 
-    __slots__ = ("batch_hint", "handle_response", "message", "send_time_s", "transport")
+    __slots__ = ("handle_response", "message", "send_time_s", "transport")
 
     def __init__(self, message: bytes, handle_response: ResponseHandler) -> None:
         self.message = message
-        self.batch_hint: BatchHint | None = None
         self.send_time_s = float("inf")  # On the monotonic clock.
         self.handle_response: ResponseHandler | None = handle_response
         self.transport: asyncio.Transport | None = None
@@ -74,10 +71,6 @@ class _Connection(asyncio.Protocol):
         except HttpParserError:
             self.transport.abort()
 
-    def on_header(self, name: bytes, value: bytes) -> None:
-        if self._exchange is not None and name.lower() == _BATCH_HINT_HEADER:
-            self._exchange.batch_hint = parse_batch_hint(value.decode("latin-1"))
-
     def on_message_complete(self) -> None:
         exchange, self._exchange = self._exchange, None
         body = b"".join(self._chunks)
@@ -96,7 +89,7 @@ class _Connection(asyncio.Protocol):
 
 
 class ConnectionPool:
-    """Posts requests to one gateway, each on the first connection that is idle or new."""
+    """Sends requests to one gateway, each on the first connection that is idle or new."""
 
     def __init__(
         self, gateway_url: str, api_key: str, ssl_context: ssl.SSLContext, *, max_size: int
@@ -105,8 +98,9 @@ class ConnectionPool:
         self._ssl_context = ssl_context if url.scheme == "https" else None
         self._host = url.hostname or ""
         self._port = url.port or (443 if self._ssl_context else 80)
+        self._path = f"{url.path.rstrip('/')}/v1/requests".encode()
         self._head = (
-            f"POST {url.path.rstrip('/')}/v1/requests HTTP/1.1\r\nHost: {url.netloc}\r\n"
+            f"HTTP/1.1\r\nHost: {url.netloc}\r\n"
             f"Authorization: Bearer {api_key}\r\nContent-Type: application/json\r\n"
         ).encode()
         self._idle_connections: dict[_Connection, None] = {}
@@ -116,8 +110,15 @@ class ConnectionPool:
         self._connect_tasks: set[asyncio.Task[None]] = set()
 
     def post_request(self, body: bytes, handle_response: ResponseHandler) -> Exchange:
-        message = b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body)
-        exchange = Exchange(message, handle_response)
+        fields = (self._path, self._head, len(body), body)
+        message = b"POST %b %bContent-Length: %d\r\n\r\n%b" % fields
+        return self._start_exchange(Exchange(message, handle_response))
+
+    def get_request(self, encoded_id: bytes, handle_response: ResponseHandler) -> Exchange:
+        message = b"GET %b/%b %b\r\n" % (self._path, encoded_id, self._head)
+        return self._start_exchange(Exchange(message, handle_response))
+
+    def _start_exchange(self, exchange: Exchange) -> Exchange:
         while self._idle_connections:
             connection, _ = self._idle_connections.popitem()
             if not connection.transport.is_closing():

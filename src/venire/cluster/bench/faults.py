@@ -18,6 +18,8 @@ from venire.cluster.processes import ProcessStatus
 from venire.node.status import read_status
 
 _PAUSE_RANGE_S: Final = (1.0, 10.0)
+# Log-uniform.
+_VARIED_PAUSE_RANGE_S: Final = (0.1, 60.0)
 _PAUSE_INTERVAL_S: Final = 0.02
 _CHURN_INTERVAL_S: Final = 0.25
 _EVICTION_SCAN_INTERVAL_S: Final = 2.0
@@ -34,6 +36,13 @@ class FaultConfig:
     paused_share: float = 0.05
     # Joins plus leaves. None means 5% of the nodes.
     churn_per_minute: float | None = None
+    # The varied mix has a wider range of pauses, and is run on a cluster with slow nodes.
+    is_varied: bool = False
+
+    def draw_pause_s(self, random: Random) -> float:
+        if self.is_varied:
+            return math.exp(random.uniform(*map(math.log, _VARIED_PAUSE_RANGE_S)))
+        return random.uniform(*_PAUSE_RANGE_S)
 
 
 class FaultMix:
@@ -45,6 +54,7 @@ class FaultMix:
         handle_join: Callable[[ProcessStatus], None] = lambda node: None,
     ) -> None:
         self._cluster = cluster
+        self._config = config
         self._handle_join = handle_join
         self._random = Random()
         self._nodes = {node.name: node for node in cluster.list_processes("node") if node.pid}
@@ -80,7 +90,7 @@ class FaultMix:
                 missing_count = self._paused_count - len(resume_offsets_s) + len(due_names)
                 for name in self._sample_names(missing_count):
                     if name not in resume_offsets_s and send_signal(name, signal.SIGSTOP):
-                        resume_offsets_s[name] = now_s + self._random.uniform(*_PAUSE_RANGE_S)
+                        resume_offsets_s[name] = now_s + self._config.draw_pause_s(self._random)
                         self._counts["pauses"] += 1
                 for name in due_names:
                     send_signal(name, signal.SIGCONT)

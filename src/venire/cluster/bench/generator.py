@@ -5,7 +5,7 @@ import gc
 import secrets
 import time
 from collections import OrderedDict, deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from heapq import heappop, heappush
 from pathlib import Path
@@ -22,6 +22,7 @@ from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, E
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.texts import derive_text, load_texts
+from venire.protocol.api import Submission
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.service import raise_open_file_limit
 
@@ -44,13 +45,29 @@ _MAX_BURST_SIZE: Final = 128
 _SAVE_DELAY_S: Final = 1.0
 
 
+def generate_id_prefix() -> str:
+    return secrets.token_hex(4)
+
+
 @dataclass(frozen=True, kw_only=True)
 class LoadConfig:
     client: ClientConfig
     texts_path: Path | None = None
+    # If set, each text is repeated or cut to this size.
+    text_size_bytes: int | None = None
+    deadline_ms: int | None = None
+    # Background load is reported apart from the requests whose latency is measured.
+    is_background: bool = False
+    id_prefix: str = field(default_factory=generate_id_prefix)
+    max_connections_per_gateway: int = _MAX_CONNECTIONS_PER_GATEWAY
     silence_timeout_s: float = SILENCE_TIMEOUT_S
     hedge_delay_s: float = HEDGE_DELAY_S
     request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
+
+
+def list_arrivals(config: LoadConfig, schedule: Schedule, rate_share: float) -> list[float]:
+    """The ID prefix is the seed, so that another process can derive the same offsets."""
+    return schedule.generate_arrivals(Random(config.id_prefix), rate_share=rate_share)
 
 
 class _Status(msgspec.Struct):
@@ -61,11 +78,10 @@ class LoadGenerator:
     def __init__(self, config: LoadConfig, schedule: Schedule, *, rate_share: float = 1.0) -> None:
         self._config = config
         self._schedule = schedule
-        self._id_prefix = secrets.token_hex(4)
         self._texts = load_texts(config.texts_path)
         client = config.client
         ssl_context = create_https_context(client.ca_path)
-        pool_size = round(_MAX_CONNECTIONS_PER_GATEWAY * rate_share)
+        pool_size = round(config.max_connections_per_gateway * rate_share)
         self._pools = [
             ConnectionPool(url, client.api_key, ssl_context, max_size=pool_size)
             for url in client.gateway_urls
@@ -77,7 +93,7 @@ class LoadGenerator:
             hedge_delay_s=config.hedge_delay_s,
         )
         self._balancer = LoadBalancer[int]()
-        self._offsets_s = schedule.generate_arrivals(Random(), rate_share=rate_share)
+        self._offsets_s = list_arrivals(config, schedule, rate_share)
         self._lags_s = [0.0] * len(self._offsets_s)
         self._latencies_s = [config.request_timeout_s] * len(self._offsets_s)
         self._outcomes = bytearray([Outcome.TIMEOUT]) * len(self._offsets_s)
@@ -120,6 +136,7 @@ class LoadGenerator:
             latencies_s=self._latencies_s,
             outcomes=bytes(self._outcomes),
             retry_count=self._retry_count,
+            is_background=self._config.is_background,
         )
         save_result(directory, samples)
 
@@ -127,8 +144,8 @@ class LoadGenerator:
         return time.monotonic() - self._origin_s
 
     def _build_request(self, index: int) -> tuple[str, str]:
-        request_id = f"{self._id_prefix}-{index}"
-        return request_id, derive_text(self._texts, request_id)
+        request_id = f"{self._config.id_prefix}-{index}"
+        return request_id, derive_text(self._texts, request_id, self._config.text_size_bytes)
 
     def _get_open_exchanges(self, index: int) -> dict[int, Exchange]:
         return {
@@ -144,13 +161,13 @@ class LoadGenerator:
         if not candidates:
             return
         healthy = [other for other in candidates if self._avoided_until_s[other] <= now_s]
-        gateway_index = self._balancer.rank_by_next_batch(healthy or candidates, now_s)[0]
+        gateway_index = self._balancer.rank_by_load(healthy or candidates)[0]
         self._balancer.record_start(gateway_index)
         self._retry_count += bool(attempts)
         if self._avoided_until_s[gateway_index] > _HEALTHY:
             self._avoided_until_s[gateway_index] = now_s + _AVOIDANCE_S
         request_id, text = self._build_request(index)
-        body = msgspec.json.encode({"request_id": request_id, "text": text})
+        body = msgspec.json.encode(Submission(request_id, text, self._config.deadline_ms))
         handle_response = partial(self._handle_response, index, gateway_index)
         exchange = self._pools[gateway_index].post_request(body, handle_response)
         attempts.append((gateway_index, exchange))
@@ -209,9 +226,6 @@ class LoadGenerator:
         send_time_s = time.monotonic()
         for gateway_index, exchange in self._attempts.pop(index):
             self._balancer.record_end(gateway_index)
-            self._balancer.record_hint(
-                gateway_index, exchange.batch_hint, exchange.send_time_s - self._origin_s
-            )
             send_time_s = min(send_time_s, exchange.send_time_s)
             exchange.cancel()
         self._lags_s[index] = send_time_s - self._origin_s - self._offsets_s[index]

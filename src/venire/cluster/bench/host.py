@@ -10,6 +10,7 @@ from venire.cluster.bench.concurrency import run_threads
 from venire.cluster.bench.crashes import check_redundancy, crash_operator_processes
 from venire.cluster.bench.faults import FaultConfig, FaultMix
 from venire.cluster.bench.node_activity import ActivityCollector
+from venire.cluster.bench.node_crashes import crash_nodes
 from venire.cluster.bench.results import Result, save_result
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.usage import CpuMonitor
@@ -24,10 +25,14 @@ class HostRun:
     """The constructor visits every node, so it must be called before the schedule starts."""
 
     def __init__(self, cluster: LocalCluster, faults: FaultConfig, *, scenario: str) -> None:
-        self._has_crashes = scenario == "failover"
-        if self._has_crashes:
+        if scenario == "failover":
             check_redundancy(cluster)
-        cluster.switch_path.unlink(missing_ok=True)
+        if scenario == "step":
+            cluster.switch_path.touch()
+        else:
+            cluster.switch_path.unlink(missing_ok=True)
+        self._scenario = scenario
+        self._faults = faults
         self._cluster = cluster
         self._activity_collector = ActivityCollector(cluster)
         self._cpu_monitor = CpuMonitor(cluster.list_processes())
@@ -45,7 +50,11 @@ class HostRun:
             partial(self._fault_mix.run, schedule),
             partial(self._cpu_monitor.run, schedule),
         ]
-        if self._has_crashes:
+        if self._scenario == "crashes":
+            parts.append(
+                partial(crash_nodes, self._cluster, self._faults, self._cpu_monitor, schedule)
+            )
+        if self._scenario == "failover":
             parts.append(partial(crash_operator_processes, self._cluster, schedule))
         results = run_threads(parts, stop)
         if not stop.wait(_COLLECTION_DELAY_S):

@@ -1,34 +1,103 @@
-"""The load that one machine offers: generator processes and, in one scenario, a bulk client."""
+"""The load that one machine offers: the timed requests, and whatever runs beside them."""
 
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from threading import Event
 from typing import Final
 
+import msgspec
+
 from venire.client.config import ClientConfig
-from venire.cluster.bench.bulk import submit_bulk
+from venire.cluster.bench.bulk import START_FRACTION, submit_bulk
 from venire.cluster.bench.concurrency import run_process, run_threads
 from venire.cluster.bench.counters import record_counters
-from venire.cluster.bench.generator import LoadConfig, generate_load
+from venire.cluster.bench.generator import LoadConfig, generate_id_prefix, generate_load
+from venire.cluster.bench.polling import poll_requests
 from venire.cluster.bench.results import save_result
 from venire.cluster.bench.scenarios import Workload
-from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.schedule import Phase, Schedule
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
 # A fraction of what one process can offer, so that a burst of replies delays few arrivals.
 _RATE_PER_MINUTE_PER_PROCESS: Final = 150_000
+_BURST_DURATION_S: Final = 0.1
+_BURST_CONNECTIONS_PER_GATEWAY: Final = 1_000
 
 
 def run_load(
-    client: ClientConfig, workload: Workload, schedule: Schedule, directory: Path, stop: Event
+    client: ClientConfig,
+    workload: Workload,
+    schedule: Schedule,
+    directory: Path,
+    stop: Event,
+    *,
+    other_api_key: str | None = None,
 ) -> None:
     config = LoadConfig(client=client, texts_path=workload.texts_path)
-    peak_rate = max(phase.rate_per_minute for phase in schedule.phases)
-    process_count = workload.process_count or math.ceil(peak_rate / _RATE_PER_MINUTE_PER_PROCESS)
-    jobs = [partial(generate_load, config, schedule, 1 / process_count, directory)] * process_count
-    if workload.scenario == "bulk":
-        jobs.append(partial(submit_bulk, config, schedule, workload.bulk_request_count, directory))
+    configs = _split_load(config, schedule, workload.process_count)
+    jobs = _list_generator_jobs(configs, schedule, directory)
+    if workload.polls_per_minute:
+        jobs.append(partial(poll_requests, configs, schedule, workload.polls_per_minute, directory))
+    if other_api_key:
+        config = replace(config, client=msgspec.structs.replace(client, api_key=other_api_key))
+    jobs += _list_background_jobs(config, workload, schedule, directory)
     parts: list[Callable[[Event], None]] = [partial(run_process, job) for job in jobs]
     parts.append(lambda stop: save_result(directory, record_counters(client, schedule, stop)))
     run_threads(parts, stop)
+
+
+def _split_load(
+    config: LoadConfig, schedule: Schedule, process_count: int | None
+) -> list[LoadConfig]:
+    peak_rate = max(phase.rate_per_minute for phase in schedule.phases)
+    process_count = process_count or math.ceil(peak_rate / _RATE_PER_MINUTE_PER_PROCESS)
+    return [replace(config, id_prefix=generate_id_prefix()) for _ in range(process_count)]
+
+
+def _list_generator_jobs(
+    configs: list[LoadConfig], schedule: Schedule, directory: Path
+) -> list[Callable[[], None]]:
+    return [
+        partial(generate_load, config, schedule, 1 / len(configs), directory) for config in configs
+    ]
+
+
+def _list_background_jobs(
+    config: LoadConfig, workload: Workload, schedule: Schedule, directory: Path
+) -> list[Callable[[], None]]:
+    extra_timeout_ms = (workload.background_deadline_ms or 0) - DEFAULT_DEADLINE_MS
+    config = replace(
+        config,
+        is_background=True,
+        text_size_bytes=workload.background_text_size_bytes,
+        deadline_ms=workload.background_deadline_ms,
+        request_timeout_s=config.request_timeout_s
+        + min(max(extra_timeout_ms / 1000, 0), schedule.duration_s),
+    )
+    process_count = None
+    if workload.scenario == "bulk":
+        return [partial(submit_bulk, config, schedule, workload.bulk_request_count, directory)]
+    if workload.scenario == "burst":
+        start_s = schedule.compute_timed_offset(START_FRACTION)
+        rate = 60 * workload.bulk_request_count / _BURST_DURATION_S
+        phases = [
+            Phase(name="delay", duration_s=start_s, rate_per_minute=0),
+            Phase(
+                name="burst", duration_s=_BURST_DURATION_S, rate_per_minute=rate, is_poisson=False
+            ),
+        ]
+        config = replace(config, max_connections_per_gateway=_BURST_CONNECTIONS_PER_GATEWAY)
+        process_count = 1
+    elif workload.scenario == "noisy-tenant":
+        rate = workload.background_rate_per_minute
+        phases = [
+            msgspec.structs.replace(phase, rate_per_minute=rate * (phase.name == "overload"))
+            for phase in schedule.phases
+        ]
+    else:
+        return []
+    schedule = Schedule(start_time_s=schedule.start_time_s, phases=tuple(phases))
+    return _list_generator_jobs(_split_load(config, schedule, process_count), schedule, directory)

@@ -22,6 +22,7 @@ from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.texts import load_texts
 from venire.cluster.launcher import LocalCluster
+from venire.gateway.tenants import create_api_key
 from venire.model.weights import DEFAULT_MODEL_PATH
 
 # For the load processes to start and draw their arrival times.
@@ -52,7 +53,7 @@ def run_benchmark(
         cluster, start_duration_s = LocalCluster(cluster_directory or directory / "cluster"), None
         if cluster_directory is None:
             start_time_s = time.monotonic()
-            cluster.create(starts_honest=True, **cluster_options)
+            cluster.create(starts_honest=True, is_https=True, **cluster_options)
             stack.callback(cluster.down)
             cluster.up()
             start_duration_s = time.monotonic() - start_time_s
@@ -61,13 +62,19 @@ def run_benchmark(
         model_path = shutil.copyfile(DEFAULT_MODEL_PATH, directory / DEFAULT_MODEL_PATH.name)
         host_run = HostRun(cluster, faults, scenario=workload.scenario)
         client = load_client_config(cluster.config_path)
+        other_api_key = None
+        if workload.is_other_tenant or workload.scenario == "noisy-tenant":
+            other_api_key = create_api_key(cluster.layout.tenants_path, "background")
         schedule = Schedule(start_time_s=time.time() + _START_DELAY_S, phases=phases)
         parts = [
-            partial(run_load, client, workload, schedule, directory),
+            partial(run_load, client, workload, schedule, directory, other_api_key=other_api_key),
             partial(host_run.run, schedule, directory, start_duration_s=start_duration_s),
         ]
         run_threads(parts, Event())
         check_results(
-            client, directory, [model_path, *cluster.layout.model_directory.glob("*.model")]
+            client,
+            directory,
+            [model_path, *cluster.layout.model_directory.glob("*.model")],
+            other_api_key=other_api_key,
         )
         return build_report([directory])

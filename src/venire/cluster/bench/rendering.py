@@ -54,6 +54,14 @@ def _describe_phase(phase: PhaseReport) -> Iterator[tuple[str, str]]:
         "worst 1 s p99 ms",
         ", ".join(f"{row.latency_ms.p99:.0f} at {row.start_s:g} s" for row in slowest),
     )
+    window = phase.slowest_window
+    yield (
+        f"worst {window.duration_s:g} s p99 ms",
+        f"{window.latency_ms.p99:.0f} at {window.start_s:g} s",
+    )
+    if phase.background and phase.background.request_count:
+        yield "background", _format_mapping(phase.background.outcome_counts, ",")
+        yield "goodput per minute", f"{phase.goodput_per_minute:,.0f}"
     yield "generator lag ms", _format_percentiles(requests.generator_lag_ms)
     if batches := phase.batches:
         yield "mean stage ms", _format_mapping(batches.stage_latency_ms, ".1f")

@@ -1,6 +1,7 @@
 """Merges the results directories of one run into its report."""
 
 import math
+import operator
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -35,8 +36,12 @@ class PhaseReport(Struct, kw_only=True):
     name: str
     requests: WindowStatistics
     timeline: list[WindowStatistics]
+    slowest_window: WindowStatistics
+    background: WindowStatistics | None
+    # All certified answers that arrived in the phase.
+    goodput_per_minute: float
     batches: BatchStatistics | None
-    # By role. "network" is the sum of all roles but the benchmark's own processes.
+    # By role. "network" is the sum without the benchmark, and "operator" also without nodes.
     cpu_ms_per_answer: dict[str, float]
     role_cores: dict[str, float]
     machine_cores: dict[str, float]
@@ -85,7 +90,9 @@ class Report(Struct, kw_only=True):
 
 
 def build_report(directories: Sequence[Path]) -> Report:
-    samples = list(iterate_results(directories, results.Samples))
+    all_samples = list(iterate_results(directories, results.Samples))
+    samples = [part for part in all_samples if not part.is_background]
+    background = [part for part in all_samples if part.is_background]
     if not samples:
         raise BenchError("the directories hold no samples of a load generator")
     if (
@@ -95,13 +102,19 @@ def build_report(directories: Sequence[Path]) -> Report:
         raise BenchError("the directories hold runs with different start times or durations")
     table = SampleTable(samples)
     submissions = list(iterate_results(directories, results.BulkResult))
-    phases = _build_phase_reports(directories, samples[0].schedule, table, submissions)
+    phases = _build_phase_reports(
+        directories,
+        samples[0].schedule,
+        table,
+        SampleTable(background) if background else None,
+        submissions,
+    )
     checks = list(iterate_results(directories, results.CheckResult))
     check_counts = Counter(_sum_by_key(check.counts for check in checks))
     violations = [violation for check in checks for violation in check.violations]
     reply_count = sum(submission.request_count for submission in submissions) + sum(
         part.outcomes.count(outcome)
-        for part in samples
+        for part in all_samples
         for outcome in (results.Outcome.CERTIFIED, results.Outcome.REFUSED)
     )
     checked_count = sum(
@@ -121,7 +134,7 @@ def build_report(directories: Sequence[Path]) -> Report:
                 interactive=table.summarize_window(bulk.start_s, bulk.start_s + bulk.duration_s),
                 overrun_s=max(bulk.start_s + bulk.duration_s - samples[0].schedule.duration_s, 0),
             )
-            for bulk in submissions
+            for bulk in (*submissions, *_summarize_bursts(background))
         ],
         overload=_build_overload_report(phases, table),
         retry_count=sum(part.retry_count for part in samples),
@@ -132,6 +145,19 @@ def build_report(directories: Sequence[Path]) -> Report:
         unevicted_offenders=[name for check in checks for name in check.unevicted_names],
         violations=violations,
     )
+
+
+def _summarize_bursts(background: Iterable[results.Samples]) -> list[results.BulkResult]:
+    return [
+        results.BulkResult(
+            request_count=len(part.outcomes),
+            certified_count=part.outcomes.count(results.Outcome.CERTIFIED),
+            start_s=part.offsets_s[0],
+            duration_s=max(map(operator.add, part.offsets_s, part.latencies_s)) - part.offsets_s[0],
+        )
+        for part in background
+        if part.schedule.phases[-1].name == "burst" and part.offsets_s
+    ]
 
 
 def _sum_by_key(mappings: Iterable[Mapping[str, Number]]) -> dict[str, Number]:
@@ -159,6 +185,7 @@ def _build_phase_reports(
     directories: Sequence[Path],
     schedule: Schedule,
     table: SampleTable,
+    background: SampleTable | None,
     submissions: Sequence[results.BulkResult],
 ) -> list[PhaseReport]:
     usages = list(iterate_results(directories, results.MachineUsage))
@@ -175,14 +202,19 @@ def _build_phase_reports(
             bulk.certified_count * min((end_s - bulk.start_s) / bulk.duration_s, 1)
             for bulk in submissions
         )
+        answer_count += background.count_answers(requests) if background else 0
         cores = _compute_cores((usage.role_cpu_s for usage in usages), index, phase.duration_s)
         if cores:
             cores["network"] = sum(cores.values()) - cores[BENCH_ROLE]
+            cores["operator"] = cores["network"] - cores.get("node", 0)
         totals = sum_phase_counters(counters, index) if counters else {}
         report = PhaseReport(
             name=phase.name,
             requests=requests,
             timeline=table.build_timeline(start_s, end_s),
+            slowest_window=table.find_slowest_window(start_s, end_s),
+            background=background.summarize_window(start_s, end_s) if background else None,
+            goodput_per_minute=60 * answer_count / phase.duration_s,
             batches=_build_batch_statistics(totals, phase.duration_s) if totals else None,
             cpu_ms_per_answer={
                 role: 1000 * core_count * phase.duration_s / max(answer_count, 1)
@@ -215,9 +247,9 @@ def _build_batch_statistics(totals: Mapping[str, float], duration_s: float) -> B
 def _build_overload_report(phases: list[PhaseReport], table: SampleTable) -> OverloadReport | None:
     if tuple(phase.name for phase in phases) != OVERLOAD_PHASE_NAMES:
         return None
-    baseline, overload, recovery = (phase.requests for phase in phases)
+    baseline, overload, recovery = phases[0], phases[1], phases[2].requests
     return OverloadReport(
-        goodput_ratio=table.count_answers(overload) / (table.count_answers(baseline) or math.inf),
+        goodput_ratio=overload.goodput_per_minute / (baseline.goodput_per_minute or math.inf),
         recovery_s=table.measure_recovery_s(
             recovery.start_s, recovery.start_s + recovery.duration_s
         ),

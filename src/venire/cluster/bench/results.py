@@ -40,6 +40,7 @@ class Samples(Result, kw_only=True):
     latencies_s: list[float]
     outcomes: bytes
     retry_count: int
+    is_background: bool = False
 
 
 class BulkResult(Result, kw_only=True):

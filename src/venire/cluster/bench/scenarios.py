@@ -16,9 +16,13 @@ SCENARIO_DEFAULTS: Final = {
     "failover": (30_000, 60),
     "bulk": (6_000, 30),
     "overload": (30_000, 20),
+    "step": (30_000, 30),
+    "crashes": (30_000, 90),
+    "burst": (6_000, 30),
+    "noisy-tenant": (6_000, 20),
 }
 OVERLOAD_PHASE_NAMES: Final = ("baseline", "overload", "recovery")
-_OVERLOAD_RATE_FACTORS: Final = (1, 10, 1)
+_RATE_FACTORS: Final = {"overload": (1, 10, 1), "noisy-tenant": (1, 1, 1)}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,6 +34,12 @@ class Workload:
     texts_path: Path | None = None
     bulk_request_count: int = 10_000
     process_count: int | None = None
+    polls_per_minute: float = 0
+    # Of the load beside the timed one, in the scenarios bulk, burst and noisy-tenant.
+    is_other_tenant: bool = False
+    background_rate_per_minute: float = 1_000_000
+    background_text_size_bytes: int | None = None
+    background_deadline_ms: int | None = None
 
     def build_phases(self) -> tuple[Phase, ...]:
         default_rate, default_duration_s = SCENARIO_DEFAULTS[self.scenario]
@@ -43,13 +53,12 @@ class Workload:
                 rate_per_minute=rate,
                 is_poisson=self.scenario != "idle",
             )
-            phases.append(replace(phase, name="warm-up", duration_s=self.warm_up_s, is_timed=False))
-            if self.scenario == "overload":
+            warm_up_s = 0 if self.scenario == "step" else self.warm_up_s
+            phases.append(replace(phase, name="warm-up", duration_s=warm_up_s, is_timed=False))
+            if factors := _RATE_FACTORS.get(self.scenario):
                 phases += [
                     replace(phase, name=name, rate_per_minute=factor * rate)
-                    for name, factor in zip(
-                        OVERLOAD_PHASE_NAMES, _OVERLOAD_RATE_FACTORS, strict=True
-                    )
+                    for name, factor in zip(OVERLOAD_PHASE_NAMES, factors, strict=True)
                 ]
             else:
                 phases.append(phase)

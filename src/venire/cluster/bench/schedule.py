@@ -56,7 +56,7 @@ class Schedule(Struct, frozen=True, kw_only=True):
         arrivals = []
         for phase, offset_s, end_s in self.iterate_phases():
             rate = phase.rate_per_minute / 60 * rate_share
-            while True:
+            while rate:
                 offset_s += random.expovariate(rate) if phase.is_poisson else 1 / rate
                 if offset_s >= end_s:
                     break

@@ -13,6 +13,8 @@ from venire.cluster.bench.results import Outcome, Samples
 
 # The p99 up to which a rate counts as sustained.
 LATENCY_TARGET_MS: Final = 1000
+# The target must also hold in every window of this length.
+WINDOW_S: Final = 5
 
 
 class Percentiles(Struct, frozen=True):
@@ -81,6 +83,14 @@ class SampleTable:
             self.summarize_window(start_s + second, min(start_s + second + 1, end_s))
             for second in range(math.ceil(end_s - start_s))
         ]
+
+    def find_slowest_window(self, start_s: float, end_s: float) -> WindowStatistics:
+        """Return the window with the highest p99. One starts at every second."""
+        windows = (
+            self.summarize_window(start_s + second, min(start_s + second + WINDOW_S, end_s))
+            for second in range(max(math.ceil(end_s - start_s) - WINDOW_S, 0) + 1)
+        )
+        return max(windows, key=lambda window: window.latency_ms.p99)
 
     def measure_recovery_s(self, start_s: float, end_s: float) -> float:
         """Return the time from `start_s` after which every second meets the latency target."""

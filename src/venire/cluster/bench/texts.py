@@ -43,7 +43,9 @@ def load_texts(path: Path | None) -> list[str]:
     return texts
 
 
-def derive_text(texts: Sequence[str], request_id: str) -> str:
+def derive_text(texts: Sequence[str], request_id: str, size_bytes: int | None = None) -> str:
     """Return one of `texts` after the request ID, which makes it distinct from every other."""
-    text = f"{request_id} {texts[crc32(request_id.encode()) % len(texts)]}"
-    return text.encode()[:MAX_TEXT_SIZE_BYTES].decode(errors="ignore")
+    data = f"{request_id} {texts[crc32(request_id.encode()) % len(texts)]}".encode()
+    if size_bytes:
+        data *= size_bytes // len(data) + 1
+    return data[: size_bytes or MAX_TEXT_SIZE_BYTES].decode(errors="ignore")

@@ -44,7 +44,7 @@ def summarize_body(
         has_output=reply.output is not None,
     )
     if proof := reply.certificate:
-        checker = AnswerChecker(verifier, engines, proof.tenant_id)
+        checker = AnswerChecker(verifier, engines, [proof.tenant_id])
         findings = checker.check_replies([(reply.request_id, reply.text, body)])
         summary.verification_error = next(iter(findings.violations), None)
         summary.tenant_id = proof.tenant_id
