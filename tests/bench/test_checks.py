@@ -58,7 +58,7 @@ def test_wrong_output_with_a_valid_certificate_is_detected():
     network = InMemoryNetwork(node_count=10)
     network.set_behavior(network.nodes, network.forge_reply)
     (violation,) = check_reply(network, network.infer(TEXT, "answered")).violations
-    assert "differ from the locally computed" in violation
+    assert "differs from the locally computed" in violation
 
 
 def test_unknown_model_is_an_error_and_not_a_wrong_answer(network):

@@ -90,7 +90,7 @@ def test_report_merges_machines_and_excludes_the_warm_up(tmp_path):
     assert report.violations == []
     assert phase.requests.latency_ms == Percentiles(100, 300, 300, 300)
     assert [row.request_count for row in phase.timeline] == [0, 0, 0, 2]
-    assert phase.cpu_ms_per_answer == {"node": 2000, "bench": 1000, "network": 2000}
+    assert phase.cpu_ms_per_answer == {"node": 2000, "bench": 1000, "network": 2000, "operator": 0}
     assert phase.machine_cores == {"idle": 2}
 
 

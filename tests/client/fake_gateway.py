@@ -15,7 +15,6 @@ class FakeGateway:
         self._network = network
         self.url = ""
         self.targets = []
-        self.response_headers = {}
         self.error_statuses = []  # Returned, in order, instead of the next responses.
         self.compute_result = network.infer
         self.alter_record = lambda record: record
@@ -31,7 +30,7 @@ class FakeGateway:
         # The in-memory network schedules a repeated ID again, although it has an outcome.
         self._network.scheduler.remove_requests(list(self._network.scheduler.requests))
         body = msgspec.json.Encoder().encode_lines(values)
-        return web.Response(body=body, headers=self.response_headers)
+        return web.Response(body=body)
 
     async def _compute_values(self, request):
         network, header = self._network, self._network.ledger.header

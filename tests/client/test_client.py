@@ -64,13 +64,16 @@ async def test_forged_or_substituted_reply_is_rejected(network, gateways, client
         await client.infer_many(["Clause."])
 
 
-async def test_requests_go_to_the_gateway_whose_batch_starts_next(gateways, client):
-    for gateway, delay_ms in zip(gateways, (600_000, 300_000), strict=True):
-        header = api.BatchHint(delay_ms, interval_ms=600_000).format_header()
-        gateway.response_headers = {api.BATCH_HINT_HEADER: header}
-    for _ in range(6):
-        await client.infer("Clause.")
-    assert [gateway.targets.count("/v1/requests") for gateway in gateways] == [1, 5]
+async def test_conflicting_id_does_not_lose_the_other_results(gateways, client, network):
+    conflict = api.Problem(type="", title="", status=409, detail="bound", request_id="kept-1")
+    for gateway in gateways:
+        gateway.compute_result = lambda text, request_id: (
+            conflict if request_id == conflict.request_id else network.infer(text, request_id)
+        )
+    with pytest.raises(errors.ConflictError, match="kept-1") as raised:
+        await client.infer_many(["A.", "B.", "C."], request_ids=["kept-0", "kept-1", "kept-2"])
+    first, second, third = raised.value.results
+    assert (first.text, second, third.text) == ("A.", raised.value, "C.")
 
 
 async def test_false_epoch_records_affect_only_their_gateway(gateways, client):

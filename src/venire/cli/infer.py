@@ -2,46 +2,122 @@
 
 import codecs
 import logging
+import os
+import re
 import sys
 from pathlib import Path
+from typing import TYPE_CHECKING, Final
 
 import click
+import msgspec
 
 from venire.cli._client_options import add_client_options
+from venire.cli._types import EXISTING_FILE
+from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
+
+if TYPE_CHECKING:
+    from venire.client import Client
+    from venire.protocol.output import Output
+
+_FILE_NAME_PATTERN: Final = re.compile(r"\S+\.(jsonl?|ndjson|[ct]sv|txt|docx?|pdf)", re.IGNORECASE)
 
 
 @click.command()
-@click.argument("text")
+@click.argument("text", required=False)
+@click.option(
+    "--file",
+    "input_path",
+    type=EXISTING_FILE,
+    help='JSON Lines, .csv or .tsv with "text" and optionally "request_id".',
+)
+@click.option(
+    "--output",
+    "output_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The JSON Lines file for the replies to --file. Repeat the command to resume.",
+)
 @add_client_options
 @click.option("--request-id", help="Idempotency key. Random by default.")
-@click.option("--deadline-ms", type=click.IntRange(1, MAX_DEADLINE_MS), default=DEFAULT_DEADLINE_MS)
+@click.option(
+    "--deadline-ms",
+    type=click.IntRange(1, MAX_DEADLINE_MS),
+    show_default=f"{DEFAULT_DEADLINE_MS}, or {DEFAULT_BULK_DEADLINE_MS} with --file",
+)
 def command(
-    text: str,
+    text: str | None,
+    input_path: Path | None,
+    output_path: Path | None,
     gateway_urls: tuple[str, ...],
     ca_path: Path | None,
     api_key: str,
     genesis_path: Path,
     request_id: str | None,
-    deadline_ms: int,
+    deadline_ms: int | None,
 ) -> None:
     """Submit TEXT, or standard input if TEXT is -, and print the verified reply as JSON.
 
-    The exit status is 0 only for a certified answer.
+    With --file, submit every record instead. The exit status is 0 only if all are certified.
     """
-    import msgspec
-
     from venire.client import Client
 
+    if (text is None) == (input_path is None):
+        raise click.UsageError("Pass either TEXT or --file.")
+    if (input_path is None) != (output_path is None):
+        raise click.UsageError("Pass --file and --output together.")
+    if input_path and request_id is not None:
+        raise click.UsageError('With --file, put each ID in the record\'s "request_id".')
+    if text and (_FILE_NAME_PATTERN.fullmatch(text) or os.path.isfile(text)):  # noqa: PTH113
+        raise click.UsageError(
+            f"{text!r} is a file name. Use --file for records, `venire review` for a contract, "
+            "or - to read one text from standard input."
+        )
     logging.basicConfig(level=logging.INFO, format="%(message)s")
-    if text == "-":
-        text = _read_standard_input()
     with Client(gateway_urls, api_key, genesis_path, ca_path=ca_path) as client:
-        reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms)
+        if input_path and output_path:
+            _infer_file(client, input_path, output_path, deadline_ms or DEFAULT_BULK_DEADLINE_MS)
+        elif text is not None:
+            text = _read_standard_input() if text == "-" else text
+            _infer_text(client, text, request_id, deadline_ms)
+
+
+def _infer_text(
+    client: "Client", text: str, request_id: str | None, deadline_ms: int | None
+) -> None:
+    reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms)
     click.echo(msgspec.json.encode(reply))
     if reply.output is None:
         raise click.ClickException(f"refused: {reply.reason}; retry under a new request ID")
-    click.echo(f"Certificate verified. Label: {reply.output.label}", err=True)
+    if reply.output.error:
+        raise click.ClickException(
+            f"the text has {reply.output.token_count} tokens, more than the model reads"
+        )
+    click.echo(f"Certificate verified. {_describe_output(reply.output)}", err=True)
+
+
+def _describe_output(output: "Output") -> str:
+    if output.embedding:
+        return f"Embedding of {len(output.embedding)} values."
+    if output.category:
+        return f"Category: {output.category} (confidence {output.confidence})"
+    return f"No category (closest label {output.label}, confidence {output.confidence})"
+
+
+def _infer_file(client: "Client", input_path: Path, output_path: Path, deadline_ms: int) -> None:
+    from venire.client.file_job import FileJob
+
+    job = FileJob(input_path, output_path)
+    with click.progressbar(
+        length=len(job.submissions), label="Certifying", show_pos=True, file=sys.stderr
+    ) as progress_bar:
+        progress_bar.update(len(job.replies))
+        job.run(client, deadline_ms=deadline_ms, advance_progress=progress_bar.update)
+    outputs = [reply.output for reply in job.replies.values() if reply.output]
+    click.echo(f"{len(outputs):,} of {len(job.submissions):,} certified: {output_path}", err=True)
+    if refusal_count := len(job.submissions) - len(outputs):
+        raise click.ClickException(f"{refusal_count:,} refused; repeat the command to retry them")
+    if error_count := sum(output.error is not None for output in outputs):
+        raise click.ClickException(f"{error_count:,} texts are longer than the model reads")
 
 
 def _read_standard_input() -> str:

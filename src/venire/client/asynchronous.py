@@ -14,7 +14,7 @@ from yarl import URL
 from venire.client.bulk import ChunkSubmitter, split_submissions
 from venire.client.config import ClientConfigError, load_client_config, parse_gateway_url
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import UnavailableError
+from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.verification import OnlineVerifier
@@ -85,8 +85,7 @@ class AsyncClient:
 
         async def submit_request(endpoint: Endpoint) -> Reply:
             reply = await endpoint.fetch_value("/v1/requests", Reply, body)
-            await self._check_outcome(endpoint, reply, submission)
-            return reply
+            return await self._check_outcome(endpoint, reply, submission)
 
         timeout_s = (deadline_ms or DEFAULT_DEADLINE_MS) / 1000 + self._retry_timeout_s
         return await HedgedCall(self._pool, submit_request).run(timeout_s)
@@ -100,7 +99,9 @@ class AsyncClient:
         async def read_request(endpoint: Endpoint) -> Reply:
             reply = await endpoint.fetch_value(path, Reply)
             if reply != Reply(request_id=request_id, status="pending", text=reply.text):
-                await self._check_outcome(endpoint, reply, Submission(request_id, reply.text))
+                return await self._check_outcome(
+                    endpoint, reply, Submission(request_id, reply.text)
+                )
             return reply
 
         timeout_s = wait_ms / 1000 + self._retry_timeout_s
@@ -121,6 +122,9 @@ class AsyncClient:
         A refused request is submitted again under `derive_request_id`, at most
         `max_resubmission_count` times. `handle_reply` receives each index and final outcome as
         it arrives. Calling again with the same `request_ids` repeats no finished work.
+
+        An error of one request, such as a conflict, is raised after all the others have finished,
+        and its `results` holds theirs.
         """
         if isinstance(texts, str) or concurrency < 1:
             raise ValueError("texts must be an iterable of strings, and concurrency at least 1")
@@ -129,19 +133,19 @@ class AsyncClient:
         submissions = (Submission(request_id, text, deadline_ms) for text, request_id in pairs)
         # Every request is checked against the limits before any is sent.
         chunks = iter(list(split_submissions(submissions)))
-        replies: dict[int, Reply] = {}
+        results: dict[int, Reply | GatewayError] = {}
 
-        def store_reply(index: int, reply: Reply) -> None:
-            replies[index] = reply
-            if handle_reply:
-                handle_reply(index, reply)
+        def store_result(index: int, result: Reply | GatewayError) -> None:
+            results[index] = result
+            if handle_reply and isinstance(result, Reply):
+                handle_reply(index, result)
 
         async def submit_chunks() -> None:
             for chunk in chunks:
                 await ChunkSubmitter(
                     pool=self._pool,
                     check_reply=self._check_outcome,
-                    handle_reply=store_reply,
+                    handle_result=store_result,
                     pending=chunk,
                     max_resubmission_count=max_resubmission_count,
                     deadline_s=deadline_ms / 1000,
@@ -149,7 +153,13 @@ class AsyncClient:
                 ).run()
 
         await run_together(*(submit_chunks() for _ in range(concurrency)))
-        return [replies[index] for index in range(len(replies))]
+        ordered, replies = [results[index] for index in range(len(results))], []
+        for result in ordered:
+            if isinstance(result, GatewayError):
+                result.results = ordered
+                raise result
+            replies.append(result)
+        return replies
 
     async def fetch_epoch_records(self, replies: Sequence[Reply]) -> list[EpochRecord]:
         """Return the part of the public log with which `replies` verify offline."""
@@ -177,12 +187,12 @@ class AsyncClient:
             for endpoint in self._pool.endpoints
         }
 
-    async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> None:
+    async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> Reply:
         if (reply.request_id, reply.text) != (expected.request_id, expected.text):
             raise VerificationError(f"{endpoint.url} replied for another request ID or text")
         if reply.status == "pending":
             raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
-        await self._verifiers[endpoint].verify_reply(reply)
+        return await self._verifiers[endpoint].verify_reply(reply)
 
 
 def _generate_request_id() -> str:

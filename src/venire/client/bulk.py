@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 
 from venire.client.endpoint import Endpoint
-from venire.client.errors import OverloadedError, UnavailableError, build_status_error
+from venire.client.errors import GatewayError, OverloadedError, UnavailableError, build_status_error
 from venire.client.failover import GatewayPool, compute_backoff_s
 from venire.errors import VenireError
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
@@ -74,8 +74,9 @@ def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, I
 @dataclass(kw_only=True)
 class ChunkSubmitter:
     pool: GatewayPool
-    check_reply: Callable[[Endpoint, Reply, Submission], Awaitable[None]]
-    handle_reply: Callable[[int, Reply], None]
+    check_reply: Callable[[Endpoint, Reply, Submission], Awaitable[Reply]]
+    # Receives each request's outcome, or the error that no retry would change.
+    handle_result: Callable[[int, Reply | GatewayError], None]
     # The items without a final reply, by their current request ID.
     pending: dict[str, Item]
     max_resubmission_count: int
@@ -150,11 +151,17 @@ class ChunkSubmitter:
                 if item is None:
                     raise VerificationError(f"{endpoint.url} replied to an ID that was not sent")
                 if isinstance(result, Reply):
-                    await self.check_reply(endpoint, result, item.submission)
-                    self._finish_item(item, result)
-                elif error is None or isinstance(error, UnavailableError):
-                    message = f"{endpoint.url} rejected {result.request_id!r}: {result.detail}"
-                    error = build_status_error(result.status, message)
+                    self._finish_item(
+                        item, await self.check_reply(endpoint, result, item.submission)
+                    )
+                    continue
+                message = f"{endpoint.url} rejected {result.request_id!r}: {result.detail}"
+                item_error = build_status_error(result.status, message)
+                if isinstance(item_error, UnavailableError):
+                    error = item_error
+                else:
+                    del self.pending[item.submission.request_id]
+                    self.handle_result(item.index, item_error)
         if error:
             raise error
         if unanswered:
@@ -168,7 +175,7 @@ class ChunkSubmitter:
                 submission = msgspec.structs.replace(item.submission, request_id=request_id)
                 self.pending[request_id] = Item(item.index, submission, item.resubmission_count + 1)
                 return
-        self.handle_reply(item.index, reply)
+        self.handle_result(item.index, reply)
 
 
 def _decode_result(endpoint: Endpoint, line: bytes) -> Reply | Problem:

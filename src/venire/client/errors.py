@@ -1,6 +1,7 @@
 """Errors that a client raises, beside `VerificationError` and `InvalidRequestError`."""
 
 from venire.errors import VenireError
+from venire.protocol.certificate import Reply
 
 
 class GatewayError(VenireError):
@@ -10,6 +11,8 @@ class GatewayError(VenireError):
         super().__init__(message)
         self.status = status
         self.retry_after_s = retry_after_s
+        # If `infer_many` failed only for some requests: each request's reply or error, in order.
+        self.results: list[Reply | GatewayError] = []
 
 
 class AuthenticationError(GatewayError):
@@ -25,7 +28,7 @@ class ConflictError(GatewayError):
 
 
 class PrunedError(GatewayError):
-    """The operator has deleted the request's text and output."""
+    """The request's text and output have been erased."""
 
 
 class UnavailableError(GatewayError):

@@ -115,10 +115,10 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
     rows = (row for row in reader if "".join(row).strip())
     try:
         columns = [column.strip().lower() for column in next(rows, [])]
-        for field in record_type.__struct_fields__:
-            if columns.count(field) != 1:
+        for field in msgspec.structs.fields(record_type):
+            if not field.required <= columns.count(field.name) <= 1:
                 raise csv.Error(
-                    f"expected a header with one {field!r} column, found {columns!r:.200}"
+                    f"expected a header with one {field.name!r} column, found {columns!r:.200}"
                 )
         for row in rows:
             if len(row) != len(columns):

@@ -1,0 +1,80 @@
+"""`venire infer` with files, against a running cluster."""
+
+import json
+
+import pytest
+
+from tests.support.commands import invoke_command
+
+TEXTS = [
+    "This Agreement shall be governed by the laws of the State of Oregon.",
+    'Vendor shall maintain "general" liability insurance,\nof $2,000,000 per occurrence.',
+    "This Agreement shall be governed by the laws of the State of Oregon.",
+    "Buyer may inspect and audit the books and records during business hours.",
+]
+JSON_LINES = "".join(json.dumps({"text": text}) + "\n" for text in TEXTS)
+CSV = "\ufeffText;Note\r\n" + "".join('"{}";\r\n'.format(t.replace('"', '""')) for t in TEXTS)
+
+
+@pytest.fixture
+def run_infer(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return lambda *arguments: invoke_command(
+        "infer", *arguments, "--config", shared_cluster.config_path
+    )
+
+
+def read_replies(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+@pytest.mark.parametrize(("name", "content"), [("in.jsonl", JSON_LINES), ("in.csv", CSV)], ids=len)
+def test_replies_follow_the_order_of_the_records(run_infer, tmp_path, name, content):
+    (tmp_path / name).write_bytes(content.encode())
+    assert run_infer("--file", name, "--output", "out.jsonl").exit_code == 0
+    replies = read_replies(tmp_path / "out.jsonl")
+    assert [reply["text"] for reply in replies] == TEXTS
+    assert replies[0]["output"]["category"] == "governing_law"
+
+
+def test_interrupted_job_resumes_with_the_same_answers(run_infer, tmp_path):
+    (tmp_path / "in.jsonl").write_text(JSON_LINES)
+    run_infer("--file", "in.jsonl", "--output", "out.jsonl")
+    expected_content = (tmp_path / "out.jsonl").read_text()
+    lines = expected_content.splitlines(keepends=True)
+    (tmp_path / "out.jsonl").write_text(lines[3] + lines[1][:100])
+    assert run_infer("--file", "in.jsonl", "--output", "out.jsonl").exit_code == 0
+    assert (tmp_path / "out.jsonl").read_text() == expected_content
+
+
+def test_conflict_keeps_the_other_replies(run_infer, tmp_path):
+    run_infer("An earlier text.", "--request-id", "file-conflict/1")
+    (tmp_path / "in.csv").write_text(
+        "request_id,text\n" + "".join(f"file-conflict/{index},Clause.\n" for index in range(3))
+    )
+    result = run_infer("--file", "in.csv", "--output", "out.jsonl")
+    assert (result.exit_code, "file-conflict/1" in result.stderr) == (1, True)
+    request_ids = [reply["request_id"] for reply in read_replies(tmp_path / "out.jsonl")]
+    assert request_ids == ["file-conflict/0", "file-conflict/2"]
+
+
+def test_output_of_another_job_is_not_overwritten(run_infer, tmp_path):
+    (tmp_path / "in.jsonl").write_text(JSON_LINES)
+    for content in (JSON_LINES, "notes", run_infer("Another clause.").stdout):
+        (tmp_path / "out.jsonl").write_text(content)
+        result = run_infer("--file", "in.jsonl", "--output", "out.jsonl")
+        assert (result.exit_code, "choose another output file" in result.stderr) == (1, True)
+        assert (tmp_path / "out.jsonl").read_text() == content
+
+
+@pytest.mark.parametrize("name", ["clauses.jsonl", "my clauses"])
+def test_file_name_is_not_submitted_as_a_text(run_infer, tmp_path, name):
+    (tmp_path / "my clauses").touch()
+    result = run_infer(name)
+    assert (result.exit_code, "is a file name" in result.stderr) == (2, True)
+
+
+def test_empty_text_has_no_category(run_infer):
+    result = run_infer("")
+    assert json.loads(result.stdout)["output"]["category"] is None
+    assert "No category" in result.stderr
