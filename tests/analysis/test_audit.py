@@ -233,11 +233,11 @@ LEDGER_DEFECTS = {
     "joins twice": (ALLOW_ALL_JOINS, rejoin_after_leaving),
     "is used or revoked": (ALLOW_ALL_JOINS, join_with_revoked_invite),
     "lists the non-member": (
-        (Membership, "remove_member", lambda *_: None),
+        (Membership, "_remove_member", lambda *_: None),
         lambda network: network.remove_nodes(network.nodes[:1]) or network.add_nodes(1),
     ),
     "omits the unreported member": (
-        (Membership, "_build_roster", select_all_but_one),
+        (Membership, "_build_unindexed_roster", select_all_but_one),
         lambda network: network.remove_nodes(network.nodes[:1]),
     ),
     "no entry authorizes the policy": ((Membership, "get_latest_policy", forge_policy), None),

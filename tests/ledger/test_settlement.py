@@ -11,7 +11,6 @@ from venire.ledger.schema import PendingRequest
 from venire.protocol import bls
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Commit
 from venire.protocol.limits import SEGMENT_COUNT, SETTLE_WINDOW_MS
 
 OTHER_MANIFEST = replace(FAKE_MANIFEST, architecture="other")
@@ -85,7 +84,7 @@ def test_gateway_cannot_choose_the_randomness(log, batch):
 
 
 def test_open_commit_cannot_be_drawn_again(log, batch):
-    log.assert_rejected(Commit(batch.commitment))
+    log.assert_rejected(log.build_commit(batch.commitment))
 
 
 def test_settle_cannot_be_replayed_even_after_a_new_commit(log, batch):
@@ -151,7 +150,7 @@ def test_draw_budget_holds_in_every_second_of_log_time():
     for _ in range(3):
         verdicts = []
         for _ in range(10):
-            verdicts.append(log.append_entry(Commit(log.keys.random.randbytes(32))))
+            verdicts.append(log.append_entry(log.build_commit(log.keys.random.randbytes(32))))
             log.advance_time(100)
         assert verdicts == [True] * 3 + [False] * 7
         # An idle period saves up no draws.
@@ -160,9 +159,9 @@ def test_draw_budget_holds_in_every_second_of_log_time():
 
 def test_roster_below_half_the_reference_size_draws_nothing():
     log = create_log(4)
-    log.assert_rejected(Commit(bytes(32)))
+    log.assert_rejected(log.build_commit(bytes(32)))
     log.add_nodes(1)
-    assert log.append_entry(Commit(bytes(32)))
+    assert log.append_entry(log.build_commit(bytes(32)))
 
 
 def test_commit_is_dropped_if_its_round_pins_too_small_a_roster(log):
@@ -171,7 +170,7 @@ def test_commit_is_dropped_if_its_round_pins_too_small_a_roster(log):
     for _ in range(MAX_ROUND_TOKENS):
         log.cut_round()
     round_number = log.ledger.header.round
-    assert log.append_entry(Commit(bytes(32)))
+    assert log.append_entry(log.build_commit(bytes(32)))
     log.advance_epoch()
     header = log.ledger.header
     assert (header.round, header.roster_size) == (round_number + 1, 4)

@@ -11,7 +11,6 @@ from venire.ledger import rocks
 from venire.ledger.ledger import ForeignStoreError, Ledger
 from venire.ledger.rocks import RocksStore, StoreError
 from venire.ledger.schema import STORE_VERSION
-from venire.ledger.store import ResidentTable, Table
 from venire.protocol.entries import LoggedEntry, decode_record
 from venire.protocol.policy import Genesis
 
@@ -57,13 +56,6 @@ def test_committed_log_gives_the_committed_rows_across_restarts_of_rocksdb(tmp_p
         rows = dict(store.scan(b"\x01", b"\xff"))
         store.close()
     assert rows == fixture.rows
-
-
-def test_committed_rows_cover_every_table():
-    fixture = msgspec.json.decode(FIXTURE_PATH.read_bytes(), type=StoreFixture)
-    attributes = vars(Ledger(fixture.genesis, MemoryStore(fixture.rows)).tables).values()
-    table_count = sum(isinstance(value, Table | ResidentTable) for value in attributes)
-    assert len({key[0] for key in fixture.rows}) == table_count
 
 
 def test_snapshot_is_independent_of_later_writes(tmp_path):

@@ -20,12 +20,14 @@ from venire.protocol.verifier import Verifier
 STEP_PATTERNS = {
     "format": "malformed reply|invalid genesis file",
     "certificate": "no certificate",
-    "header": "beacon signature does not match|genesis file is for network",
+    "header": "beacon signature does not match|genesis file is for network|upgrade venire",
     "status": "needs status=",
     "commitment": "does not reach commitments_root",
-    "epoch": "no roster for epoch|not the signed (roster|policy)|below a fifth",
+    "epoch": "no roster for epoch|not the signed (roster|policy)|below a fifth"
+    "|but its policy has|has an index beyond|two keys at one",
     "model": "does not list model_id",
-    "quorum": "is no quorum|outside the roster|ends with a zero byte",
+    "quorum": "is no quorum|outside the roster|ends with a zero byte"
+    "|the evidence (has segments|excludes)",
     "workers": "worker signature does not match",
     "votes": "aggregate signature does not match",
     "order": "does not follow the draw round",
@@ -58,9 +60,16 @@ def verify_document(document):
     verifier.verify_reply(decode_reply(json.dumps(document["reply"])))
 
 
-@pytest.mark.parametrize("case", read_vectors("cases.jsonl"), ids=lambda case: case["name"])
-def test_verifier_gives_the_expected_verdict(case):
-    document = apply_merge_patch(read_vectors("base.json")[0], case["patch"])
+@pytest.mark.parametrize(
+    ("prefix", "case"),
+    [
+        pytest.param(prefix, case, id=prefix + case["name"])
+        for prefix in ("", "v2/")
+        for case in read_vectors(prefix + "cases.jsonl")
+    ],
+)
+def test_verifier_gives_the_expected_verdict(prefix, case):
+    document = apply_merge_patch(read_vectors(prefix + "base.json")[0], case["patch"])
     if case["failed_step"] is None:
         verify_document(document)
     else:

@@ -4,9 +4,10 @@ from itertools import islice
 
 from tests.support.network import TENANT_ID
 from venire.protocol import bls
-from venire.protocol.committee import encode_bitmap, rank_committee
-from venire.protocol.entries import Accept, Commit, Evict, Settle, hash_payload
-from venire.protocol.evidence import Draw, Evidence, Execution, compute_commitment
+from venire.protocol.committee import encode_bitmap
+from venire.protocol.eligibility import EligibleSet
+from venire.protocol.entries import Accept, Evict, Settle, hash_payload
+from venire.protocol.evidence import Draw, Evidence, Execution, build_execution, compute_commitment
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.requests import build_input_tree, compute_input_commitment, compute_request_key
 
@@ -17,7 +18,14 @@ class ManualBatch:
     """Its activation roots are random: the ledger never sees what they stand for."""
 
     def __init__(
-        self, log, request_ids=("a",), *, text=b"text", tenant_id=TENANT_ID, model_id=None
+        self,
+        log,
+        request_ids=("a",),
+        *,
+        text=b"text",
+        tenant_id=TENANT_ID,
+        model_id=None,
+        excluded_keys=(),
     ):
         self._log, self._keys = log, log.keys
         random = log.keys.random
@@ -38,6 +46,7 @@ class ManualBatch:
             "nonce": random.randbytes(32),
             "model_id": self.model_id,
             "roots": self.roots,
+            "excluded": log.ledger.membership.epoch.encode_excluded(excluded_keys),
             "worker_signatures": tuple(
                 self._sign_execution(self._worker_key, self.build_execution(index), None)
                 for index in range(SEGMENT_COUNT)
@@ -61,34 +70,30 @@ class ManualBatch:
 
     def commit(self):
         draw_round = self._log.ledger.header.round + 1
-        if is_valid := self._log.append_entry(Commit(self.commitment)):
+        if is_valid := self._log.append_entry(self._log.build_commit(self.commitment)):
             self.draw_round = draw_round
         return is_valid
 
     def settle(self, **options):
         return self._log.append_entry(self.build_settle(**options), PAYLOAD)
 
-    def build_settle(self, *, ranks=None, randomness=None):
+    def build_settle(self, *, ranks=None, randomness=None, span=None):
         """The members at `ranks` of every committee sign. The default is the shortest quorum."""
         ledger = self._log.ledger
         header = ledger.tables.rounds[self.draw_round].header
-        roster = ledger.epochs.get_epoch(header.epoch).roster
+        epoch = ledger.epochs.get_epoch(header.epoch)
+        eligible = EligibleSet(epoch, header, self._opening["excluded"])
         draw = Draw(self.commitment, randomness or ledger.tables.signatures[header.round])
-        ranks = ranks or range(header.get_quorum_rule().compute_quorum_size(0))
-        aggregates = []
-        for index in range(SEGMENT_COUNT):
-            ranking = rank_committee(
-                randomness=draw.randomness,
-                commitment=draw.commitment,
-                segment_index=index,
-                roster_size=len(roster),
-            )
-            members, execution = list(islice(ranking, max(ranks) + 1)), self.build_execution(index)
-            votes = [self._sign_execution(roster[members[rank]], execution, draw) for rank in ranks]
+        ranks = ranks or range(eligible.rule.compute_quorum_size(0))
+        aggregates, span = [], span or epoch.policy.get_span(self.model_id)
+        for index in range(0, SEGMENT_COUNT, span):
+            members = list(islice(eligible.rank_committee(draw, index), max(ranks) + 1))
+            execution = build_execution(self.model_id, self.roots, range(index, index + span))
+            votes = [self._sign_execution(members[rank], execution, draw) for rank in ranks]
             aggregates.append(bls.aggregate_signatures(map(bls.uncompress_signature, votes)))
         evidence = Evidence(
-            workers=(roster.index(self._worker_key),) * SEGMENT_COUNT,
-            bitmaps=(encode_bitmap(ranks),) * SEGMENT_COUNT,
+            workers=(epoch.indices[self._worker_key],) * SEGMENT_COUNT,
+            bitmaps=(encode_bitmap(ranks),) * len(aggregates),
             aggregates=tuple(aggregates),
             **self._opening,
         )

@@ -1,20 +1,26 @@
 """Random logs that contain every type of entry."""
 
-from tests.support.batches import ManualBatch
+from tests.support.batches import PAYLOAD, ManualBatch
 from tests.support.signed_log import create_log
-from venire.protocol.entries import Ban, ReportAbsence
+from venire.protocol import entries
+from venire.protocol.policy import ModelSettings
 
 
-def generate_log(seed, *, cycle_count):
-    """Return a `SignedLog` after `cycle_count` random permutations of all operations."""
-    log = create_log(6, seed=seed, planned_size=4)
+def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
+    """Return a `SignedLog` after `cycle_count` random permutations of all operations.
+
+    The policy changes to version 2 of the rules within the permutation `upgrade_cycle`.
+    """
+    log = create_log(6, seed=seed, planned_size=4, **policy_fields)
     keys, random = log.keys, log.keys.random
 
     def choose_node():
         return keys.nodes[random.choice(log.ledger.membership.epoch.roster)]
 
     def open_batch(deadline_ms=60_000):
-        batch = ManualBatch(log, [str(random.randrange(100)) for _ in range(3)])
+        excluded_keys = log.ledger.membership.epoch.roster[1::3]
+        request_ids = [str(random.randrange(100)) for _ in range(3)]
+        batch = ManualBatch(log, request_ids, excluded_keys=excluded_keys)
         batch.accept(deadline_ms=deadline_ms)
         return batch if batch.commit() else None
 
@@ -27,22 +33,54 @@ def generate_log(seed, *, cycle_count):
     def report_absence():
         absent_key = choose_node().public_key
         for name in ("gateway-0", "gateway-1"):
-            log.append_entry(ReportAbsence(name, (absent_key, choose_node().public_key)))
+            log.append_entry(entries.ReportAbsence(name, (absent_key, choose_node().public_key)))
 
-    operations = [
-        open_batch,
-        settle_and_evict,
-        report_absence,
-        lambda: open_batch(deadline_ms=1),
-        lambda: log.add_nodes(3),
-        lambda: log.append_entry(keys.sign_leave(choose_node())),
-        lambda: log.append_entry(keys.sign_revocation(choose_node())),
-        lambda: log.append_entry(Ban("gateway-2", (choose_node().public_key,))),
-        lambda: log.change_policy(planned_size=random.randint(2, 6)),
-        lambda: log.append_record(random.choice(log.records)),
-        lambda: log.append_record(random.randbytes(8)),
-    ]
-    for _ in range(cycle_count):
+    def leave_and_return():
+        node = choose_node()
+        use_count = log.ledger.membership.get_use_count(node.join.invite.invite_key)
+        log.append_entry(keys.sign_leave(node, use_count))
+        log.advance_time(random.choice((1, 2_000)))
+        log.append_entry(keys.sign_rejoin(node, use_count + 1))
+
+    def issue_invites():
+        expiry_ms = log.ledger.time_ms + 3_000
+        nodes = [
+            keys.create_node(expiry_ms=expiry_ms, replaced=old) for old in (choose_node(), None)
+        ]
+        log.append_entry(keys.sign_issue(nodes))
+        log.append_entry(nodes[0].join)
+
+    def append_gateway_entries():
+        name, digest = "gateway-1", entries.hash_payload(PAYLOAD)
+        for version in (1, random.randint(2, 3)):
+            log.append_entry(
+                entries.PutRecord(gateway=name, key=digest, version=version, value=PAYLOAD)
+            )
+        target = entries.ErasureTarget(0, b"\x01")
+        log.append_entry(entries.Erase(gateway=name, nonce=digest, targets=(target,)))
+
+    def change_span():
+        settings = ModelSettings(keys.model_id, None, random.choice((1, 2, 3, 6)))
+        log.change_policy(model_settings=(settings,))
+
+    for cycle_index in range(cycle_count):
+        operations = [
+            open_batch,
+            settle_and_evict,
+            report_absence,
+            lambda: open_batch(deadline_ms=1),
+            lambda: log.add_nodes(3),
+            lambda: log.append_entry(keys.sign_leave(choose_node())),
+            lambda: log.append_entry(keys.sign_revocation(choose_node())),
+            lambda: log.append_entry(entries.Ban("gateway-2", (choose_node().public_key,))),
+            lambda: log.change_policy(planned_size=random.randint(2, 6)),
+            lambda: log.append_record(random.choice(log.records)),
+            lambda: log.append_record(random.randbytes(8)),
+        ]
+        if cycle_index == upgrade_cycle:
+            operations.append(lambda: log.change_policy(rules_version=2) and log.advance_epoch())
+        if log.ledger.header.rules_version > 1:
+            operations += [leave_and_return, issue_invites, append_gateway_entries, change_span]
         log.advance_time(random.choice((1, 500, 40_000)))
         for operation in random.sample(operations, len(operations)):
             operation()

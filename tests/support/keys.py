@@ -57,14 +57,18 @@ class NetworkKeys:
     def generate_scalar(self):
         return self.random.randrange(1, bls.GROUP_ORDER)
 
-    def create_node(self, *, expiry_ms=2**52, secret_key=None):
+    def create_node(self, *, expiry_ms=2**52, secret_key=None, replaced=None):
         secret_key, invite_secret = secret_key or self.generate_scalar(), self.random.randbytes(32)
         invite = authorization.sign_invite(
             ed25519.derive_public_key(invite_secret),
             expiry_ms=expiry_ms,
             network_id=self.network_id,
             operator_secret=self.operator_secret,
+            replaced_key=replaced and replaced.join.invite.invite_key,
         )
+        return self.create_holder(invite, invite_secret, secret_key)
+
+    def create_holder(self, invite, invite_secret, secret_key):
         join = authorization.sign_join(
             secret_key, invite, network_id=self.network_id, invite_secret=invite_secret
         )
@@ -79,8 +83,21 @@ class NetworkKeys:
             clock_secret=self.clock_secrets[signer_index],
         )
 
-    def sign_leave(self, node):
-        return authorization.sign_leave(node.secret_key, network_id=self.network_id)
+    def sign_leave(self, node, use_count=0):
+        return authorization.sign_leave(
+            node.secret_key, network_id=self.network_id, use_count=use_count
+        )
+
+    def sign_rejoin(self, node, use_count):
+        return authorization.sign_rejoin(
+            node.secret_key, node.join, network_id=self.network_id, use_count=use_count
+        )
+
+    def sign_issue(self, nodes):
+        invites = [node.join.invite for node in nodes]
+        return authorization.sign_issue(
+            invites, network_id=self.network_id, operator_secret=self.operator_secret
+        )
 
     def sign_revocation(self, node):
         return authorization.sign_revocation(

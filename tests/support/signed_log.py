@@ -8,7 +8,7 @@ from tests.support.store import MemoryStore
 from venire.ledger.ledger import Ledger
 from venire.ledger.validation import list_signature_checks
 from venire.protocol import bls
-from venire.protocol.entries import LoggedEntry, Sync, decode_record, encode_record
+from venire.protocol.entries import LoggedEntry, Sync, build_commit, decode_record, encode_record
 
 
 def is_valid_entry(ledger, entry):
@@ -47,6 +47,9 @@ class SignedLog:
     def append_entry(self, entry, payload=b""):
         return self.append_record(encode_record(entry, payload))
 
+    def build_commit(self, commitment, gateway="gateway-0"):
+        return build_commit(commitment, gateway=gateway, policy=self.ledger.membership.epoch.policy)
+
     def read_state(self):
         """Return every row that an invalid entry must leave unchanged, flushed or not."""
         tables = self.ledger.tables
@@ -57,7 +60,7 @@ class SignedLog:
         rows = self.store.items | tables.buffer.changes
         return (
             {key: row for key, row in rows.items() if row and not key.startswith(prefixes)},
-            replace(self.ledger.counters, round=0),
+            replace(self.ledger.counters, round=0, round_tokens=0),
             self.ledger.time_ms,
         )
 

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from tests.vectors import issuer
 from tests.vectors.issuer import issue_answer
 from venire.protocol import bls, requests
-from venire.protocol.committee import encode_bitmap, rank_committee
+from venire.protocol.committee import encode_bitmap
+from venire.protocol.eligibility import EligibleSet
 from venire.protocol.evidence import Draw
 
 VECTOR_DIRECTORY = Path(__file__).parent
@@ -23,9 +24,9 @@ def convert_to_json(value):
     return json.loads(msgspec.json.encode(value))
 
 
-def build_document(reply):
+def build_document(reply, last_epoch=issuer.LARGE_EPOCH):
     return convert_to_json(
-        {"genesis": issuer.GENESIS, "epochs": issuer.get_epoch_records(), "reply": reply}
+        {"genesis": issuer.GENESIS, "epochs": issuer.get_epoch_records(last_epoch), "reply": reply}
     )
 
 
@@ -229,6 +230,79 @@ def list_cases():
         yield name, step, set_field(build_document(issuer.issue_refusal()), path, value)
 
 
+def issue_indexed_answer(**arguments):
+    defaults = {
+        "epoch_number": issuer.INDEXED_EPOCH,
+        "excluded": encode_bitmap(range(0, 599, 5)),
+        "logits": (-70_000, 500_000, 3),
+    }
+    return issue_answer(**defaults | arguments)
+
+
+def list_version_2_cases():
+    epoch, spans = issuer.get_epochs()[issuer.INDEXED_EPOCH], issuer.SPAN_MANIFESTS
+    answer, all_excluded = issue_indexed_answer(), {"excluded": encode_bitmap(range(599))}
+    roster_quorum = range(answer.certificate.draw.header.get_quorum_rule().compute_quorum_size(0))
+    old_draw = {"epoch_number": issuer.LARGE_EPOCH, "outcome_epoch_number": issuer.UPGRADE_EPOCH}
+    for name, step, arguments in (
+        ("answer", None, {}),
+        ("nobody excluded", None, {"excluded": b""}),
+        ("everyone excluded", None, all_excluded),
+        ("exclusions that end at the floor", None, {"excluded": encode_bitmap(range(299))}),
+        ("one exclusion beyond the floor", None, {"excluded": encode_bitmap(range(300))}),
+        (
+            "excluded indices without members",
+            None,
+            {"excluded": encode_bitmap([1, 7, 900]) + b"\0"},
+        ),
+        ("first epoch of version 2", None, {"epoch_number": issuer.UPGRADE_EPOCH, **all_excluded}),
+        ("draw under version 1", None, {**old_draw, "excluded": b""}),
+        *((f"span {span}", None, {"manifest": manifest}) for span, manifest in spans.items()),
+        ("exclusion under version 1", "quorum", old_draw),
+        ("span under version 1", "quorum", {**old_draw, "excluded": b"", "span": 6}),
+        ("longer span than the policy's", "quorum", {"span": 2}),
+        ("shorter span than the policy's", "quorum", {"manifest": spans[6], "span": 1}),
+        ("quorum of the whole roster", "quorum", {"ranks_by_segment": {0: roster_quorum}}),
+        ("set below the floor", "votes", {**all_excluded, "eligible_keys": epoch.roster[:299]}),
+        ("other set than the committed one", "votes", {"eligible_keys": epoch.roster[:400]}),
+        ("dishonest_count of the roster", "epoch", {"draw_fields": {"dishonest_count": 118}}),
+        ("header of other rules than its policy", "epoch", {"draw_fields": {"rules_version": 1}}),
+        ("unknown rules version", "header", {"draw_fields": {"rules_version": 3}}),
+        (
+            "worker at an index without a member",
+            "quorum",
+            {"alter_evidence": lambda old: replace(old, workers=(1, *old.workers[1:]))},
+        ),
+    ):
+        name = "corrupt signers: " + name if step else name
+        yield name, step, build_document(issue_indexed_answer(**arguments), epoch.number)
+    yield "refusal", None, build_document(issuer.issue_refusal(epoch.number), epoch.number)
+    evidence = answer.certificate.evidence
+    for name, step, path, value in (
+        ("altered exclusions", "commitment", "reply.certificate.evidence.excluded", b"\x01"),
+        ("dropped exclusions", "commitment", "reply.certificate.evidence.excluded", None),
+        (
+            "fewer bitmaps than aggregates",
+            "format",
+            "reply.certificate.evidence.bitmaps",
+            evidence.bitmaps[:3],
+        ),
+        ("certificate marked version 1", "format", "reply.certificate.version", 1),
+        ("unknown certificate version", "format", "reply.certificate.version", 3),
+        ("dropped rules_version", "header", "reply.certificate.draw.header.rules_version", None),
+        ("altered confidence", "label", "reply.output.confidence", 1.0),
+        ("altered category", "label", "reply.output.category", "Audit"),
+        ("extension field at its default", None, "genesis.policy.rules_version", 1),
+        ("extension field under version 1", "format", "genesis.policy.secret_generation", 1),
+        ("altered span", "epoch", "epochs.260.policy.model_settings", []),
+        ("altered index", "epoch", "epochs.260.added_indices", [1, 3]),
+        ("two keys at one index", "epoch", "epochs.260.added_indices", [2, 2]),
+        ("index beyond the reference size", "epoch", "epochs.260.added_indices", [2, 599]),
+        ("altered reference_size", "epoch", "epochs.260.reference_size", 600),
+    ):
+        yield name, step, set_field(build_document(answer, epoch.number), path, value)
+
+
 def compute_intermediate_values(reply):
     proof, evidence = reply.certificate, reply.certificate.evidence
     draw = Draw(evidence.compute_commitment(), proof.draw.signature)
@@ -248,22 +322,25 @@ def compute_intermediate_values(reply):
             issuer.NETWORK_ID, draw
         ),
     }
-    ranking = rank_committee(
-        randomness=draw.randomness,
-        commitment=draw.commitment,
-        segment_index=0,
-        roster_size=proof.draw.header.roster_size,
-    )
+    epoch = issuer.get_epochs()[proof.draw.header.epoch]
+    eligible = EligibleSet(epoch, proof.draw.header, evidence.excluded)
+    ranking = map(epoch.indices.get, eligible.rank_committee(draw, 0))
     values = {name: value.hex() for name, value in hashes.items()}
     return values | {"segment_0_committee_prefix": list(islice(ranking, 12))}
 
 
 def render_files():
-    answer = issue_answer()
-    base = build_document(answer)
+    files = render_version(issue_indexed_answer(), list_version_2_cases())
+    return render_version(issue_answer(), list_cases()) | {
+        f"v2/{name}": text for name, text in files.items()
+    }
+
+
+def render_version(answer, documents):
+    base = build_document(answer, answer.certificate.draw.header.epoch)
     cases = (
         {"name": name, "failed_step": step, "patch": compute_merge_patch(base, document)}
-        for name, step, document in list_cases()
+        for name, step, document in documents
     )
     return {
         "base.json": json.dumps(base) + "\n",

@@ -16,13 +16,15 @@ from venire.protocol.certificate import (
     Reply,
 )
 from venire.protocol.committee import encode_bitmap, rank_committee
+from venire.protocol.eligibility import EligibleSet
 from venire.protocol.epochs import Epoch
-from venire.protocol.evidence import Draw, Evidence, compute_commitment_leaf
+from venire.protocol.evidence import Draw, Evidence, build_execution, compute_commitment_leaf
 from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest, encode_logits
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.policy import GatewaySpec, Genesis, Policy, SignerSpec
-from venire.protocol.quorum import compute_dishonest_count
+from venire.protocol.output import build_output
+from venire.protocol.policy import GatewaySpec, Genesis, ModelSettings, Policy, SignerSpec
+from venire.protocol.quorum import compute_dishonest_count, get_quorum_rule
 
 
 def derive_bytes(*labels):
@@ -71,6 +73,9 @@ REQUEST_ID = "contract-7/clause-12"
 TEXT = "Licensee shall maintain insurance of at least €1,000,000 — 保险 📄."
 # A checkpoint with 16 nodes, then a new policy with 600 nodes, then two of them replaced.
 SMALL_EPOCH, LARGE_EPOCH = 256, 258
+# Version 2 starts with indices and four spans. Then members leave, join and move to a lower index.
+UPGRADE_EPOCH, INDEXED_EPOCH = 259, 260
+SPAN_MANIFESTS = {span: replace(MANIFEST, architecture=f"span-{span}") for span in (2, 3, 6)}
 SKIPPED_RANKS = ((), (0,), (3, 7), range(5, 15), range(0, 100, 2), (26,))
 
 
@@ -80,21 +85,40 @@ def get_node_secrets():
     return {bls.derive_public_key(secret_key): secret_key for secret_key in secret_keys}
 
 
+def change_members(keys_by_index, new_key):
+    keys_by_index[1:4] = b"", new_key, keys_by_index.pop()
+    keys_by_index[100:110] = [b""] * 10
+    return keys_by_index
+
+
 @cache
 def get_epochs():
     keys = list(get_node_secrets())
     policy = replace(POLICY, sequence=1, models=(SECOND_MANIFEST, MANIFEST))
+    upgraded = replace(
+        policy,
+        sequence=2,
+        models=(MANIFEST, *SPAN_MANIFESTS.values()),
+        rules_version=2,
+        model_settings=tuple(
+            ModelSettings(manifest.compute_model_id(), "pairs" if span == 2 else None, span)
+            for span, manifest in SPAN_MANIFESTS.items()
+        ),
+    )
+    extended = replace(upgraded, sequence=3, caches=("https://cache.example",), secret_generation=1)
     epochs = (
         Epoch(256, keys[:16], POLICY),
         Epoch(257, keys[:600], policy),
         Epoch(258, keys[2:], policy),
+        Epoch(259, [*sorted(keys[2:]), *[b""] * 20], upgraded),
+        Epoch(260, change_members(sorted(keys[2:]), keys[0]), extended),
     )
     return {epoch.number: epoch for epoch in epochs}
 
 
 @cache
-def get_epoch_records():
-    epochs = get_epochs()
+def get_epoch_records(last_number=LARGE_EPOCH):
+    epochs = {number: epoch for number, epoch in get_epochs().items() if number <= last_number}
     return {number: epoch.build_record(epochs.get(number - 1)) for number, epoch in epochs.items()}
 
 
@@ -111,20 +135,24 @@ def sign_inclusion(leaf, root_name, epoch, header_fields):
         epoch=epoch.number,
         roster_root=epoch.roster_root,
         roster_size=len(epoch.roster),
-        dishonest_count=compute_dishonest_count(len(epoch.roster)),
+        dishonest_count=compute_dishonest_count(len(epoch.keys_by_index)),
         policy_hash=epoch.policy_hash,
         commitments_root=bytes(32),
         outcomes_root=bytes(32),
         changes_hash=derive_bytes("changes", root_name),
+        rules_version=epoch.policy.rules_version,
     )
     header = replace(header, **{root_name: tree.root, **header_fields})
     signature = bls.sign_message(BEACON_SECRET, header.compute_hash())
     return Inclusion(header, signature, 2, tree.get_path(2))
 
 
-def sign_execution(evidence, segment_index, draw, public_keys):
+def sign_execution(evidence, segment_index, draw, public_keys, span=1):
     secret_key = sum(get_node_secrets()[key] for key in public_keys) % bls.GROUP_ORDER
-    message = evidence.get_execution(segment_index).compute_message(NETWORK_ID, draw)
+    segments = range(segment_index, segment_index + span)
+    message = build_execution(evidence.model_id, evidence.roots, segments).compute_message(
+        NETWORK_ID, draw
+    )
     return bls.sign_message(secret_key, message)
 
 
@@ -137,6 +165,10 @@ def issue_answer(
     leaf_index=3,
     manifest=MANIFEST,
     epoch_number=LARGE_EPOCH,
+    outcome_epoch_number=None,
+    excluded=b"",
+    eligible_keys=None,
+    span=None,
     draw_fields=None,
     outcome_fields=None,
     ranks_by_segment=None,
@@ -163,9 +195,10 @@ def issue_answer(
         worker_signatures=(),
         bitmaps=(b"",),
         aggregates=(b"",),
+        excluded=excluded,
     )
     worker_signatures = tuple(
-        sign_execution(evidence, segment_index, None, [epoch.roster[worker_index]])
+        sign_execution(evidence, segment_index, None, [epoch.keys_by_index[worker_index]])
         for segment_index, worker_index in enumerate(evidence.workers)
     )
     evidence = replace(evidence, worker_signatures=worker_signatures)
@@ -177,8 +210,12 @@ def issue_answer(
         {"round": 9000, **(draw_fields or {})},
     )
     bitmaps, aggregates = [], []
-    for segment_index, skipped_ranks in enumerate(SKIPPED_RANKS):
-        rule = draw.header.get_quorum_rule()
+    eligible_keys = eligible_keys or EligibleSet(epoch, draw.header, excluded).keys
+    rule = get_quorum_rule(
+        roster_size=len(eligible_keys), dishonest_count=draw.header.dishonest_count
+    )
+    span = span or epoch.policy.get_span(evidence.model_id)
+    for segment_index, skipped_ranks in list(enumerate(SKIPPED_RANKS))[::span]:
         ranks = (ranks_by_segment or {}).get(segment_index) or rule.find_quorum(
             [r for r in range(rule.committee_size) if r not in skipped_ranks]
         )
@@ -186,13 +223,15 @@ def issue_answer(
             randomness=draw.signature,
             commitment=commitment,
             segment_index=segment_index,
-            roster_size=len(epoch.roster),
+            roster_size=len(eligible_keys),
         )
         members = enumerate(islice(ranking, max(ranks) + 1))
-        signer_keys = [epoch.roster[index] for rank, index in members if rank in ranks]
+        signer_keys = [eligible_keys[index] for rank, index in members if rank in ranks]
         bitmaps.append(encode_bitmap(ranks))
         aggregates.append(
-            sign_execution(evidence, segment_index, Draw(commitment, draw.signature), signer_keys)
+            sign_execution(
+                evidence, segment_index, Draw(commitment, draw.signature), signer_keys, span
+            )
         )
     evidence = alter_evidence(
         replace(evidence, bitmaps=tuple(bitmaps), aggregates=tuple(aggregates))
@@ -203,8 +242,9 @@ def issue_answer(
         evidence_hash=evidence.compute_hash(),
         leaf_index=leaf_index,
     )
+    epoch = get_epochs()[outcome_epoch_number or epoch_number]
     certificate = Certificate(
-        version=1,
+        version=epoch.policy.rules_version,
         tenant_id=TENANT_ID,
         salt=SALT,
         outcome=sign_inclusion(
@@ -217,18 +257,22 @@ def issue_answer(
         output_path=output_tree.get_path(leaf_index),
     )
     output = Output(manifest.select_label(logits), logits)
+    if certificate.version > 1:
+        output = build_output(manifest, encode_logits(logits), text)
     return Reply(
         request_id=request_id, status="certified", text=text, output=output, certificate=certificate
     )
 
 
-def issue_refusal():
+def issue_refusal(epoch_number=LARGE_EPOCH):
     leaf = requests.compute_refused_leaf(
         request_key=requests.compute_request_key(TENANT_ID, REQUEST_ID),
         input_commitment=requests.compute_input_commitment(salt=SALT, text=TEXT.encode()),
     )
-    outcome = sign_inclusion(leaf, "outcomes_root", get_epochs()[LARGE_EPOCH], {"round": 9002})
-    receipt = RefusalReceipt(version=1, tenant_id=TENANT_ID, salt=SALT, outcome=outcome)
+    outcome = sign_inclusion(leaf, "outcomes_root", get_epochs()[epoch_number], {"round": 9002})
+    receipt = RefusalReceipt(
+        version=outcome.header.rules_version, tenant_id=TENANT_ID, salt=SALT, outcome=outcome
+    )
     return Reply(
         request_id=REQUEST_ID,
         status="refused",

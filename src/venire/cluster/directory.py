@@ -22,6 +22,7 @@ from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.files import read_json, write_json
 from venire.protocol.invitation import decode_invitation
+from venire.protocol.limits import DISHONEST_DIVISOR
 from venire.runtime import Item
 
 _INVITE_VALIDITY_S: Final = 365 * 86_400
@@ -207,7 +208,7 @@ class ClusterDirectory:
         path = self.layout.node_counter_path
         with self.layout.hold_lock("node-counter"):
             first_index = read_json(path, int) if path.exists() else 0
-            invites = self._obtain_invites(first_index, len(strategies))
+            invites = self._obtain_invites(first_index, strategies)
             write_json(path, first_index + len(strategies))
         specs = [
             ProcessSpec(name=f"node-{index}", role="node", strategy=strategy, invite=invite)
@@ -218,15 +219,55 @@ class ClusterDirectory:
         run_concurrently(self.processes.register_process, specs)
         return specs
 
-    def _obtain_invites(self, first_index: int, count: int) -> Sequence[str]:
+    def _obtain_invites(self, first_index: int, strategies: Sequence[str | None]) -> Sequence[str]:
+        count = len(strategies)
         if self.settings.operator_directory:
             operator = OperatorDirectory(self.directory / self.settings.operator_directory)
             policy = operator.read_genesis().policy
-            return issue_invites(operator, policy, count=count, validity_s=_INVITE_VALIDITY_S)
+            replaced_keys = self._reclaim_invites(strategies) if policy.rules_version > 1 else ()
+            return issue_invites(
+                operator,
+                policy,
+                count=count,
+                validity_s=_INVITE_VALIDITY_S,
+                replaced_keys=replaced_keys,
+            )
         invites = self.settings.invites[first_index : first_index + count]
         if len(invites) < count:
             raise ClusterError(f"cannot add {count} nodes with {len(invites)} unused invites")
         return invites
+
+    def _reclaim_invites(self, strategies: Sequence[str | None]) -> list[bytes | None]:
+        """Return, for each new node, the invite key of a removed node that it replaces, if any."""
+        directory = self.layout.spec_directory
+        names = {path.stem for path in directory.glob("*.removed")}
+        names -= {path.stem for path in directory.glob("*.reissued")}
+        invite_keys: list[bytes | None] = []
+        for spec in match_predecessors(
+            strategies, list(map(self.processes.get_spec, sorted(names)))
+        ):
+            if spec and spec.invite:
+                (directory / f"{spec.name}.reissued").touch()
+                invite_keys.append(decode_invitation(spec.invite).invite.invite_key)
+            else:
+                invite_keys.append(None)
+        return invite_keys
+
+
+def match_predecessors(
+    strategies: Sequence[str | None], removed: Sequence[ProcessSpec]
+) -> list[ProcessSpec | None]:
+    """Pair new nodes with removed ones of their kind, so that the dishonest share does not rise.
+
+    For each dishonest node that needs a new index, four honest ones get a new index too.
+    """
+    dishonest = [spec for spec in removed if spec.strategy]
+    honest_count = strategies.count(None)
+    unmatched_count = max(len(strategies) - honest_count - len(dishonest), 0)
+    match_count = max(honest_count - (DISHONEST_DIVISOR - 1) * unmatched_count, 0)
+    honest = [spec for spec in removed if not spec.strategy][:match_count]
+    candidates = {False: iter(honest), True: iter(dishonest)}
+    return [next(candidates[strategy is not None], None) for strategy in strategies]
 
 
 def run_concurrently(function: Callable[[Item], None], items: Iterable[Item]) -> None:

@@ -3,20 +3,24 @@
 A signature cannot be withdrawn, so each change is checked before it is signed.
 """
 
+from collections.abc import Iterator, Sequence
 from typing import Any, Final
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.errors import DeploymentError
+from venire.deploy.invites import issue_invites
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.protocol.api import GatewayStatus
-from venire.protocol.authorization import sign_policy, sign_revocation
+from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
+from venire.protocol.entries import MAX_ISSUED_INVITE_COUNT
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import GatewaySpec, Policy
 from venire.protocol.threshold import compute_threshold
+from venire.runtime import split_chunks
 
 # A fifth of the roster may be dishonest, and a few nodes are always absent.
 _MIN_MODEL_SHARE: Final = 0.75
@@ -30,12 +34,52 @@ class Administrator:
         self.network = network
         self._operator_secret = operator.read_keys().operator_secret
 
-    def revoke_invite(self, invite: str) -> None:
+    def issue_invites(
+        self, count: int, *, validity_s: float, replaced_invites: Sequence[str] = ()
+    ) -> Iterator[str]:
+        """Yield each invite once the log has given it an index."""
+        policy = self.network.fetch_policy()
+        replaced_keys = list(map(self._decode_invite_key, replaced_invites))
+        if len(set(replaced_keys)) < len(replaced_keys):
+            raise DeploymentError("an invite is listed twice")
+        if replaced_keys and policy.rules_version == 1:
+            raise DeploymentError(
+                "reissuing needs rules version 2; run `venire admin policy upgrade`"
+            )
+        for indices in split_chunks(range(count), MAX_ISSUED_INVITE_COUNT):
+            invites = issue_invites(
+                self.operator,
+                policy,
+                count=len(indices),
+                validity_s=validity_s,
+                replaced_keys=replaced_keys[indices[0] : indices[-1] + 1],
+            )
+            if policy.rules_version > 1:
+                entry = sign_issue(
+                    [decode_invitation(invite).invite for invite in invites],
+                    network_id=self.network.network_id,
+                    operator_secret=self._operator_secret,
+                )
+                self.network.submit_entry(entry)
+            yield from invites
+
+    def _decode_invite_key(self, invite: str) -> bytes:
         invitation = decode_invitation(invite)
         if invitation.network_id != self.network.network_id:
             raise DeploymentError("the invite is for another network")
+        return invitation.invite.invite_key
+
+    def change_model_settings(self, model_id: str | None, **changes: Any) -> Policy:
+        """Set fields of `ModelSettings`, for the default model if `model_id` is None."""
+        policy = self.network.fetch_policy()
+        manifest = _find_manifest(policy, model_id) if model_id else policy.models[0]
+        changed = replace(policy.get_model_settings(manifest.compute_model_id()), **changes)
+        settings = {item.model_id: item for item in (*policy.model_settings, changed)}
+        return self.change_policy(policy, model_settings=tuple(settings.values()))
+
+    def revoke_invite(self, invite: str) -> None:
         entry = sign_revocation(
-            invitation.invite.invite_key,
+            self._decode_invite_key(invite),
             network_id=self.network.network_id,
             operator_secret=self._operator_secret,
         )
@@ -60,13 +104,13 @@ class Administrator:
                 f"{planned_size=} would stop all answers: committees are drawn only from a roster "
                 f"of at least half that size, and there are {member_count} members"
             )
-        return self._change_policy(policy, planned_size=planned_size)
+        return self.change_policy(policy, planned_size=planned_size)
 
     def add_gateway(self, spec: GatewaySpec) -> Policy:
         """List `spec`, in place of any gateway of the same name."""
         policy = self.network.fetch_policy()
         gateways = {gateway.name: gateway for gateway in (*policy.gateways, spec)}
-        return self._change_policy(policy, gateways=tuple(gateways.values()))
+        return self.change_policy(policy, gateways=tuple(gateways.values()))
 
     def retire_gateway(self, name: str) -> Policy:
         policy = self.network.fetch_policy()
@@ -81,7 +125,7 @@ class Administrator:
             for status in statuses
         ):
             raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
-        policy = self._change_policy(policy, gateways=tuple(gateways.values()))
+        policy = self.change_policy(policy, gateways=tuple(gateways.values()))
         self.revoke_certificates(role="gateway", name=name)
         return policy
 
@@ -104,7 +148,7 @@ class Administrator:
                 f"only {live_count} of the new signers are known to be running, and the beacon "
                 f"needs {threshold}. Start the others, then pass --force."
             )
-        self._change_policy(policy, signers=transcript.signers)
+        self.change_policy(policy, signers=transcript.signers)
         return self._revoke_removed_signers(ceremony)
 
     def _revoke_removed_signers(self, ceremony: Ceremony) -> Policy:
@@ -121,7 +165,7 @@ class Administrator:
                 raise DeploymentError(
                     f"{status.name} lacks model {model_id}; run `venire admin model install` there"
                 )
-        return self._change_policy(policy, models=tuple(dict.fromkeys((*policy.models, manifest))))
+        return self.change_policy(policy, models=tuple(dict.fromkeys((*policy.models, manifest))))
 
     def set_default_model(self, model_id: str) -> Policy:
         policy = self.network.fetch_policy()
@@ -133,7 +177,7 @@ class Administrator:
                     f"{node_count} of {status.roster_size} nodes have the model at {status.name}, "
                     f"expected at least {_MIN_MODEL_SHARE:.0%}; wait for their downloads"
                 )
-        return self._change_policy(policy, models=tuple(dict.fromkeys((manifest, *policy.models))))
+        return self.change_policy(policy, models=tuple(dict.fromkeys((manifest, *policy.models))))
 
     def retire_model(self, model_id: str) -> Policy:
         policy = self.network.fetch_policy()
@@ -144,7 +188,8 @@ class Administrator:
             if pending_count := status.model_pending_counts.get(model_id):
                 raise DeploymentError(f"{pending_count} pending requests are bound to the model")
         models = tuple(model for model in policy.models if model != manifest)
-        return self._change_policy(policy, models=models)
+        settings = tuple(item for item in policy.model_settings if item.model_id.hex() != model_id)
+        return self.change_policy(policy, models=models, model_settings=settings)
 
     def prune_answers(self, *, age_s: float) -> Policy:
         """Delete texts and outputs older than `age_s`, up to the oldest pending request."""
@@ -153,7 +198,7 @@ class Administrator:
             self.network.find_last_round_before(age_s),
             *(status.prunable_round for status in self.network.fetch_statuses()),
         )
-        return self._change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
+        return self.change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
 
     def _fetch_all_statuses(self, policy: Policy) -> list[GatewayStatus]:
         statuses = {status.name: status for status in self.network.fetch_statuses()}
@@ -163,7 +208,7 @@ class Administrator:
             )
         return [statuses[spec.name] for spec in policy.gateways]
 
-    def _change_policy(self, policy: Policy, **changes: Any) -> Policy:
+    def change_policy(self, policy: Policy, **changes: Any) -> Policy:
         if all(getattr(policy, name) == value for name, value in changes.items()):
             return policy
         changed = build_policy(**asdict(policy) | changes | {"sequence": policy.sequence + 1})

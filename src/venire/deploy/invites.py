@@ -1,6 +1,8 @@
-"""Issues single-use invites."""
+"""Creates invite strings."""
 
 import time
+from collections.abc import Sequence
+from itertools import zip_longest
 
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol import ed25519
@@ -10,19 +12,29 @@ from venire.protocol.policy import Policy
 
 
 def issue_invites(
-    operator: OperatorDirectory, policy: Policy, *, count: int, validity_s: float
+    operator: OperatorDirectory,
+    policy: Policy,
+    *,
+    count: int,
+    validity_s: float,
+    replaced_keys: Sequence[bytes | None] = (),
 ) -> list[str]:
-    """Return invite strings that direct their holders to the gateways of `policy`."""
+    """Return invite strings that direct their holders to the gateways of `policy`.
+
+    Each gets its index, and ends its counterpart in `replaced_keys`, by an `Issue` entry or else
+    by its first join.
+    """
     keys, network_id = operator.read_keys(), operator.read_genesis().compute_network_id()
     expiry_ms = int((time.time() + validity_s) * 1000)
     invites = []
-    for _ in range(count):
+    for _, replaced_key in zip_longest(range(count), replaced_keys):
         invite_secret = ed25519.generate_secret_key()
         invite = sign_invite(
             ed25519.derive_public_key(invite_secret),
             expiry_ms=expiry_ms,
             network_id=network_id,
             operator_secret=keys.operator_secret,
+            replaced_key=replaced_key,
         )
         invitation = Invitation(
             network_id=network_id,

@@ -22,7 +22,7 @@ from venire.client.status import fetch_statuses
 from venire.deploy.errors import DeploymentError
 from venire.protocol import bls
 from venire.protocol.api import GatewayStatus, LogHead, Policies
-from venire.protocol.entries import ChangePolicy, PublicRound, Revoke
+from venire.protocol.entries import OperatorEntry, PublicRound
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis, Policy
@@ -95,7 +95,7 @@ class RemoteNetwork:
 
         return self._call_gateways(search_rounds)
 
-    def submit_entry(self, entry: ChangePolicy | Revoke) -> None:
+    def submit_entry(self, entry: OperatorEntry) -> None:
         path, body = "/v1/operator/entries", msgspec.json.encode(entry)
         self._call_gateways(lambda endpoint: endpoint.fetch_value(path, dict, body))
 

@@ -231,5 +231,5 @@ class Registrar:
             return MembershipUpdate("suspended", reason, member.return_time_ms)
         if departure := ledger.tables.departures.get(join.public_key):
             return _DEPARTURE_UPDATES[departure.reason]
-        error = ledger.membership.find_invite_error(join.invite, ledger.time_ms)
+        error = ledger.membership.find_invite_error(join, ledger.time_ms)
         return MembershipUpdate("rejected", error) if error else MembershipUpdate("joining")

@@ -1,4 +1,4 @@
-"""Signed rounds with every row that they wrote, and the hash that authenticates those rows."""
+"""Signed rounds with their effects, and the hashes that authenticate them."""
 
 from collections.abc import Iterator
 from typing import Annotated, Final
@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from venire.ledger.schema import Tables
 from venire.protocol import bls
+from venire.protocol.effects import compute_effects_hash
 from venire.protocol.encoding import Hash, Uint, hash_fields
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.header import Header
@@ -35,6 +36,7 @@ class StoredRound(Struct, frozen=True, array_like=True, gc=False):
     header: Header
     signature: bls.Signature
     entries: Annotated[tuple[StoredEntry, ...], Meta(max_length=MAX_ROUND_ENTRY_COUNT)]
+    # From version 2, these two are empty and `state_changes` is an encoded `RoundEffects`.
     commitments: tuple[Hash, ...]
     outcome_leaves: tuple[Hash, ...]
     state_changes: bytes
@@ -48,6 +50,7 @@ def compute_changes_hash(
     state_changes: bytes,
     lagged_signature: bytes,
 ) -> bytes:
+    """Return the `changes_hash` of a version 1 header."""
     return hash_fields(
         "changes",
         encoded_entries,
@@ -56,6 +59,33 @@ def compute_changes_hash(
         state_changes,
         lagged_signature,
     )
+
+
+def is_authentic_round(stored: StoredRound, previous: Header, lagged_signature: bytes) -> bool:
+    """Return whether `stored.header` follows `previous` and covers all but the payloads."""
+    header = stored.header
+    try:
+        entries = [entry.decode_entry() for entry in stored.entries]
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return False
+    log_hash = header.log_hash
+    if header.rules_version == 1:
+        changes_hash = compute_changes_hash(
+            encoded_entries=tuple([entry.data for entry in stored.entries]),
+            commitments=stored.commitments,
+            outcome_leaves=stored.outcome_leaves,
+            state_changes=stored.state_changes,
+            lagged_signature=lagged_signature,
+        )
+    else:
+        changes_hash = compute_effects_hash(stored.state_changes, lagged_signature)
+        log_hash = previous.log_hash
+        for logged in entries:
+            log_hash = logged.extend_log_hash(log_hash, previous.rules_version)
+    return (
+        (header.previous_hash, header.changes_hash, header.log_hash)
+        == (previous.compute_hash(), changes_hash, log_hash)
+    ) and [entry.position for entry in stored.entries] == [entry.position for entry in entries]
 
 
 def read_lagged_signature(tables: Tables, round_number: int) -> bytes:
@@ -86,7 +116,7 @@ def read_stored_rounds(tables: Tables, round_numbers: range) -> Iterator[StoredR
             row.header,
             signature,
             tuple(entries),
-            row.commitments,
+            row.commitments if row.header.rules_version == 1 else (),
             row.outcome_leaves,
             state_changes,
         )

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
+from itertools import groupby
 from typing import Final
 
 from venire.errors import VenireError
@@ -12,18 +14,19 @@ from venire.ledger.history import (
     read_lagged_signature,
 )
 from venire.ledger.membership import Membership
-from venire.ledger.requests import RequestRegistry
-from venire.ledger.schema import CommitLocation, Counters, Departure, Round, Tables
+from venire.ledger.requests import RequestRegistry, compute_outcome_leaves, install_effects
+from venire.ledger.schema import CommitLocation, Counters, Round, SharedRecord, Tables
 from venire.ledger.store import KeyValueStore
 from venire.protocol import entries
+from venire.protocol.effects import compute_effects_hash, decode_effects, encode_effects
 from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.entries import LoggedEntry
-from venire.protocol.epochs import Epoch, EpochHistory
+from venire.protocol.epochs import EpochHistory, build_genesis_epoch
 from venire.protocol.evidence import compute_commitment_leaf
 from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.policy import Genesis
+from venire.protocol.policy import Genesis, check_rules_version
 from venire.protocol.quorum import compute_dishonest_count
 from venire.protocol.threshold import compute_threshold
 
@@ -32,6 +35,11 @@ from venire.protocol.threshold import compute_threshold
 ROUND_INTERVAL_MS: Final = 2
 MAX_ROUND_TOKENS: Final = 250
 HEARTBEAT_INTERVAL_MS: Final = 400
+# From version 2, a clock reading counts for this much log time, or five of a signer's ticks.
+# Signers whose clocks were wrong at different times thus never form a threshold.
+READING_LIFETIME_MS: Final = 1_000
+# Replies are assembled within a few rounds of their outcome.
+_CACHED_TREE_COUNT: Final = 64
 
 
 class ForeignStoreError(VenireError):
@@ -56,6 +64,7 @@ class Ledger:
         self.genesis = genesis
         self.network_id = genesis.compute_network_id()
         self._store = store
+        self._outcome_trees: dict[int, MerkleTree] = {}
         self.epochs = EpochHistory(lambda number: self.tables.epochs.get(number))
         self._load_state()
 
@@ -68,6 +77,7 @@ class Ledger:
                 f"the data directory belongs to network {self.header.network_id.hex()}, "
                 f"but the genesis file is for network {self.network_id.hex()}"
             )
+        check_rules_version(self.header.rules_version)
         epoch = self.epochs.get_epoch(self.header.epoch)
         self.membership = Membership(self.tables, self.counters, epoch)
         self.requests = RequestRegistry(self.tables, self.counters)
@@ -77,7 +87,7 @@ class Ledger:
         self._open_round()
 
     def _initialize_store(self) -> Counters:
-        epoch = Epoch(0, (), self.genesis.policy)
+        epoch = build_genesis_epoch(self.genesis.policy)
         header = Header(
             network_id=self.network_id,
             round=0,
@@ -93,6 +103,7 @@ class Ledger:
             commitments_root=ZERO_HASH,
             outcomes_root=ZERO_HASH,
             changes_hash=ZERO_HASH,
+            rules_version=epoch.policy.rules_version,
         )
         self.tables.epochs[0] = epoch.build_record(None)
         self.tables.rounds[0] = Round(header, (), ())
@@ -104,12 +115,24 @@ class Ledger:
         """A rotation applies from its entry on, without waiting for an epoch."""
         return self.membership.get_latest_policy().operator_key or self.genesis.operator_key
 
+    def get_outcome_tree(self, round_number: int) -> MerkleTree:
+        """Return the tree of a completed round's `outcomes_root`."""
+        if round_number in self._outcome_trees:
+            return self._outcome_trees[round_number]
+        row = self.tables.rounds[round_number]
+        if row.header.rules_version == 1:
+            return MerkleTree(row.outcome_leaves)
+        effects = decode_effects(self.tables.state_changes[round_number])
+        return MerkleTree(compute_outcome_leaves(effects, cache(self._read_entry)))
+
+    def _read_entry(self, position: int) -> entries.Entry:
+        return self.tables.entries[position].entry
+
     def _open_round(self) -> None:
         self._entries: list[LoggedEntry] = []
         self._commitments: list[bytes] = []
         self._is_round_requested = False
-        self.requests.bound_keys = []
-        self.requests.outcome_leaves = {}
+        self.requests.open_round()
 
     def apply_entry(self, logged: LoggedEntry, payload: bytes) -> CompletedRound | None:
         """Apply the next log entry, and return the round that it completes, if any.
@@ -128,84 +151,142 @@ class Ledger:
         if logged.is_valid:
             if payload:
                 self.tables.payloads[logged.position] = payload
+            previous_time_ms = self.time_ms
             self._apply_valid_entry(logged.entry)
-        if self._is_round_requested and self.counters.round_tokens > 0:
-            self.counters.round_tokens -= 1
-        elif len(self._entries) < MAX_ROUND_ENTRY_COUNT:
-            return None
-        return self._cut_round()
+            self._apply_request_rules(logged.entry, previous_time_ms)
+        if (
+            (self._is_round_requested and self.counters.round_tokens > 0)
+            or len(self._entries) >= MAX_ROUND_ENTRY_COUNT
+            # All entries of a round follow the rules of the previous header.
+            or self.membership.epoch.policy.rules_version != self.header.rules_version
+        ):
+            return self._cut_round()
+        return None
 
     def install_rounds(self, rounds: Sequence[StoredRound]) -> CompletedRound:
-        """Store verified `rounds` in one atomic write, without applying their entries.
+        """Store verified `rounds` without applying the rules for requests.
 
-        They follow `header`, which must be signed, and supersede the open round. The result
-        summarizes them as one round that binds every pending request, and that omits the
-        commitments and the entries with a payload.
+        They follow `header`, which must be signed, and supersede the open round. The rounds of
+        one rules version are one atomic write. The result summarizes them as one round that
+        binds every pending request, and that omits the commitments, `Accept` and `Settle`.
         """
         assert rounds[0].header.round == self.header.round + 1
-        tables, logged_entries = self.tables, []
-        tables.buffer.changes.clear()
-        for stored in rounds:
-            number = stored.header.round
-            for entry in stored.entries:
-                tables.entries.put_encoded(entry.position, entry.data)
-                if entry.payload:
-                    tables.payloads[entry.position] = entry.payload
+        logged_entries: list[LoggedEntry] = []
+        finished_keys: list[bytes] = []
+        for rules_version, group in groupby(rounds, lambda stored: stored.header.rules_version):
+            check_rules_version(rules_version)
+            if self._entries:
+                self._load_state()
+            tables, read_entry = self.tables, cache(self._read_entry)
+            for stored in group:
+                decoded = [entry.decode_entry() for entry in stored.entries]
+                for entry, logged in zip(stored.entries, decoded, strict=True):
+                    tables.entries.put_encoded(entry.position, entry.data)
+                    if entry.payload:
+                        tables.payloads[entry.position] = entry.payload
+                    if not isinstance(logged.entry, entries.Accept | entries.Settle):
+                        logged_entries.append(logged)
+                row = Round(stored.header, stored.commitments, stored.outcome_leaves)
+                if rules_version == 1:
+                    tables.apply_state_changes(stored.state_changes)
                 else:
-                    logged_entries.append(entry.decode_entry())
-            tables.apply_state_changes(stored.state_changes)
-            tables.state_changes[number] = stored.state_changes
-            tables.rounds[number] = Round(stored.header, stored.commitments, stored.outcome_leaves)
-            tables.signatures[number] = stored.signature
-        finished_keys = tables.outcomes.list_buffered_keys()
-        tables.write_signature(rounds[-1].header.round, rounds[-1].signature, with_round=True)
-        self._load_state()
+                    row = self._replay_round(stored.header, decoded)
+                    effects = decode_effects(stored.state_changes)
+                    install_effects(tables, self.counters, effects, read_entry)
+                    tables.counters[0] = self.counters
+                number = stored.header.round
+                tables.rounds[number] = row
+                tables.state_changes[number] = stored.state_changes
+                tables.signatures[number] = stored.signature
+            finished_keys += tables.outcomes.list_buffered_keys()
+            tables.write_signature(number, stored.signature, with_round=True)
+            if rules_version == 1:
+                self._load_state()
+            else:
+                self.requests = RequestRegistry(tables, self.counters)
         return CompletedRound(
             self.header, logged_entries, (), list(self.requests.pending), finished_keys
         )
 
+    def _replay_round(self, header: Header, logged_entries: Sequence[LoggedEntry]) -> Round:
+        for logged in logged_entries:
+            self.position = logged.position
+            if logged.is_valid and isinstance(logged.entry, entries.Accept):
+                self.tables.open_accepts[logged.position] = self.time_ms
+            elif logged.is_valid:
+                self._apply_valid_entry(logged.entry)
+        row = Round(header, tuple(self._commitments), ())
+        self._count_round()
+        self.header, self._log_hash = header, header.log_hash
+        self._open_round()
+        return row
+
+    def _apply_request_rules(self, entry: entries.Entry, previous_time_ms: int) -> None:
+        if isinstance(entry, entries.Accept):
+            self.requests.bind_requests(entry, position=self.position, time_ms=self.time_ms)
+        elif isinstance(entry, entries.Settle):
+            self.requests.certify_requests(entry, position=self.position)
+        elif self.time_ms > previous_time_ms:
+            self.requests.refuse_expired_requests(self.time_ms)
+            self._is_round_requested |= bool(self.requests.outcome_leaves)
+
     def _apply_valid_entry(self, entry: entries.Entry) -> None:
+        """Apply every rule but those for requests."""
         match entry:
-            case entries.Accept():
-                self.requests.bind_requests(entry, position=self.position, time_ms=self.time_ms)
             case entries.Commit():
-                self._open_commit(entry.commitment)
+                self._open_commit(entry)
+                self._is_round_requested = True
             case entries.Settle():
                 location = self.tables.open_commits.pop(entry.evidence.compute_commitment())
                 self.tables.settled_commits[self.position] = location
-                self.requests.certify_requests(entry, position=self.position)
+                self._is_round_requested = True
+            case entries.Sync():
+                self._is_round_requested = True
             case entries.Tick():
                 self.tables.clocks[entry.clock_key] = entry.reading
+                if self.header.rules_version > 1:
+                    self.tables.clock_times[entry.clock_key] = self.time_ms
                 self._advance_time()
+            case entries.PutRecord():
+                self.tables.records[entry.key] = SharedRecord(entry.version, entry.value)
+                self._is_round_requested = True
             case entries.Join():
-                self.membership.add_member(entry)
+                self.membership.add_member(entry, self.position)
             case entries.Leave():
-                self.membership.remove_member(entry.public_key, Departure("left", self.position))
+                self.membership.apply_leave(entry, self.position)
+            case entries.Issue():
+                self.membership.issue_invites(entry, self.position)
             case entries.Revoke():
-                self.membership.revoke_invite(entry, self.position)
-            case entries.ReportAbsence():
-                self.membership.record_absence(entry, self.time_ms)
-            case entries.Ban():
-                self.membership.ban_members(entry, self.time_ms)
+                self.membership.revoke_invite(entry.invite_key, self.position)
+            case entries.ReportAbsence() | entries.Ban():
+                self.membership.suspend_members(entry, self.time_ms)
             case entries.Evict():
                 self.membership.evict_member(entry.public_key, self.position)
             case entries.ChangePolicy():
                 self.tables.policy_change[b""] = entry
-        if isinstance(entry, entries.Commit | entries.Settle | entries.Sync):
-            self._is_round_requested = True
 
-    def _open_commit(self, commitment: bytes) -> None:
-        self.tables.open_commits[commitment] = CommitLocation(
-            self.counters.round + 1, len(self._commitments), self.time_ms + SETTLE_WINDOW_MS
+    def _open_commit(self, entry: entries.Commit) -> None:
+        counters = self.counters
+        self.tables.open_commits[entry.commitment] = CommitLocation(
+            counters.round + 1, len(self._commitments), self.time_ms + SETTLE_WINDOW_MS
         )
-        self._commitments.append(commitment)
-        self.counters.commits_this_second += 1
-        self.counters.commit_count += 1
+        self._commitments.append(entry.commitment)
+        counters.commits_this_second += 1
+        counters.commit_count += 1
+        if entry.gateway:
+            counts, name = self.tables.commit_counts, entry.gateway.encode()
+            counts[name] = counts.rows.get(name, 0) + 1
+
+    def _get_reading_ms(self, clock_key: bytes) -> int:
+        """Return 0 if the signer has no reading, or if that has lapsed."""
+        reading = self.tables.clocks.rows.get(clock_key)
+        age_ms = self.time_ms - self.tables.clock_times.rows.get(clock_key, 0)
+        has_lapsed = self.header.rules_version > 1 and age_ms > READING_LIFETIME_MS
+        return 0 if reading is None or has_lapsed else reading.time_ms
 
     def _advance_time(self) -> None:
         signers, counters = self.membership.epoch.policy.signers, self.counters
-        readings = (self.tables.clocks.rows.get(signer.clock_key) for signer in signers)
-        times_ms = sorted(reading.time_ms if reading else 0 for reading in readings)
+        times_ms = sorted([self._get_reading_ms(signer.clock_key) for signer in signers])
         time_ms = times_ms[-compute_threshold(len(signers))]
         if time_ms <= self.time_ms:
             return
@@ -214,11 +295,12 @@ class Ledger:
         counters.start_time_ms = counters.start_time_ms or time_ms
         if time_ms // 1000 > self.time_ms // 1000:
             counters.commits_this_second = 0
+            for name in list(self.tables.commit_counts.rows):
+                self.tables.commit_counts.pop(name)
             for commitment, location in list(self.tables.open_commits.rows.items()):
                 if location.expiry_ms < time_ms:
                     self.tables.open_commits.pop(commitment)
         self.time_ms = time_ms
-        self.requests.refuse_expired_requests(time_ms)
         self.membership.advance_epoch(time_ms)
         self.epochs.add_epoch(self.membership.epoch)
         if not self.membership.can_draw():
@@ -227,21 +309,38 @@ class Ledger:
                 self.tables.open_commits.pop(commitment)
             self._commitments.clear()
         if (
-            self.requests.outcome_leaves
-            or self.membership.epoch.number != self.header.epoch
+            self.membership.epoch.number != self.header.epoch
             or time_ms - self.header.time_ms >= HEARTBEAT_INTERVAL_MS
         ):
             self._is_round_requested = True
 
+    def _count_round(self) -> None:
+        counters = self.counters
+        counters.round += 1
+        if self._is_round_requested or self.membership.epoch.policy.rules_version > 1:
+            counters.round_tokens = max(counters.round_tokens - 1, 0)
+
     def _cut_round(self) -> CompletedRound:
-        epoch, requests = self.membership.epoch, self.requests
+        epoch, requests, tables = self.membership.epoch, self.requests, self.tables
         commitments, leaves = tuple(self._commitments), tuple(requests.outcome_leaves.values())
-        self.counters.round += 1
-        self.tables.counters[0] = self.counters
-        encoded_entries = tuple(
-            self.tables.entries.get_buffered_encoding(logged.position) for logged in self._entries
-        )
-        state_changes = self.tables.encode_state_changes()
+        outcome_tree = MerkleTree(leaves)
+        self._count_round()
+        tables.counters[0] = self.counters
+        lagged_signature = read_lagged_signature(tables, self.counters.round)
+        if epoch.policy.rules_version == 1:
+            state_changes = tables.encode_state_changes()
+            changes_hash = compute_changes_hash(
+                encoded_entries=tuple(
+                    tables.entries.get_buffered_encoding(item.position) for item in self._entries
+                ),
+                commitments=commitments,
+                outcome_leaves=leaves,
+                state_changes=state_changes,
+                lagged_signature=lagged_signature,
+            )
+        else:
+            state_changes, leaves = encode_effects(requests.collect_effects()), ()
+            changes_hash = compute_effects_hash(state_changes, lagged_signature)
         self.header = header = Header(
             network_id=self.network_id,
             round=self.counters.round,
@@ -255,15 +354,14 @@ class Ledger:
             dishonest_count=compute_dishonest_count(self.counters.reference_size),
             policy_hash=epoch.policy_hash,
             commitments_root=build_commitment_tree(commitments).root,
-            outcomes_root=MerkleTree(leaves).root,
-            changes_hash=compute_changes_hash(
-                encoded_entries=encoded_entries,
-                commitments=commitments,
-                outcome_leaves=leaves,
-                state_changes=state_changes,
-                lagged_signature=read_lagged_signature(self.tables, self.counters.round),
-            ),
+            outcomes_root=outcome_tree.root,
+            changes_hash=changes_hash,
+            rules_version=epoch.policy.rules_version,
         )
+        if requests.outcome_leaves:
+            self._outcome_trees[header.round] = outcome_tree
+            if len(self._outcome_trees) > _CACHED_TREE_COUNT:
+                del self._outcome_trees[next(iter(self._outcome_trees))]
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
         completed = CompletedRound(

@@ -2,37 +2,59 @@
 
 import heapq
 from collections import Counter, OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import count
 
 from venire.ledger.schema import Counters, Outcome, PendingRequest, Tables
-from venire.protocol.entries import Accept, Settle
+from venire.protocol.effects import OutcomeRun, RoundEffects
+from venire.protocol.entries import Accept, Entry, Settle
 from venire.protocol.limits import MAX_DEADLINE_MS
 from venire.protocol.requests import compute_certified_leaf, compute_refused_leaf
 
 
 @dataclass(slots=True)
-class _OpenAccept:
+class OpenAccept:
+    gateway: str
     model_id: bytes
     pending_count: int
 
 
 class RequestRegistry:
     def __init__(self, tables: Tables, counters: Counters) -> None:
-        self._open_accepts = tables.open_accepts
+        self._accept_times = tables.open_accepts
         self._outcomes = tables.outcomes
         self._counters = counters
         # By request key. Read-only for callers.
         self.pending: dict[bytes, PendingRequest] = {}
         self._deadlines: list[tuple[int, bytes]] = []
-        # By log position, in ascending order.
-        self._accepts: OrderedDict[int, _OpenAccept] = OrderedDict()
-        # What the open round has bound, and its outcome leaves by request key.
-        self.bound_keys: list[bytes] = []
-        self.outcome_leaves: dict[bytes, bytes] = {}
+        # By log position, in ascending order. Read-only for callers.
+        self.open_accepts: OrderedDict[int, OpenAccept] = OrderedDict()
+        self.open_round()
         for position, time_ms in tables.open_accepts.scan():
             logged = tables.entries[position]
             assert isinstance(logged.entry, Accept)
             self._add_unbound_requests(logged.entry, logged.position, time_ms)
+
+    def open_round(self) -> None:
+        # What the open round has bound, and its outcome leaves by request key.
+        self.bound_keys: list[bytes] = []
+        self.outcome_leaves: dict[bytes, bytes] = {}
+        self._round_outcomes: list[Outcome] = []
+        self._closed_accepts: list[int] = []
+
+    def collect_effects(self) -> RoundEffects:
+        runs: list[list[int]] = []
+        expected = None
+        for outcome in self._round_outcomes:
+            position, index = outcome.accept_position, outcome.accept_index
+            settle_position, leaf_index = outcome.settle_position or 0, outcome.leaf_index
+            if (position, index, settle_position, leaf_index) == expected:
+                runs[-1][-1] += 1
+            else:
+                runs.append([position, index, settle_position, leaf_index, 1])
+            expected = (position, index + 1, settle_position, settle_position and leaf_index + 1)
+        return RoundEffects(list(map(OutcomeRun._make, runs)), self._closed_accepts)
 
     def _rebuild_deadlines(self) -> None:
         self._deadlines = [(row.deadline_ms, key) for key, row in self.pending.items()]
@@ -43,11 +65,11 @@ class RequestRegistry:
 
     def get_oldest_pending_position(self) -> int | None:
         """Return the log position of the first `Accept` that still has a pending request."""
-        return next(iter(self._accepts), None)
+        return next(iter(self.open_accepts), None)
 
     def count_pending_by_model(self) -> Counter[bytes]:
         counts: Counter[bytes] = Counter()
-        for open_accept in self._accepts.values():
+        for open_accept in self.open_accepts.values():
             counts[open_accept.model_id] += open_accept.pending_count
         return counts
 
@@ -57,7 +79,9 @@ class RequestRegistry:
             self._rebuild_deadlines()
         if keys := self._add_unbound_requests(entry, position, time_ms):
             self.bound_keys += keys
-            self._open_accepts[position] = time_ms
+            self._accept_times[position] = time_ms
+        else:
+            self._closed_accepts.append(position)
         self.refuse_expired_requests(time_ms)
 
     def _add_unbound_requests(self, entry: Accept, position: int, time_ms: int) -> list[bytes]:
@@ -74,7 +98,7 @@ class RequestRegistry:
             heapq.heappush(self._deadlines, (deadline_ms, key))
             keys.append(key)
         if keys:
-            self._accepts[position] = _OpenAccept(entry.model_id, len(keys))
+            self.open_accepts[position] = OpenAccept(entry.gateway, entry.model_id, len(keys))
         return keys
 
     def certify_requests(self, entry: Settle, *, position: int) -> None:
@@ -106,11 +130,12 @@ class RequestRegistry:
     ) -> None:
         request = self.pending.pop(key)
         position = request.accept_position
-        open_accept = self._accepts[position]
+        open_accept = self.open_accepts[position]
         open_accept.pending_count -= 1
         if not open_accept.pending_count:
-            del self._accepts[position], self._open_accepts[position]
-        self._outcomes[key] = Outcome(
+            del self.open_accepts[position], self._accept_times[position]
+            self._closed_accepts.append(position)
+        self._outcomes[key] = outcome = Outcome(
             request.input_commitment,
             position,
             request.accept_index,
@@ -119,4 +144,57 @@ class RequestRegistry:
             settle_position,
             leaf_index,
         )
+        self._round_outcomes.append(outcome)
         self.outcome_leaves[key] = leaf
+
+
+def install_effects(
+    tables: Tables, counters: Counters, effects: RoundEffects, read_entry: Callable[[int], Entry]
+) -> None:
+    """Write the rows that `RequestRegistry` wrote in round `counters.round`."""
+    outcome_indices = count()
+    for position, first_index, settle_position, leaf_index, request_count in effects.outcome_runs:
+        accept = read_entry(position)
+        assert isinstance(accept, Accept)
+        for index in range(first_index, first_index + request_count):
+            tables.outcomes[accept.request_keys[index]] = Outcome(
+                accept.input_commitments[index],
+                position,
+                index,
+                counters.round,
+                next(outcome_indices),
+                settle_position or None,
+                settle_position and leaf_index + index - first_index,
+            )
+        if settle_position:
+            counters.certified_count += request_count
+        else:
+            counters.refused_count += request_count
+    for position in effects.closed_accepts:
+        del tables.open_accepts[position]
+
+
+def compute_outcome_leaves(
+    effects: RoundEffects, read_entry: Callable[[int], Entry]
+) -> list[bytes]:
+    leaves, evidence_hashes = [], {}
+    for position, first_index, settle_position, leaf_index, request_count in effects.outcome_runs:
+        accept = read_entry(position)
+        assert isinstance(accept, Accept)
+        if settle_position and settle_position not in evidence_hashes:
+            settle = read_entry(settle_position)
+            assert isinstance(settle, Settle)
+            evidence_hashes[settle_position] = settle.evidence.compute_hash()
+        for index in range(first_index, first_index + request_count):
+            key, commitment = accept.request_keys[index], accept.input_commitments[index]
+            if settle_position:
+                leaf = compute_certified_leaf(
+                    request_key=key,
+                    input_commitment=commitment,
+                    evidence_hash=evidence_hashes[settle_position],
+                    leaf_index=leaf_index + index - first_index,
+                )
+            else:
+                leaf = compute_refused_leaf(request_key=key, input_commitment=commitment)
+            leaves.append(leaf)
+    return leaves

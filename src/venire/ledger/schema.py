@@ -1,6 +1,6 @@
 """Everything that a replica stores. A change to a row or a prefix needs a new STORE_VERSION.
 
-Headers cover the encoded entries and state rows, so a change to those changes the protocol.
+A version 1 header covers the encoded entries and state rows of its round. Later ones cover no row.
 """
 
 from typing import Final, Literal
@@ -53,16 +53,34 @@ class CommitLocation(_Row, frozen=True):
 class Round(_Row, frozen=True):
     header: Header
     commitments: tuple[bytes, ...]
-    outcome_leaves: tuple[bytes, ...]
+    outcome_leaves: tuple[bytes, ...]  # Empty from version 2. See `Ledger.get_outcome_tree`.
 
 
 class Member(_Row, frozen=True):
+    """From version 2, every field has its default."""
+
     return_time_ms: int = 0  # The member is suspended until this log time.
     suspension_count: int = 0
     is_banned: bool = False
     # The latest absence report that no second gateway has confirmed.
     reporter: str = ""
     report_time_ms: int = 0
+
+
+class InviteState(_Row, frozen=True):
+    index: int
+    expiry_ms: int
+    absence_position: int  # The log position at which it was issued or its last member left.
+    use_count: int = 0  # How often a member has left with it.
+    member_key: bytes = b""
+
+    def is_unused(self) -> bool:
+        return not self.member_key and not self.use_count
+
+
+class SharedRecord(_Row, frozen=True):
+    version: int
+    value: bytes
 
 
 class Departure(_Row, frozen=True):
@@ -82,7 +100,8 @@ class Counters(Struct, kw_only=True, array_like=True):
     eviction_count: int = 0
     start_time_ms: int = 0
     next_epoch_time_ms: int = 0
-    peak_member_count: int = 0
+    # The most valid invites, or members under version 1, since `planned_size` last fell.
+    peak_count: int = 0
     reference_size: int
 
 
@@ -110,12 +129,21 @@ class Tables:
         self.outcomes = Table(buffer, b"o", Outcome)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
+        # By gateway name: its part of `commits_this_second`.
+        self.commit_counts = ResidentTable(Table(buffer, b"C", int))
         # By clock key.
         self.clocks = ResidentTable(Table(buffer, b"w", ClockReading))
+        # From version 2, the log time at which the reading was applied.
+        self.clock_times = ResidentTable(Table(buffer, b"W", int))
+        # By record key.
+        self.records = ResidentTable(Table(buffer, b"R", SharedRecord))
         # By node key.
+        self.key_invites = Table(buffer, b"K", bytes)
         self.members = ResidentTable(Table(buffer, b"m", Member))
         self.departures = Table(buffer, b"d", Departure)
-        # By invite key: the key of the node that used it, or no bytes if it is revoked.
+        # By invite key: the valid invites of version 2.
+        self.invites = ResidentTable(Table(buffer, b"I", InviteState))
+        # The key of the node that used it under version 1, or no bytes if it has ended.
         self.spent_invites = Table(buffer, b"i", bytes)
         # By epoch number.
         self.epochs = Table(buffer, b"h", EpochRecord)

@@ -9,7 +9,11 @@ from typing import Any, NamedTuple
 
 from venire.ledger.ledger import Ledger
 from venire.protocol import bls, entries
-from venire.protocol.authorization import verify_entry_signatures
+from venire.protocol.authorization import (
+    SignedEntry,
+    verify_entry_signatures,
+    verify_holder_signatures,
+)
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import resolve_statements
 from venire.protocol.header import SignedHeader
@@ -28,6 +32,11 @@ class SignatureCheck(NamedTuple):
 def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[SignatureCheck] | None:
     """Return the checks that `entry` must pass, or None if it is invalid whatever they give."""
     membership, policy = ledger.membership, ledger.membership.epoch.policy
+    if policy.rules_version == 1:
+        if not isinstance(entry, entries.ChangePolicy) and entries.requires_version_2(entry):
+            return None
+    elif isinstance(entry, entries.ReportAbsence | entries.Ban):
+        return None
     match entry:
         case entries.Settle():
             return _list_settle_checks(ledger, entry)
@@ -35,30 +44,37 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
             return []
         case entries.Commit():
             return [] if _can_commit(ledger, entry) else None
-        case entries.ReportAbsence() | entries.Ban():
-            return [] if any(spec.name == entry.gateway for spec in policy.gateways) else None
-        case (
-            entries.Malformed()
-            | entries.Issue()
-            | entries.PutRecord()
-            | entries.Erase()
-            | entries.Reseal()
-        ):
+        case entries.ReportAbsence() | entries.Ban() | entries.Erase() | entries.Reseal():
+            return [] if _is_listed(policy, entry.gateway) else None
+        case entries.PutRecord():
+            stored = ledger.tables.records.rows.get(entry.key)
+            is_next = entry.version == (stored.version if stored else 0) + 1
+            return [] if is_next and _is_listed(policy, entry.gateway) else None
+        case entries.Malformed():
             return None
         case entries.Tick():
             is_allowed = _is_new_reading(ledger, entry)
         case entries.Join():
             is_allowed = membership.can_join(entry, ledger.time_ms)
         case entries.Leave():
-            is_allowed = entry.public_key in membership.members
+            is_allowed = membership.can_leave(entry)
+        case entries.Issue():
+            is_allowed = membership.find_issue_error(entry, ledger.time_ms) is None
         case entries.Revoke():
             is_allowed = ledger.tables.spent_invites.get(entry.invite_key) != b""
         case entries.Evict():
             is_allowed = membership.can_evict(entry.public_key) and _is_contradicted(ledger, entry)
         case entries.ChangePolicy():
             is_allowed = find_policy_error(ledger, entry.policy) is None
-    arguments = (entry, ledger.network_id, ledger.genesis.operator_key)
-    return [SignatureCheck(verify_entry_signatures, arguments)] if is_allowed else None
+    return [build_signature_check(ledger, entry)] if is_allowed else None
+
+
+def build_signature_check(ledger: Ledger, entry: SignedEntry) -> SignatureCheck:
+    # An invite with an index stays valid when the operator key is rotated.
+    if isinstance(entry, entries.Join) and entry.invite.invite_key in ledger.membership.invites:
+        return SignatureCheck(verify_holder_signatures, (entry, ledger.network_id))
+    arguments = (entry, ledger.network_id, ledger.get_operator_key())
+    return SignatureCheck(verify_entry_signatures, arguments)
 
 
 def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
@@ -66,6 +82,10 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
     pruned_round = policy.pruned_round
     if policy.sequence != latest.sequence + 1:
         return f"the policy has sequence={policy.sequence}, expected {latest.sequence + 1}"
+    if policy.rules_version < latest.rules_version:
+        return f"rules_version={policy.rules_version} must be at least {latest.rules_version}"
+    if latest.operator_key and not policy.operator_key:
+        return "the policy omits operator_key, which would restore the key of the genesis file"
     share_keys = [signer.share_key for signer in policy.signers]
     if policy.signers != latest.signers and not are_shares_of_key(
         share_keys, ledger.genesis.beacon_key
@@ -80,12 +100,20 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
     return None
 
 
+def _is_listed(policy: Policy, gateway_name: str | None) -> bool:
+    return any(spec.name == gateway_name for spec in policy.gateways)
+
+
 def _can_commit(ledger: Ledger, entry: entries.Commit) -> bool:
+    policy, counters = ledger.membership.epoch.policy, ledger.counters
+    if policy.rules_version > 1:
+        commit_count = ledger.tables.commit_counts.rows.get((entry.gateway or "").encode(), 0)
+        if not _is_listed(policy, entry.gateway) or commit_count >= policy.compute_commit_share():
+            return False
     return (
         ledger.membership.can_draw()
         and entry.commitment not in ledger.tables.open_commits.rows
-        and ledger.counters.commits_this_second
-        < ledger.membership.epoch.policy.max_commits_per_second
+        and counters.commits_this_second < policy.max_commits_per_second
     )
 
 

@@ -1,6 +1,7 @@
 """Signing and verification of the entries that carry an operator's, signer's or node's consent."""
 
 from collections.abc import Sequence
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
@@ -18,6 +19,8 @@ from venire.protocol.entries import (
     Tick,
 )
 from venire.protocol.policy import Policy
+
+SignedEntry: TypeAlias = Tick | Join | Leave | Revoke | Evict | ChangePolicy | Issue
 
 
 def sign_invite(
@@ -82,11 +85,7 @@ def sign_tick(reading: ClockReading, *, network_id: bytes, clock_secret: bytes) 
     return Tick(ed25519.derive_public_key(clock_secret), reading, signature)
 
 
-def verify_entry_signatures(
-    entry: Tick | Join | Leave | Revoke | Evict | ChangePolicy | Issue,
-    network_id: bytes,
-    operator_key: bytes,
-) -> bool:
+def verify_entry_signatures(entry: SignedEntry, network_id: bytes, operator_key: bytes) -> bool:
     match entry:
         case Tick():
             message = entry.reading.compute_message(network_id)

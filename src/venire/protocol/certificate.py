@@ -9,6 +9,7 @@ from venire.protocol.encoding import Hash, Record, Uint
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.merkle import MerklePath
 from venire.protocol.output import Output as Output
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -29,7 +30,7 @@ class Inclusion(SignedHeader, frozen=True):
 
 
 class _OutcomeProof(Record, frozen=True, kw_only=True):
-    version: Literal[1]
+    version: Annotated[int, Meta(ge=1, le=RULES_VERSION)]  # The outcome header's `rules_version`.
     tenant_id: TenantId
     salt: Hash
     outcome: Inclusion

@@ -206,6 +206,7 @@ class Malformed(Record, frozen=True, tag="malformed"):
     record_hash: Hash
 
 
+OperatorEntry: TypeAlias = ChangePolicy | Issue | Revoke
 Entry: TypeAlias = (
     Accept
     | Commit

@@ -131,6 +131,10 @@ class Epoch:
         )
 
 
+def build_genesis_epoch(policy: Policy) -> Epoch:
+    return Epoch(0, (b"",) * policy.planned_size if policy.rules_version > 1 else (), policy)
+
+
 @lru_cache(maxsize=8)
 def _describe_policy(policy: Policy) -> tuple[bytes, dict[bytes, ModelManifest]]:
     manifests = {manifest.compute_model_id(): manifest for manifest in policy.models}

@@ -31,7 +31,7 @@ MAX_BATCH_SIZE: Final = 256
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
 
 # A larger `PutRecord` does not decode.
-MAX_SHARED_RECORD_SIZE_BYTES: Final = 64 * 1024
+MAX_SHARED_RECORD_SIZE_BYTES: Final = 512 * 1024
 
 # A policy that exceeds one of these does not decode.
 MAX_SIGNER_COUNT: Final = 15

@@ -17,6 +17,7 @@ class MerkleTree:
     """A level of odd length is padded with ZERO_HASH, which is also the root of no leaves."""
 
     def __init__(self, leaves: Sequence[bytes]) -> None:
+        self.leaves = leaves
         self._levels: list[list[bytes]] = []
         level = list(leaves) or [ZERO_HASH]
         while len(level) > 1:

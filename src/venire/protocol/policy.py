@@ -7,7 +7,7 @@ from msgspec import Meta, field
 
 from venire.protocol import bls
 from venire.protocol.encoding import Hash, Name, Record, Uint, hash_fields, is_extended
-from venire.protocol.errors import VerificationError
+from venire.protocol.errors import UnsupportedRulesError, VerificationError
 from venire.protocol.limits import (
     MAX_CACHE_COUNT,
     MAX_COMMITS_PER_SECOND,
@@ -15,6 +15,7 @@ from venire.protocol.limits import (
     MAX_MODEL_COUNT,
     MAX_REFERENCE_SIZE,
     MAX_SIGNER_COUNT,
+    RULES_VERSION,
     SEGMENT_COUNT,
 )
 from venire.protocol.manifest import ModelManifest
@@ -63,6 +64,9 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
     # The base URLs of the activation caches.
     caches: Annotated[tuple[str, ...], Meta(max_length=MAX_CACHE_COUNT)] = ()
     operator_key: Hash | None = None  # Ed25519. It replaces the key in the genesis file.
+    # The gateway secrets, encrypted to the listed gateways. The ledger only carries these two.
+    sealed_secrets: Annotated[bytes, Meta(max_length=64 * 1024)] = b""
+    secret_generation: Uint = 0
 
     def __post_init__(self) -> None:
         names = [spec.name for spec in self.signers] + [spec.name for spec in self.gateways]
@@ -79,6 +83,10 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
 
     def compute_hash(self) -> bytes:
         return hash_fields("policy", self)
+
+    def compute_commit_share(self) -> int:
+        """Return the commits that one gateway may append per second of log time."""
+        return max(self.max_commits_per_second // len(self.gateways), 1)
 
     def get_model_settings(self, model_id: bytes) -> ModelSettings:
         matches = (settings for settings in self.model_settings if settings.model_id == model_id)
@@ -104,6 +112,11 @@ class Genesis(Record, frozen=True, kw_only=True):
 
     def compute_network_id(self) -> bytes:
         return hash_fields("genesis", self)
+
+
+def check_rules_version(rules_version: int) -> None:
+    if rules_version > RULES_VERSION:
+        raise UnsupportedRulesError(rules_version)
 
 
 def decode_genesis(data: bytes) -> Genesis:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from functools import lru_cache, partial
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,11 +21,18 @@ from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.output import Output, build_output, check_output, encode_output
-from venire.protocol.policy import Genesis
+from venire.protocol.policy import Genesis, check_rules_version
 from venire.protocol.roster_keys import aggregate_roster_keys
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
+
+
+class VerifiedEvidence(NamedTuple):
+    manifest: ModelManifest
+    model_name: str | None
+    evidence_hash: bytes
+    eligible_count: int
 
 
 class Verifier:
@@ -53,6 +60,11 @@ class Verifier:
                 f"the certificate is for tenant {proof.tenant_id.hex()}, expected {tenant_id.hex()}"
             )
         outcome = proof.outcome
+        if proof.version != outcome.header.rules_version:
+            raise VerificationError(
+                f"malformed reply: the certificate has version={proof.version}, "
+                f"but its outcome header has rules_version={outcome.header.rules_version}"
+            )
         self._verify_header_once(outcome.header, outcome.signature)
         request_key = requests.compute_request_key(proof.tenant_id, reply.request_id)
         commitment = requests.compute_input_commitment(salt=proof.salt, text=reply.text.encode())
@@ -84,6 +96,10 @@ class Verifier:
             )
         return reply
 
+    def verify_evidence(self, certificate: Certificate) -> VerifiedEvidence:
+        """Verify the part that a batch's answers share. The result is cached by `verify_reply`."""
+        return self._verify_evidence_once(certificate.evidence, certificate.draw)
+
     def _verify_answer(
         self,
         proof: Certificate,
@@ -94,7 +110,7 @@ class Verifier:
         input_commitment: bytes,
     ) -> tuple[bytes, Output]:
         """Return the outcome leaf that the answer implies, and its complete output."""
-        manifest, evidence_hash = self._verify_evidence_once(proof.evidence, proof.draw)
+        manifest, _, evidence_hash, _ = self.verify_evidence(proof)
         if proof.outcome.header.round <= proof.draw.header.round:
             raise VerificationError("the outcome round does not follow the draw round")
         roots, leaf_index = proof.evidence.roots, proof.leaf_index
@@ -137,16 +153,17 @@ class Verifier:
                 f"the beacon signature does not match the header of round {header.round} "
                 "(its round, log position, time, roster, policy and roots)"
             )
+        check_rules_version(header.rules_version)
 
-    def _verify_evidence(self, evidence: Evidence, draw: Inclusion) -> tuple[ModelManifest, bytes]:
+    def _verify_evidence(self, evidence: Evidence, draw: Inclusion) -> VerifiedEvidence:
         self._verify_header_once(draw.header, draw.signature)
         leaf = compute_commitment_leaf(evidence.compute_commitment())
         if not is_valid_path(
             draw.path, leaf=leaf, leaf_index=draw.index, root=draw.header.commitments_root
         ):
             raise VerificationError(
-                f"round {draw.header.round} has no commitment to this nonce, model, segment roots "
-                "and worker signatures: the draw path does not reach commitments_root"
+                f"round {draw.header.round} has no commitment to this nonce, model, segment roots, "
+                "worker signatures and eligible set: the draw path does not reach commitments_root"
             )
         epoch = self._epochs.get_pinned_epoch(draw.header)
         statements = resolve_statements(evidence, draw, epoch)
@@ -162,4 +179,9 @@ class Verifier:
                 "the aggregate signature does not match the committee bitmap "
                 f"for {segment_indices=}"
             )
-        return epoch.manifests[evidence.model_id], evidence.compute_hash()
+        return VerifiedEvidence(
+            epoch.manifests[evidence.model_id],
+            epoch.policy.get_model_name(evidence.model_id),
+            evidence.compute_hash(),
+            statements.eligible_count,
+        )

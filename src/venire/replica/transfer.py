@@ -42,9 +42,7 @@ class ChainChecker:
     def __init__(self, ledger: Ledger, previous: Header, change: ChangePolicy | None) -> None:
         self._previous = previous
         self._pruned_round = 0
-        if change and verify_entry_signatures(
-            change, ledger.network_id, ledger.genesis.operator_key
-        ):
+        if change and verify_entry_signatures(change, ledger.network_id, ledger.get_operator_key()):
             self._pruned_round = change.policy.pruned_round
         self._lagged_signatures = deque(
             history.read_lagged_signature(ledger.tables, previous.round + 1 + offset)
@@ -55,26 +53,12 @@ class ChainChecker:
         header, previous = stored.header, self._previous
         self._previous = header
         self._lagged_signatures.append(stored.signature)
-        changes_hash = history.compute_changes_hash(
-            encoded_entries=tuple([entry.data for entry in stored.entries]),
-            commitments=stored.commitments,
-            outcome_leaves=stored.outcome_leaves,
-            state_changes=stored.state_changes,
-            lagged_signature=self._lagged_signatures.popleft(),
-        )
-        return (
-            header.previous_hash == previous.compute_hash()
-            and header.changes_hash == changes_hash
-            and all(self._check_entry(entry, header.round) for entry in stored.entries)
-        )
+        return history.is_authentic_round(
+            stored, previous, self._lagged_signatures.popleft()
+        ) and all(self._check_payload(entry, header.round) for entry in stored.entries)
 
-    def _check_entry(self, stored: StoredEntry, round_number: int) -> bool:
-        try:
-            logged = stored.decode_entry()
-        except (msgspec.DecodeError, UnicodeError, RecursionError):
-            return False  # Its header is forged too, which only a later round would show.
-        if logged.position != stored.position:
-            return False
+    def _check_payload(self, stored: StoredEntry, round_number: int) -> bool:
+        logged = stored.decode_entry()
         if logged.is_valid and (stored.payload or round_number > self._pruned_round):
             return is_matching_payload(logged.entry, stored.payload)
         return not stored.payload

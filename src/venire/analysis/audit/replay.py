@@ -97,7 +97,7 @@ class _Auditor:
         self._roster.check_round(header, valid_entries, epoch)
         self._draws.check_round(header, valid_entries, epoch.policy)
         completed = self._replay_round(public_round)
-        leaves = tables.rounds[header.round].outcome_leaves
+        leaves = self._ledger.get_outcome_tree(header.round).leaves
         self._outcomes.check_round(
             header, valid_entries, request_keys=completed.finished_keys, leaves=leaves
         )

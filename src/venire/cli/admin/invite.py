@@ -5,7 +5,6 @@ from typing import TYPE_CHECKING
 import click
 
 from venire.cli.admin import _options
-from venire.deploy.invites import issue_invites
 
 if TYPE_CHECKING:
     from venire.deploy.changes import Administrator
@@ -13,25 +12,49 @@ if TYPE_CHECKING:
 
 @click.group("invite")
 def command() -> None:
-    """Issue and revoke the invites with which volunteers join."""
+    """Issue, reissue and revoke the invites with which volunteers join."""
 
 
-@command.command("issue")
-@click.option("--count", type=click.IntRange(1, 100_000), default=1)
-@click.option(
+_add_validity = click.option(
     "--valid-for",
     "validity_s",
     type=_options.parse_duration_s,
     default="7d",
     metavar="DURATION",
-    help="The time within which a node must join.",
+    help="The time within which a node must first join.",
 )
+
+
+@command.command("issue")
+@click.option("--count", type=click.IntRange(1, 100_000), default=1)
+@_add_validity
 @_options.pass_administrator
 def print_invites(administrator: "Administrator", count: int, validity_s: int) -> None:
-    """Print secret single-use invites, one per line. Keep each in order to revoke it."""
-    policy = administrator.network.fetch_policy()
-    invites = issue_invites(administrator.operator, policy, count=count, validity_s=validity_s)
-    click.echo("\n".join(invites))
+    """Print secret invites, one per line. Keep each in order to revoke or reissue it.
+
+    Every valid invite counts toward the reference size, and answers need half that many members.
+    Invites that would stop the answers are refused.
+    """
+    for invite in administrator.issue_invites(count, validity_s=validity_s):
+        click.echo(invite)
+
+
+@command.command("reissue")
+@click.argument("invites", nargs=-1, required=True, metavar="INVITE...")
+@_add_validity
+@_options.pass_administrator
+def reissue_invites(
+    administrator: "Administrator", invites: tuple[str, ...], validity_s: int
+) -> None:
+    """End abandoned invites, and print one for a new holder in place of each.
+
+    The reference size stays the same, so you vouch again that at most a fifth of the valid
+    invites are dishonest.
+    """
+    for invite in administrator.issue_invites(
+        len(invites), validity_s=validity_s, replaced_invites=invites
+    ):
+        click.echo(invite)
 
 
 @command.command("revoke")

@@ -23,10 +23,12 @@ def show_policy(administrator: "Administrator") -> None:
     """Print the policy in force."""
     policy = administrator.network.fetch_policy()
     click.echo(f"sequence      {policy.sequence}")
+    click.echo(f"rules version {policy.rules_version}")
     click.echo(f"planned size  {policy.planned_size}")
     click.echo(f"pruned round  {policy.pruned_round}")
     for index, manifest in enumerate(policy.models):
-        suffix = "" if index else "  default"
+        span = policy.get_span(manifest.compute_model_id())
+        suffix = ("" if index else "  default") + (f"  {span=}" if span > 1 else "")
         click.echo(f"model         {manifest.compute_model_id().hex()}{suffix}")
     for signer in policy.signers:
         click.echo(f"signer        {signer.name}  {signer.peer_address}")
@@ -40,10 +42,24 @@ def show_policy(administrator: "Administrator") -> None:
 def set_planned_size(administrator: "Administrator", planned_size: int) -> Policy:
     """Set the expected number of nodes.
 
-    Quorums tolerate a fifth of this number or of the peak member count, whichever is larger.
-    Lowering the number resets that peak to the present members.
+    Quorums tolerate a fifth of this number or of the peak count of valid invites, whichever is
+    larger. Lowering the number resets that peak, and ends the invites without a member that no
+    longer fit, longest absent first.
     """
     return administrator.set_planned_size(planned_size)
+
+
+@command.command("set-span")
+@click.argument("span", type=click.Choice([1, 2, 3, 6]))
+@click.option("--model", "model_id", help="The model's ID, if it is not the default model.")
+@_options.pass_administrator
+def set_span(administrator: "Administrator", span: int, model_id: str | None) -> Policy:
+    """Set a model's segments_per_committee.
+
+    Signatures, transfers and the nodes that see a request fall by this factor, and a checker's
+    work per task rises by it.
+    """
+    return administrator.change_model_settings(model_id, segments_per_committee=span)
 
 
 @command.command("add-gateway")

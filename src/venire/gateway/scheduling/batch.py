@@ -4,7 +4,6 @@ A contradicted worker or an invalid worker signature returns the batch to execut
 it commits again. Every other failure ends the batch, and the scheduler queues its requests anew.
 """
 
-from bisect import bisect_left
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Final
@@ -21,7 +20,7 @@ from venire.model.weights import ACTIVATION_SIZE_BYTES
 from venire.protocol.bls import find_invalid_statements
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.encoding import HASH_SIZE_BYTES
-from venire.protocol.entries import Commit, Settle, hash_payload
+from venire.protocol.entries import Settle, build_commit, hash_payload
 from venire.protocol.evidence import Draw, Evidence, compute_commitment
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SEGMENT_COUNT
@@ -131,15 +130,13 @@ class Batch:
 
     def handle_draw(self, draw_round: SignedHeader) -> None:
         """Start the checks. `context.epoch` must be the epoch of `draw_round`."""
-        attempt, roster = self._attempt, self._context.epoch.roster
+        attempt, indices = self._attempt, self._context.epoch.indices
         assert attempt is not None
         if not all(worker.is_in_roster for worker in attempt.workers):
             self._execute_again()
             return
         attempt.randomness = draw_round.signature
-        attempt.worker_indices = tuple(
-            bisect_left(roster, worker.public_key) for worker in attempt.workers
-        )
+        attempt.worker_indices = tuple(indices[worker.public_key] for worker in attempt.workers)
         for stage in self._pipeline.stages:
             check = SegmentCheck(
                 self._context,
@@ -249,6 +246,12 @@ class Batch:
 
         # The signatures are verified during the draw, since they are almost always valid.
         self._context.effects += [
-            AppendEntry(Commit(attempt.commitment)),
+            AppendEntry(
+                build_commit(
+                    attempt.commitment,
+                    gateway=self._context.gateway_name,
+                    policy=self._context.epoch.policy,
+                )
+            ),
             RunJob(find_invalid_statements, (statements,), handle_verdict),
         ]
