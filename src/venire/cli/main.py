@@ -27,6 +27,13 @@ COMMAND_SUMMARIES: Final = {
     "bench": "Measure rate and latency under open-loop load.",
     "chaos": "Inject faults under load and check every promise.",
 }
+# The optional dependencies that a command needs. `verify` needs them only for a bundle.
+COMMAND_EXTRAS: Final = {
+    **dict.fromkeys(("review", "verify"), "review"),
+    **dict.fromkeys(("model", "node"), "node"),
+    **dict.fromkeys(("gateway", "signer", "log", "deploy", "admin", "audit"), "server"),
+    **dict.fromkeys(("demo", "cluster", "bench", "chaos"), "server"),
+}
 
 
 class LazyGroup(click.Group):
@@ -36,7 +43,10 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMAND_SUMMARIES:
             return None
-        command: click.Command = importlib.import_module(f"venire.cli.{cmd_name}").command
+        try:
+            command: click.Command = importlib.import_module(f"venire.cli.{cmd_name}").command
+        except ModuleNotFoundError as error:
+            raise _explain_missing_module(error, cmd_name) from error
         return command
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
@@ -46,10 +56,20 @@ class LazyGroup(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
+        except ModuleNotFoundError as error:
+            raise _explain_missing_module(error, ctx.invoked_subcommand or "") from error
         except BrokenPipeError:
             raise  # click exits silently when the reader of standard output has gone.
         except (VenireError, OSError) as error:
             raise click.ClickException(str(error)) from error
+
+
+def _explain_missing_module(error: ModuleNotFoundError, command_name: str) -> click.ClickException:
+    target = f".[{COMMAND_EXTRAS[command_name]}]" if command_name in COMMAND_EXTRAS else "."
+    return click.ClickException(
+        f"`venire {command_name}` needs the module {error.name}. "
+        f"In venire's source directory, run: pip install '{target}'"
+    )
 
 
 @click.group(cls=LazyGroup, context_settings={"show_default": True, "max_content_width": 100})
