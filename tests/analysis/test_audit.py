@@ -3,17 +3,21 @@
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import patch
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tests.analysis.export import write_export
 from tests.support import signed_log
+from tests.support.batches import PAYLOAD, ManualBatch
 from tests.support.commands import invoke_command
+from tests.support.histories import generate_log
 from tests.support.network import InMemoryNetwork
 from venire.analysis.audit import replay
 from venire.analysis.audit.errors import AuditError
 from venire.ledger import ledger as ledger_module
 from venire.ledger import validation
+from venire.ledger.invites import InviteRegistry
 from venire.ledger.membership import Membership
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.store import Table
@@ -23,57 +27,63 @@ from venire.protocol.merkle import MerkleTree
 TEXT = "Either party may terminate this Agreement on thirty days' notice."
 
 
-@pytest.fixture
-def network():
-    network = InMemoryNetwork(max_commits_per_second=20)
+@pytest.fixture(params=[1, 2], ids="rules_{}".format)
+def network(request):
+    network = InMemoryNetwork(max_commits_per_second=20, rules_version=request.param)
     network.infer(TEXT, "first")
     return network
 
 
-def audit_network(network, rounds=None, records=None):
-    network.log.cut_round()
-    records = dict(enumerate(records or network.list_epoch_records()))
-    rounds = network.list_rounds() if rounds is None else rounds
+def audit_log(log, rounds=None, records=None, *, first_redacted_round=2**53):
+    tables, numbers = log.ledger.tables, range(1, log.cut_round().round + 1)
+    load_record = dict(enumerate(records)).get if records else tables.epochs.get
+    rounds = [
+        entries.redact_round(item) if item.header.round >= first_redacted_round else item
+        for item in (map(tables.read_public_round, numbers) if rounds is None else rounds)
+    ]
     # Starting a process would take most of each test's time. The command's test does start one.
     with patch.object(replay, "ProcessPoolExecutor", lambda *_: ThreadPoolExecutor(1)):
-        return replay.audit_log(network.genesis, rounds, records.get, process_count=1)
+        return replay.audit_log(log.keys.genesis, rounds, load_record, process_count=1)
 
 
 def append_commits(network, commit_count):
     for _ in range(commit_count):
-        network.log.append_entry(entries.Commit(network.keys.random.randbytes(32)))
+        network.log.append_entry(network.log.build_commit(network.keys.random.randbytes(32)))
 
 
-def test_history_with_every_kind_of_entry_passes(network):
-    log, keys, nodes = network.log, network.keys, network.nodes
-    network.set_behavior(nodes[:4], network.forge_reply)
-    network.infer_many([TEXT] * 5)
-    network.run_for(1000)
-    network.refuse(TEXT)
-    network.submit("Another text under a bound ID.", "first", is_scheduled=False)
-    network.submit(TEXT, is_scheduled=False, deadline_ms=3_600_000)
-    network.add_nodes(6)
-    log.append_record(b"not a record")
-    log.append_entry(replace(keys.sign_leave(nodes[4]), public_key=nodes[5].public_key))
-    log.append_entry(keys.sign_revocation(nodes[6]))
-    log.append_entry(entries.Ban("gateway-0", (nodes[7].public_key,)))
-    for gateway in ("gateway-0", "gateway-1"):
-        log.append_entry(entries.ReportAbsence(gateway, (nodes[8].public_key,)))
-    network.remove_nodes(nodes[9:15])
-    assert log.change_policy(planned_size=10, max_commits_per_second=3)
-    for _ in range(100):
-        append_commits(network, 10)
-        log.advance_time(350)
-    report = audit_network(network)
-    entry_types = {type(logged.entry) for item in network.list_rounds() for logged in item.entries}
-    assert entry_types == set(entries.Entry.__args__) - {
-        entries.Issue,
-        entries.PutRecord,
-        entries.Erase,
-        entries.Reseal,
-    }
-    assert report == (network.ledger.header, network.ledger.counters, 1)
-    assert (report.counters.certified_count, report.counters.refused_count) == (6, 1)
+def test_history_across_an_upgrade_passes_complete_redacted_and_mixed():
+    log = generate_log(0, cycle_count=5, upgrade_cycle=1, rules_version=1)
+    ledger = log.ledger
+    report = audit_log(log)
+    assert report == (
+        ledger.header,
+        ledger.counters,
+        len(ledger.requests.pending),
+        ledger.header.round,
+        0,
+    )
+    assert ledger.counters.certified_count and ledger.counters.refused_count
+    report = audit_log(log, first_redacted_round=1)
+    assert report.counters.eviction_count == ledger.counters.eviction_count > 0
+    assert report.unauthenticated_round_count > 0 == report.counters.certified_count
+    report = audit_log(log, first_redacted_round=ledger.header.round - 20)
+    assert ledger.header.round - 22 <= report.last_complete_round < ledger.header.round
+    assert report.unauthenticated_round_count == 0
+
+
+def test_redacted_log_holds_no_request_key_and_is_still_authenticated():
+    log = signed_log.create_log(rules_version=2)
+    batch = ManualBatch(log, ["msa-7/12", "msa-7/13"])
+    assert batch.accept() and batch.commit() and batch.settle()
+    complete = list(map(log.ledger.tables.read_public_round, range(1, log.ledger.header.round + 1)))
+    *rounds, last = map(entries.redact_round, complete)
+    for value in (*batch.request_keys, *batch.inputs["input_commitments"]):
+        assert value in msgspec.msgpack.encode(complete)
+        assert value not in msgspec.msgpack.encode([*rounds, last])
+    [logged] = last.entries
+    altered = replace(logged, entry=replace(logged.entry, requests_hash=bytes(32)))
+    with pytest.raises(AuditError, match="the entries do not match"):
+        audit_log(log, [*rounds, replace(last, entries=(altered,))])
 
 
 def test_round_that_drops_its_commits_passes(network):
@@ -86,7 +96,7 @@ def test_round_that_drops_its_commits_passes(network):
     assert len(network.ledger.tables.open_commits.rows) == 3
     log.advance_epoch()
     assert not network.ledger.tables.open_commits.rows
-    assert audit_network(network).last_header.roster_size == 9
+    assert audit_log(network.log).last_header.roster_size == 9
 
 
 @pytest.mark.parametrize(
@@ -104,20 +114,28 @@ def test_altered_round_is_caught(network, alter_round, cause):
     rounds = network.list_rounds()
     rounds[2:3] = alter_round(rounds[2])
     with pytest.raises(AuditError, match=cause):
-        audit_network(network, rounds)
+        audit_log(network.log, rounds)
 
 
 def test_altered_or_missing_epoch_record_is_caught(network):
     first, second = network.list_epoch_records()
     with pytest.raises(AuditError, match="not the signed roster"):
-        audit_network(network, records=[first, replace(second, added_keys=second.added_keys[1:])])
+        audit_log(
+            network.log,
+            records=[
+                first,
+                replace(
+                    second, added_keys=second.added_keys[1:], added_indices=second.added_indices[1:]
+                ),
+            ],
+        )
     with pytest.raises(AuditError, match="no roster for epoch=1"):
-        audit_network(network, records=[first])
+        audit_log(network.log, records=[first])
 
 
 def test_log_without_rounds_does_not_pass(network):
     with pytest.raises(AuditError, match="no rounds"):
-        audit_network(network, [])
+        audit_log(network.log, [])
 
 
 @pytest.mark.parametrize(
@@ -133,30 +151,29 @@ def test_wrong_header_with_a_genuine_signature_is_caught(network, fields, cause)
     header = replace(last.header, **fields)
     signature = bls.sign_message(network.keys.beacon_secret, header.compute_hash())
     with pytest.raises(AuditError, match=cause):
-        audit_network(network, [*rounds, replace(last, header=header, signature=signature)])
+        audit_log(network.log, [*rounds, replace(last, header=header, signature=signature)])
 
 
 @pytest.mark.parametrize(
     ("evidence_fields", "verdict", "cause"),
     [
-        ({"bitmaps": (b"\1",) * 6}, True, "rules contradict is_valid=True for the Settle"),
+        ({"bitmaps": (b"\1",) * 6}, True, "signatures .* is_valid=True"),
         ({"aggregates": (bls.sign_message(1, b""),) * 6}, True, "signatures .* is_valid=True"),
         ({}, False, "signatures .* contradict is_valid=False"),
     ],
 )
 def test_wrong_verdict_of_corrupt_signers_is_caught(network, evidence_fields, verdict, cause):
-    def is_settlement(effect):
-        return isinstance(getattr(effect, "entry", None), entries.Settle)
-
-    network.filter_effect = lambda effect: not is_settlement(effect)
-    network.submit(TEXT)
-    network.run_for(100)
-    settle = next(filter(is_settlement, reversed(network.effects))).entry
+    batch = ManualBatch(network.log)
+    assert batch.commit()
+    settle = batch.build_settle()
     with patch.object(signed_log, "is_valid_entry", lambda *_: verdict):
         altered = replace(settle, evidence=replace(settle.evidence, **evidence_fields))
-        network.log.append_entry(replace(altered, payload_hash=entries.hash_payload(b"")))
+        network.log.append_entry(altered, PAYLOAD)
     with pytest.raises(AuditError, match=cause):
-        audit_network(network)
+        audit_log(network.log)
+    if verdict:
+        with pytest.raises(AuditError, match=cause):
+            audit_log(network.log, first_redacted_round=1)
 
 
 def certify_another_text(network):
@@ -198,8 +215,14 @@ def refuse_early(self, time_ms, refuse=RequestRegistry.refuse_expired_requests):
     refuse(self, time_ms + 60_000)
 
 
-def select_all_but_one(self, *_, **__):
-    return tuple(sorted(self.members)[1:])
+def select_all_but_one(self, size, list_keys=InviteRegistry.list_member_keys):
+    return (b"", *list_keys(self, size)[1:])
+
+
+def replace_members(network):
+    network.remove_nodes(network.nodes[:7])
+    network.add_nodes(7)
+    network.remove_nodes(network.nodes[:1])
 
 
 def forge_policy(self):
@@ -233,15 +256,19 @@ LEDGER_DEFECTS = {
     "joins twice": (ALLOW_ALL_JOINS, rejoin_after_leaving),
     "is used or revoked": (ALLOW_ALL_JOINS, join_with_revoked_invite),
     "lists the non-member": (
-        (Membership, "_remove_member", lambda *_: None),
+        (InviteRegistry, "clear_member", lambda *_: None),
         lambda network: network.remove_nodes(network.nodes[:1]) or network.add_nodes(1),
     ),
     "omits the unreported member": (
-        (Membership, "_build_unindexed_roster", select_all_but_one),
-        lambda network: network.remove_nodes(network.nodes[:1]),
+        (InviteRegistry, "list_member_keys", select_all_but_one),
+        lambda network: network.remove_nodes(network.nodes[1:2]),
+    ),
+    "dishonest_count=5, expected at least 6": (
+        (InviteRegistry, "clear_member", lambda self, key, _: self.remove_invite(key)),
+        replace_members,
     ),
     "no entry authorizes the policy": ((Membership, "get_latest_policy", forge_policy), None),
-    "dishonest_count=4, expected at least 5": (
+    "dishonest_count=4 is below a fifth": (
         (ledger_module, "compute_dishonest_count", lambda size: size // 5),
         None,
     ),
@@ -252,11 +279,11 @@ LEDGER_DEFECTS = {
 def test_ledger_defect_is_caught_although_the_replay_shares_it(monkeypatch, cause):
     defect, trigger_defect = LEDGER_DEFECTS[cause]
     monkeypatch.setattr(*defect)
-    network = InMemoryNetwork(planned_size=21, max_commits_per_second=20)
+    network = InMemoryNetwork(planned_size=21, max_commits_per_second=20, rules_version=2)
     if trigger_defect:
         trigger_defect(network)
     with pytest.raises(AuditError, match=cause):
-        audit_network(network)
+        audit_log(network.log)
 
 
 def test_command_passes_an_export_and_rejects_an_altered_one(network, tmp_path):

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.json import encode
 from msgspec.structs import replace
 
 from tests.client.fake_gateway import serve_gateways
@@ -23,7 +24,7 @@ async def test_second_export_downloads_only_new_records(network, genesis_path, t
         manifest = await export_public_log(gateway.url, tmp_path)
     record_count = sum(int(t.rpartition("=")[2]) for t in gateway.targets if "count=" in t)
     assert record_count == manifest.round + manifest.epoch + 1
-    assert list(public_log.iterate_rounds(tmp_path)) == network.list_rounds()
+    assert encode(list(public_log.iterate_rounds(tmp_path))) == encode(network.list_rounds())
     public_log.load_verifier(tmp_path, genesis_path).verify_reply(replies[-1])
 
 
@@ -37,7 +38,7 @@ async def test_export_completes_missing_pages_despite_a_failing_gateway(network,
         with pytest.raises(public_log.PublicLogError, match="truncated"):
             list(public_log.iterate_rounds(tmp_path))
         await export_public_log(urls, tmp_path)
-    assert list(public_log.iterate_rounds(tmp_path)) == network.list_rounds()
+    assert encode(list(public_log.iterate_rounds(tmp_path))) == encode(network.list_rounds())
 
 
 async def test_export_repairs_a_truncated_page_that_it_extends(network, genesis_path, tmp_path):

@@ -15,10 +15,9 @@ from venire.protocol.authorization import (
     verify_holder_signatures,
 )
 from venire.protocol.errors import VerificationError
-from venire.protocol.evidence import resolve_statements
-from venire.protocol.header import SignedHeader
+from venire.protocol.evidence import Evidence, resolve_statements
+from venire.protocol.header import Header, SignedHeader
 from venire.protocol.policy import Policy
-from venire.protocol.requests import build_input_tree
 from venire.protocol.threshold import are_shares_of_key
 
 
@@ -32,10 +31,7 @@ class SignatureCheck(NamedTuple):
 def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[SignatureCheck] | None:
     """Return the checks that `entry` must pass, or None if it is invalid whatever they give."""
     membership, policy = ledger.membership, ledger.membership.epoch.policy
-    if policy.rules_version == 1:
-        if not isinstance(entry, entries.ChangePolicy) and entries.requires_version_2(entry):
-            return None
-    elif isinstance(entry, entries.ReportAbsence | entries.Ban):
+    if not is_of_current_rules(ledger, entry):
         return None
     match entry:
         case entries.Settle():
@@ -67,6 +63,12 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
         case entries.ChangePolicy():
             is_allowed = find_policy_error(ledger, entry.policy) is None
     return [build_signature_check(ledger, entry)] if is_allowed else None
+
+
+def is_of_current_rules(ledger: Ledger, entry: entries.Entry) -> bool:
+    if ledger.header.rules_version > 1:
+        return not isinstance(entry, entries.ReportAbsence | entries.Ban)
+    return isinstance(entry, entries.ChangePolicy) or not entries.requires_version_2(entry)
 
 
 def build_signature_check(ledger: Ledger, entry: SignedEntry) -> SignatureCheck:
@@ -135,8 +137,8 @@ def _is_contradicted(ledger: Ledger, entry: entries.Evict) -> bool:
     )
 
 
-def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[SignatureCheck] | None:
-    evidence = entry.evidence
+def find_open_draw(ledger: Ledger, evidence: Evidence) -> Header | None:
+    """Return the header that drew the committees of `evidence`, if it can be settled now."""
     location = ledger.tables.open_commits.rows.get(evidence.compute_commitment())
     if (
         location is None
@@ -145,7 +147,13 @@ def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[Signature
         or evidence.model_id not in ledger.membership.epoch.manifests
     ):
         return None
-    header = ledger.tables.rounds[location.round].header
+    return ledger.tables.rounds[location.round].header
+
+
+def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[SignatureCheck] | None:
+    evidence = entry.evidence
+    if (header := find_open_draw(ledger, evidence)) is None:
+        return None
     epoch = ledger.epochs.get_epoch(header.epoch)
     try:
         statements = resolve_statements(evidence, SignedHeader(header, entry.randomness), epoch)
@@ -163,7 +171,4 @@ def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[Signature
 
 
 def _verify_opening(entry: entries.Settle, workers: tuple[bls.Statement, ...]) -> bool:
-    tree = build_input_tree(
-        request_keys=entry.request_keys, input_commitments=entry.input_commitments
-    )
-    return tree.root == entry.evidence.roots[0] and bls.verify_statements(workers)
+    return entry.has_matching_root() and bls.verify_statements(workers)

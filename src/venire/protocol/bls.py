@@ -111,10 +111,12 @@ def _verify_pairings(
 ) -> bool:
     try:
         total = reduce(add, (_decode_signature(signature) for _, _, signature in statements))
-        loops = [
-            miller_loop(BlstP1Element.hash_to_group(message, domain), sum_keys(public_keys))
-            for public_keys, message, _ in statements
-        ]
+        # One worker often signs several segments, and equal keys share a pairing.
+        points: dict[tuple[bytes, ...], BlstP1Element] = {}
+        for public_keys, message, _ in statements:
+            point, keys = BlstP1Element.hash_to_group(message, domain), tuple(public_keys)
+            points[keys] = points[keys] + point if keys in points else point
+        loops = [miller_loop(point, sum_keys(keys)) for keys, point in points.items()]
     except InvalidPointError:
         return False
     return bool(final_verify(miller_loop(total, _GENERATOR), reduce(mul, loops)))

@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import (
@@ -21,6 +22,7 @@ from venire.protocol.evidence import Draw, Evidence, Execution
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
 from venire.protocol.policy import Policy
+from venire.protocol.requests import build_input_tree
 
 MAX_REPORTED_KEY_COUNT: Final = 1024
 MAX_ISSUED_INVITE_COUNT: Final = 2048
@@ -69,6 +71,12 @@ class Settle(Record, frozen=True, kw_only=True, omit_defaults=True, tag="settle"
     def __post_init__(self) -> None:
         if len(self.request_keys) != len(self.input_commitments):
             raise ValueError("request_keys and input_commitments differ in length")
+
+    def has_matching_root(self) -> bool:
+        tree = build_input_tree(
+            request_keys=self.request_keys, input_commitments=self.input_commitments
+        )
+        return tree.root == self.evidence.roots[0]
 
 
 class Sync(Record, frozen=True, tag="sync"):
@@ -274,7 +282,11 @@ class LoggedEntry(PublicEntry, frozen=True):
 class PublicRound(SignedHeader, frozen=True):
     """One round of the public log: the entries after the previous round's log position."""
 
-    entries: tuple[LoggedEntry, ...]
+    entries: tuple[PublicEntry, ...]
+
+
+def redact_round(public_round: PublicRound) -> PublicRound:
+    return replace(public_round, entries=tuple(map(redact_entry, public_round.entries)))
 
 
 def redact_entry(logged: PublicEntry) -> PublicEntry:

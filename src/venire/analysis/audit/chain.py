@@ -1,11 +1,12 @@
 """Checks that each header extends the previous one and covers its round's entries."""
 
-from venire.protocol.entries import PublicRound
+from venire.protocol.entries import PublicRound, RedactedEntry
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 
 
-def check_chain(previous: Header, public_round: PublicRound) -> None:
+def check_chain(previous: Header, public_round: PublicRound) -> bool:
+    """Return False if the entries cannot be authenticated: redacted ones of version 1."""
     header = public_round.header
     if header.network_id != previous.network_id:
         raise VerificationError(
@@ -26,5 +27,11 @@ def check_chain(previous: Header, public_round: PublicRound) -> None:
             logged.position,
             logged.extend_log_hash(log_hash, previous.rules_version),
         )
-    if (position, log_hash) != (header.log_position, header.log_hash):
+    is_hashable = previous.rules_version > 1 or not is_redacted(public_round)
+    if position != header.log_position or (is_hashable and log_hash != header.log_hash):
         raise VerificationError("the entries do not match the header's log_position and log_hash")
+    return is_hashable
+
+
+def is_redacted(public_round: PublicRound) -> bool:
+    return any(isinstance(logged.entry, RedactedEntry) for logged in public_round.entries)

@@ -21,7 +21,10 @@ class DrawChecker:
         self._charged_count = 0
 
     def check_round(
-        self, header: Header, valid_entries: Sequence[entries.Entry], policy: Policy
+        self,
+        header: Header,
+        valid_entries: Sequence[entries.Entry | entries.RedactedEntry],
+        policy: Policy,
     ) -> None:
         leaves, readings_ms = [], self._highest_readings_ms
         for entry in valid_entries:

@@ -27,7 +27,7 @@ class OutcomeChecker:
     def check_round(
         self,
         header: Header,
-        valid_entries: Sequence[entries.Entry],
+        valid_entries: Sequence[entries.Entry | entries.RedactedEntry],
         *,
         request_keys: Sequence[bytes],
         leaves: Sequence[bytes],

@@ -12,30 +12,42 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
-from venire.analysis.audit.chain import check_chain
+from venire.analysis.audit.chain import check_chain, is_redacted
 from venire.analysis.audit.draws import DrawChecker
 from venire.analysis.audit.errors import AuditError
 from venire.analysis.audit.outcomes import OutcomeChecker
 from venire.analysis.audit.roster import RosterChecker
 from venire.analysis.audit.signatures import SignatureQueue, Verdict
-from venire.ledger.ledger import CompletedRound, Ledger
+from venire.ledger.ledger import CompletedRound
+from venire.ledger.public import PublicLedger
 from venire.ledger.rocks import RocksStore
 from venire.ledger.schema import Counters
 from venire.ledger.store import WriteBuffer
-from venire.ledger.validation import list_signature_checks
-from venire.protocol.entries import PublicRound
+from venire.ledger.validation import (
+    SignatureCheck,
+    find_open_draw,
+    is_of_current_rules,
+    list_signature_checks,
+)
+from venire.protocol import entries
+from venire.protocol.entries import LoggedEntry, PublicEntry, PublicRound
 from venire.protocol.epochs import EpochHistory, EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis
+from venire.protocol.quorum import compute_dishonest_count
 
 
 class AuditReport(NamedTuple):
     last_header: Header
     counters: Counters
     pending_count: int
+    # The request counts cover the rounds up to this one. The next has a redacted entry.
+    last_complete_round: int
+    # Rounds of version 1 whose `log_hash` covers entries that are redacted.
+    unauthenticated_round_count: int
 
 
 def audit_log(
@@ -56,8 +68,10 @@ def audit_log(
         # RocksDB has started threads, so this process cannot fork safely.
         ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor,
     ):
-        ledger = Ledger(genesis, ledger_store)
-        signatures = SignatureQueue(executor, genesis.beacon_key, max_job_count=2 * process_count)
+        ledger = PublicLedger(genesis, ledger_store)
+        signatures = SignatureQueue(
+            executor, genesis.beacon_key, epoch_directory=directory, max_job_count=2 * process_count
+        )
         auditor = _Auditor(ledger, signatures, WriteBuffer(checker_store), load_epoch_record)
         for public_round in rounds:
             signatures.add_round(public_round)
@@ -70,13 +84,19 @@ def audit_log(
         signatures.flush_jobs()
         if ledger.header.round == 0:
             raise AuditError(1, "the public log has no rounds")
-        return AuditReport(ledger.header, ledger.counters, len(ledger.requests.pending))
+        return AuditReport(
+            ledger.header,
+            ledger.counters,
+            len(ledger.requests.pending),
+            auditor.last_complete_round,
+            auditor.unauthenticated_round_count,
+        )
 
 
 class _Auditor:
     def __init__(
         self,
-        ledger: Ledger,
+        ledger: PublicLedger,
         signatures: SignatureQueue,
         checker_buffer: WriteBuffer,
         load_epoch_record: Callable[[int], EpochRecord | None],
@@ -88,42 +108,92 @@ class _Auditor:
         self._roster = RosterChecker(ledger.genesis.policy, checker_buffer)
         self._draws = DrawChecker(ledger.header, ledger.genesis.policy)
         self._outcomes = OutcomeChecker(checker_buffer)
+        self.last_complete_round = self.unauthenticated_round_count = 0
+        signatures.add_epoch(ledger.tables.epochs[0])
 
     def check_round(self, public_round: PublicRound) -> None:
-        header, tables = public_round.header, self._ledger.tables
-        check_chain(self._ledger.header, public_round)
+        header, previous, tables = public_round.header, self._ledger.header, self._ledger.tables
+        self.unauthenticated_round_count += not check_chain(previous, public_round)
         epoch = self._published_epochs.get_pinned_epoch(header)
         valid_entries = [logged.entry for logged in public_round.entries if logged.is_valid]
         self._roster.check_round(header, valid_entries, epoch)
         self._draws.check_round(header, valid_entries, epoch.policy)
-        completed = self._replay_round(public_round)
-        leaves = self._ledger.get_outcome_tree(header.round).leaves
-        self._outcomes.check_round(
-            header, valid_entries, request_keys=completed.finished_keys, leaves=leaves
-        )
+        if self.last_complete_round < previous.round or is_redacted(public_round):
+            self._replay_public_round(public_round)
+        else:
+            completed = self._replay_complete_round(public_round)
+            leaves = self._ledger.get_outcome_tree(header.round).leaves
+            self._outcomes.check_round(
+                header, valid_entries, request_keys=completed.finished_keys, leaves=leaves
+            )
+            self.last_complete_round = header.round
+        for number in range(previous.epoch + 1, header.epoch + 1):
+            self._signatures.add_epoch(tables.epochs[number])
         tables.write_signature(header.round, public_round.signature, with_round=True)
         if self._checker_buffer.changes:
             self._checker_buffer.flush()
 
-    def _replay_round(self, public_round: PublicRound) -> CompletedRound:
-        header, completed = public_round.header, None
+    def _replay_complete_round(self, public_round: PublicRound) -> CompletedRound:
         for logged in public_round.entries:
-            position, is_valid = logged.position, logged.is_valid
-            checks = list_signature_checks(self._ledger, logged.entry)
-            if checks:
-                self._signatures.add_verdict(Verdict(header.round, position, is_valid, checks))
-            elif is_valid != (checks is not None):
-                raise VerificationError(
-                    f"the ledger's rules contradict {is_valid=} "
-                    f"for the {type(logged.entry).__name__} entry at {position=}"
-                )
-            if completed := self._ledger.apply_entry(logged, b""):
-                break
-        if completed is None:
-            raise VerificationError("the entries do not complete a round")
-        if completed.header != header:
-            names = sorted(
-                name for name, _ in asdict(header).items() - asdict(completed.header).items()
+            assert not isinstance(logged.entry, entries.RedactedEntry)
+            self._check_verdict(logged)
+            complete = LoggedEntry(logged.position, logged.entry, logged.is_valid)
+            if completed := self._ledger.apply_entry(complete, b""):
+                _compare_headers(public_round.header, completed.header)
+                return completed
+        raise VerificationError("the entries do not complete a round")
+
+    def _replay_public_round(self, public_round: PublicRound) -> None:
+        header, ledger = public_round.header, self._ledger
+        for logged in map(entries.redact_entry, public_round.entries):
+            # Hidden requests can be why a settlement or a policy is invalid.
+            if logged.is_valid or not isinstance(
+                logged.entry, entries.RedactedEntry | entries.ChangePolicy
+            ):
+                self._check_verdict(logged)
+            ledger.apply_public_entry(logged)
+        ledger.end_public_round(header)
+        epoch = ledger.membership.epoch
+        expected = replace(
+            header,
+            time_ms=ledger.time_ms,
+            epoch=epoch.number,
+            roster_root=epoch.roster_root,
+            policy_hash=epoch.policy_hash,
+            dishonest_count=compute_dishonest_count(ledger.counters.reference_size),
+        )
+        _compare_headers(header, expected)
+
+    def _check_verdict(self, logged: PublicEntry) -> None:
+        position, is_valid = logged.position, logged.is_valid
+        checks = self._list_checks(logged.entry)
+        if checks:
+            round_number = self._ledger.header.round + 1
+            self._signatures.add_verdict(Verdict(round_number, position, is_valid, checks))
+        elif is_valid != (checks is not None):
+            raise VerificationError(
+                f"the ledger's rules contradict {is_valid=} "
+                f"for the {type(logged.entry).__name__} entry at {position=}"
             )
-            raise VerificationError(f"the replay gives another {', '.join(names)}")
-        return completed
+
+    def _list_checks(
+        self, entry: entries.Entry | entries.RedactedEntry
+    ) -> list[SignatureCheck] | None:
+        if isinstance(entry, entries.RedactedAccept | entries.Redacted):
+            return []
+        if not isinstance(entry, entries.Settle | entries.RedactedSettle):
+            return list_signature_checks(self._ledger, entry)
+        draw = find_open_draw(self._ledger, entry.evidence)
+        if (
+            draw is None
+            or self._ledger.tables.signatures[draw.round] != entry.randomness
+            or (isinstance(entry, entries.Settle) and not is_of_current_rules(self._ledger, entry))
+        ):
+            return None
+        return [self._signatures.build_settlement_check(entry, draw)]
+
+
+def _compare_headers(signed: Header, replayed: Header) -> None:
+    if signed != replayed:
+        names = sorted(name for name, _ in asdict(signed).items() - asdict(replayed).items())
+        raise VerificationError(f"the replay gives another {', '.join(names)}")

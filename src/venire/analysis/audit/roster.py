@@ -1,6 +1,6 @@
 """Checks that log entries justify every roster, policy and dishonest count."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from venire.ledger.store import Table, WriteBuffer
 from venire.protocol import entries
@@ -18,56 +18,99 @@ class RosterChecker:
         self._authorized_policies = [genesis_policy]
         self._members: set[bytes] = set()
         self._reported_members: set[bytes] = set()
-        self._joined_keys = Table(buffer, b"j", bool)
-        # By invite key: the node that used it, or no bytes if it is revoked.
+        self._key_invites = Table(buffer, b"j", bytes)
+        self._issued_invites = Table(buffer, b"s", bool)
+        # By invite key, the number of joins. Version 1 allows one.
+        self._use_counts = Table(buffer, b"u", int)
+        # Invites without a member that count toward the reference size, as far as is known here.
+        self._absent_invites: set[bytes] = set()
+        # By invite key: the latest node that used it, or no bytes if it has ended.
         self._invite_holders = Table(buffer, b"i", bytes)
 
     def check_round(
-        self, header: Header, valid_entries: Sequence[entries.Entry], epoch: Epoch
+        self,
+        header: Header,
+        valid_entries: Sequence[entries.Entry | entries.RedactedEntry],
+        epoch: Epoch,
     ) -> None:
         # An epoch starts inside a round, so a change in that round may or may not be in force.
-        changed_keys = {key for entry in valid_entries if (key := self._apply_entry(entry))}
+        changed_keys = {key for entry in valid_entries for key in self._apply_entry(entry)}
         planned_size = epoch.policy.planned_size
         minimum_count = compute_dishonest_count(max(planned_size, header.roster_size))
         if planned_size >= self._epoch.policy.planned_size:
             minimum_count = max(minimum_count, self._dishonest_count)
+        else:
+            self._absent_invites.clear()
         if epoch.number != self._epoch.number:
             self._check_epoch(epoch, changed_keys)
-            member_count = len(self._members - changed_keys)
-            minimum_count = max(minimum_count, compute_dishonest_count(member_count))
+            absent_invites = self._absent_invites - set(map(self._key_invites.get, changed_keys))
+            invite_count = len(self._members - changed_keys) + len(absent_invites)
+            minimum_count = max(minimum_count, compute_dishonest_count(invite_count))
         if header.dishonest_count < minimum_count:
             raise VerificationError(
                 f"dishonest_count={header.dishonest_count}, expected at least {minimum_count}"
             )
         self._epoch, self._dishonest_count = epoch, header.dishonest_count
 
-    def _apply_entry(self, entry: entries.Entry) -> bytes | None:
-        """Return the key that joins or departs, if any."""
-        departed_key = None
+    def _apply_entry(self, entry: entries.Entry | entries.RedactedEntry) -> Iterator[bytes]:
+        """Yield the keys that join or depart."""
+        is_indexed = self._epoch.policy.rules_version > 1
         match entry:
-            case entries.Join(public_key=public_key, invite=invite):
-                if self._joined_keys.get(public_key):
-                    raise VerificationError(f"node {public_key.hex()} joins twice")
-                if self._invite_holders.get(invite.invite_key) is not None:
-                    raise VerificationError(f"invite {invite.invite_key.hex()} is used or revoked")
-                self._joined_keys[public_key] = True
-                self._invite_holders[invite.invite_key] = public_key
-                self._members.add(public_key)
-                return public_key
-            case entries.Leave() | entries.Evict():
-                departed_key = entry.public_key
+            case entries.Join():
+                self._add_member(entry)
+                yield entry.public_key
+                if entry.invite.replaced_key and not self._issued_invites.get(
+                    entry.invite.invite_key
+                ):
+                    yield from self._end_invite(entry.invite.replaced_key)
+                self._issued_invites[entry.invite.invite_key] = True
+            case entries.Leave():
+                yield from self._remove_member(entry.public_key)
+                if is_indexed and (invite_key := self._key_invites.get(entry.public_key)):
+                    self._absent_invites.add(invite_key)
+            case entries.Evict():
+                yield from self._remove_member(entry.public_key)
+                if is_indexed and (invite_key := self._key_invites.get(entry.public_key)):
+                    yield from self._end_invite(invite_key)
             case entries.Revoke():
-                departed_key = self._invite_holders.get(entry.invite_key)
-                self._invite_holders[entry.invite_key] = b""
+                yield from self._end_invite(entry.invite_key)
+            case entries.Issue():
+                for invite_key in entry.invite_keys:
+                    self._issued_invites[invite_key] = True
+                for invite_key in entry.replaced_keys:
+                    yield from self._end_invite(invite_key)
             case entries.ReportAbsence() | entries.Ban():
                 self._reported_members |= self._members.intersection(entry.public_keys)
             case entries.ChangePolicy():
                 self._authorized_policies.append(entry.policy)
-        if departed_key not in self._members:
-            return None
-        self._members.remove(departed_key)
-        self._reported_members.discard(departed_key)
-        return departed_key
+
+    def _add_member(self, entry: entries.Join) -> None:
+        public_key, invite_key = entry.public_key, entry.invite.invite_key
+        holder = self._invite_holders.get(invite_key)
+        if self._key_invites.get(public_key) not in (None, entry.use_count and invite_key):
+            raise VerificationError(f"node {public_key.hex()} joins twice")
+        if (
+            holder == b""
+            or holder in self._members
+            or entry.use_count != (self._use_counts.get(invite_key) or 0)
+        ):
+            raise VerificationError(f"invite {invite_key.hex()} is used or revoked")
+        self._key_invites[public_key] = invite_key
+        self._invite_holders[invite_key] = public_key
+        self._use_counts[invite_key] = entry.use_count + 1
+        self._absent_invites.discard(invite_key)
+        self._members.add(public_key)
+
+    def _end_invite(self, invite_key: bytes) -> Iterator[bytes]:
+        yield from self._remove_member(self._invite_holders.get(invite_key) or b"")
+        self._invite_holders[invite_key] = b""
+        self._absent_invites.discard(invite_key)
+
+    def _remove_member(self, public_key: bytes) -> Iterator[bytes]:
+        if public_key in self._members:
+            self._members.remove(public_key)
+            self._reported_members.discard(public_key)
+            yield public_key
 
     def _check_epoch(self, epoch: Epoch, changed_keys: set[bytes]) -> None:
         if epoch.policy not in self._authorized_policies:
@@ -76,7 +119,7 @@ class RosterChecker:
         for public_key in self._members.symmetric_difference(epoch.roster) - changed_keys:
             if public_key not in self._members:
                 raise VerificationError(f"the roster lists the non-member {public_key.hex()}")
-            if public_key not in self._reported_members:
+            if public_key not in self._reported_members or epoch.policy.rules_version > 1:
                 raise VerificationError(
                     f"the roster omits the unreported member {public_key.hex()}"
                 )

@@ -1,16 +1,26 @@
-"""Verifies beacon signatures and entry verdicts in other processes while the replay continues."""
+"""Verifies signatures and quorums in other processes while the replay continues."""
 
 from collections import deque
 from concurrent.futures import Executor, Future
+from functools import cache
+from pathlib import Path
 from typing import Final, NamedTuple
+
+import msgspec
 
 from venire.analysis.audit.errors import AuditError
 from venire.ledger.validation import SignatureCheck
 from venire.protocol import bls
-from venire.protocol.header import SignedHeader
+from venire.protocol.entries import RedactedSettle, Settle
+from venire.protocol.epochs import EpochHistory, EpochRecord
+from venire.protocol.errors import VerificationError
+from venire.protocol.evidence import resolve_statements
+from venire.protocol.header import Header, SignedHeader
+from venire.protocol.roster_keys import aggregate_roster_keys
 
 # Beacon signatures share two pairings per job, and a job takes a few tenths of a second at most.
-_ROUNDS_PER_JOB: Final = 64
+_CHECKS_PER_JOB: Final = 128
+_SETTLEMENT_DECODER: Final = msgspec.msgpack.Decoder(tuple[Settle | RedactedSettle, Header])
 
 
 class Verdict(NamedTuple):
@@ -18,6 +28,31 @@ class Verdict(NamedTuple):
     position: int
     is_valid: bool
     checks: list[SignatureCheck]
+
+
+@cache
+def _open_epochs(epoch_directory: str) -> EpochHistory:
+    def load_record(number: int) -> EpochRecord:
+        data = Path(epoch_directory, str(number)).read_bytes()
+        return msgspec.msgpack.decode(data, type=EpochRecord)
+
+    return EpochHistory(load_record)
+
+
+def _verify_settlement(epoch_directory: str, data: bytes) -> bool:
+    entry, header = _SETTLEMENT_DECODER.decode(data)
+    epoch = _open_epochs(epoch_directory).get_epoch(header.epoch)
+    try:
+        statements = resolve_statements(
+            entry.evidence, SignedHeader(header, entry.randomness), epoch
+        )
+    except VerificationError:
+        return False
+    return (
+        (isinstance(entry, RedactedSettle) or entry.has_matching_root())
+        and bls.verify_statements(statements.workers)
+        and bls.verify_aggregated_statements(statements.committees, aggregate_roster_keys)
+    )
 
 
 def _find_first_failure(
@@ -37,17 +72,30 @@ def _find_first_failure(
 
 
 class SignatureQueue:
-    def __init__(self, executor: Executor, beacon_key: bytes, *, max_job_count: int) -> None:
+    def __init__(
+        self, executor: Executor, beacon_key: bytes, *, epoch_directory: str, max_job_count: int
+    ) -> None:
         self._executor = executor
         self._beacon_key = beacon_key
+        self._epoch_directory = epoch_directory
         self._max_job_count = max_job_count
         self._jobs: deque[Future[tuple[int, str] | None]] = deque()
         self._beacons: dict[int, tuple[bytes, bytes]] = {}
         self._verdicts: list[Verdict] = []
 
+    def add_epoch(self, record: EpochRecord) -> None:
+        Path(self._epoch_directory, str(record.epoch)).write_bytes(msgspec.msgpack.encode(record))
+
+    def build_settlement_check(
+        self, entry: Settle | RedactedSettle, draw_header: Header
+    ) -> SignatureCheck:
+        """`add_epoch` must have had the records of the draw's epoch."""
+        data = msgspec.msgpack.encode((entry, draw_header))
+        return SignatureCheck(_verify_settlement, (self._epoch_directory, data))
+
     def add_round(self, signed: SignedHeader) -> None:
         """Raise AuditError if an earlier round has turned out to be invalid."""
-        if len(self._beacons) == _ROUNDS_PER_JOB:
+        if len(self._beacons) + len(self._verdicts) >= _CHECKS_PER_JOB:
             self.flush_jobs(self._max_job_count)
         self._beacons[signed.header.round] = (signed.header.compute_hash(), signed.signature)
 

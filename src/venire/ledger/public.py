@@ -1,0 +1,30 @@
+"""A ledger that can also follow the public log, whose redacted entries name no request."""
+
+from venire.ledger.ledger import Ledger
+from venire.protocol import entries
+from venire.protocol.entries import LoggedEntry, PublicEntry
+from venire.protocol.header import Header
+
+
+class PublicLedger(Ledger):
+    """After the first `apply_public_entry`, it knows no request and cannot use `apply_entry`."""
+
+    def apply_public_entry(self, logged: PublicEntry) -> None:
+        self.requests.open_accepts.clear()
+        self.position, entry = logged.position, logged.entry
+        if isinstance(entry, entries.RedactedAccept | entries.Redacted) or not logged.is_valid:
+            return
+        if isinstance(entry, entries.RedactedSettle):
+            # An eviction reads its evidence.
+            entry = entries.Settle(
+                evidence=entry.evidence,
+                randomness=entry.randomness,
+                request_keys=(entry.requests_hash,),
+                input_commitments=(entry.requests_hash,),
+                payload_hash=entry.payload_hash,
+            )
+            self.tables.entries[self.position] = LoggedEntry(self.position, entry, True)
+        self._apply_valid_entry(entry)
+
+    def end_public_round(self, header: Header) -> None:
+        self.tables.rounds[header.round] = self._replay_round(header, ())
