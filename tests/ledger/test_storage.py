@@ -9,12 +9,11 @@ from tests.support.signed_log import create_log, is_valid_entry
 from tests.support.store import MemoryStore
 from venire.ledger import rocks
 from venire.ledger.ledger import ForeignStoreError, Ledger
-from venire.ledger.rocks import RocksStore, StoreError
-from venire.ledger.schema import STORE_VERSION
+from venire.ledger.rocks import STORE_VERSION, RocksStore, StoreError
 from venire.protocol.entries import LoggedEntry, decode_record
 from venire.protocol.policy import Genesis
 
-FIXTURE_PATH = Path(__file__).with_name(f"store-v{STORE_VERSION}.json")
+FIXTURE_PATH = Path(__file__).with_name("store-v1.json")
 
 
 class StoreFixture(msgspec.Struct):
@@ -53,7 +52,9 @@ def test_committed_log_gives_the_committed_rows_across_restarts_of_rocksdb(tmp_p
     for position in [*range(1, len(fixture.records), 5), len(fixture.records)]:
         store = RocksStore(tmp_path)
         replay_records(fixture, store, position)
-        rows = dict(store.scan(b"\x01", b"\xff"))
+        rows = dict(
+            row for code in range(1, 255) for row in store.scan(bytes([code]), bytes([code + 1]))
+        )
         store.close()
     assert rows == fixture.rows
 
@@ -68,9 +69,9 @@ def test_snapshot_is_independent_of_later_writes(tmp_path):
     assert [key for key, _ in snapshot.scan(b"a", b"b")] == [b"a1", b"a2"]
 
 
-def test_store_of_another_version_is_refused(tmp_path, monkeypatch):
+def test_store_of_a_later_version_is_refused(tmp_path, monkeypatch):
     RocksStore(tmp_path).close()
-    monkeypatch.setattr(rocks, "STORE_VERSION", STORE_VERSION + 1)
+    monkeypatch.setattr(rocks, "STORE_VERSION", STORE_VERSION - 1)
     with pytest.raises(StoreError, match=f"version={STORE_VERSION}"):
         RocksStore(tmp_path)
 
@@ -80,18 +81,15 @@ def test_store_of_another_network_is_refused():
         Ledger(create_log(0, seed=1).keys.genesis, create_log(0).store)
 
 
-if __name__ == "__main__":
-    encoded = msgspec.json.encode(generate_fixture(0, cycle_count=1))
-    FIXTURE_PATH.write_bytes(msgspec.json.format(encoded, indent=1) + b"\n")
-
-
 def test_reopened_store_keeps_its_cache_and_bloom_filter(tmp_path):
     capacities = []
-    for key in (b"first", b"second"):
+    for key in (b"o1", b"o2"):
         store = RocksStore(tmp_path)
         store.write({key: b""})
-        store._database.flush()
+        store._families["outcomes"].flush()
         capacities.append(store._database.property_int_value("rocksdb.block-cache-capacity"))
         store.close()
-        assert b"bloomfilter" in max(tmp_path.glob("*.sst")).read_bytes()
+        assert sum(b"bloomfilter" in path.read_bytes() for path in tmp_path.glob("*.sst")) == len(
+            capacities
+        )
     assert capacities == [24 * 2**20] * 2

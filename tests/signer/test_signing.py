@@ -5,7 +5,7 @@ from tests.simulation.checks import ShareMonitor
 from tests.simulation.storage import LOG_NAME, DiskStore
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
 from venire.protocol.entries import Sync, encode_record
-from venire.replica.messages import Share
+from venire.replica.messages import Share, Status
 
 
 @pytest.mark.parametrize("damage", ["truncated", "rewritten"])
@@ -87,3 +87,48 @@ def test_log_time_advances_after_all_signers_restart_with_slow_clocks(cluster):
         cluster.start_machine(machine)
     cluster.loop.run_for(3)
     assert cluster.read_header().time_ms - start_ms == pytest.approx(3_000, abs=1_000)
+
+
+def restart_signer(cluster, machine, *, wall_clock_error_s):
+    machine.process.crash()
+    machine.wall_clock_error_s = wall_clock_error_s
+    cluster.start_machine(machine)
+
+
+def test_wrong_clocks_at_successive_starts_do_not_move_log_time(cluster):
+    start_ms, signers = cluster.read_header().time_ms, cluster.list_machines("signer")
+    for machine in signers[:3]:
+        restart_signer(cluster, machine, wall_clock_error_s=100 * 86_400)
+        cluster.loop.run_for(5)
+        machine.process.wall_clock_error_s = 0
+    for machine in signers[3:]:
+        machine.process.crash()
+    cluster.loop.run_for(3)
+    assert cluster.read_header().time_ms - start_ms == pytest.approx(18_000, abs=1_000)
+
+
+def test_logged_readings_confirm_a_clock_when_peers_report_none(cluster):
+    start_ms, signers = cluster.read_header().time_ms, cluster.list_machines("signer")
+    cluster.loop.intercept_messages(Status, lambda *link: [replace(link[-1], clock_ms=0)])
+    for machine in signers[3:]:
+        machine.process.crash()
+    restart_signer(cluster, signers[0], wall_clock_error_s=0)
+    cluster.loop.run_for(3)
+    assert cluster.read_header().time_ms - start_ms == pytest.approx(3_000, abs=1_000)
+
+
+def test_signers_that_lose_their_stores_sign_no_second_header_of_a_forked_log(cluster):
+    replicas = cluster.list_machines("gateway", "signer")
+    for machine in replicas:
+        machine.process.crash()
+    cluster.loop.run_for(0.1)
+    cluster.log.records.clear()
+    shares = cluster.loop.record_messages(Share, "signer-0")
+    for machine in replicas:
+        machine.store = DiskStore()
+        cluster.start_machine(machine)
+    cluster.loop.run_for(3)
+    assert shares == []
+    assert cluster.loop.errors
+    assert all("LogContradictionError" in error for error in cluster.loop.errors)
+    cluster.loop.errors.clear()

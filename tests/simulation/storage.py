@@ -14,6 +14,8 @@ LOG_NAME = "log"
 class DiskStore(MemoryStore):
     """Has the interface of `RocksStore`, and can undo the writes since the last `sync`."""
 
+    corruption = None
+
     def __init__(self, items=(), undo_batches=()):
         super().__init__(items)
         self.undo_batches = list(undo_batches)
@@ -38,6 +40,12 @@ class DiskStore(MemoryStore):
         self.begin_operation()
         if batches and self.undo_batches and self.undo_batches[0] is batches[0]:
             del self.undo_batches[: len(batches)]
+
+    async def purge_in_thread(self):
+        await self.sync_in_thread()
+
+    def verify_checksums(self):
+        yield
 
     def close(self):
         pass

@@ -6,11 +6,13 @@ import signal
 import pytest
 
 from tests.conftest import create_running_cluster
+from tests.support.corruption import flip_byte
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
     certify_clause,
     fetch_reply,
     fetch_status,
+    run_command,
     wait_for_node_status,
 )
 from venire.config import load_config
@@ -19,6 +21,7 @@ from venire.log.client import LogClient
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.interface import LogTrimmedError
+from venire.replica.recovery import list_quarantined_stores
 
 NODE_COUNT = 8
 ROLES = ("gateway", "signer", "log", "node")
@@ -105,6 +108,26 @@ def test_each_role_recovers_after_the_log_is_trimmed(cluster, early_reply, disk)
     assert fetch_status(cluster.config_path).member_count == NODE_COUNT
     cluster.up()
     wait_until(lambda: asyncio.run(is_voting(cluster, "log-1")))
+
+
+@pytest.mark.parametrize("role", ["gateway", "signer"])
+def test_running_replica_recovers_from_a_corrupt_block(cluster, early_reply, tmp_path, role):
+    name, url = f"{role}-0", cluster.gateway_urls[0]
+    data_directory = cluster.layout.get_data_directory(name)
+    arguments = f"{role} {tmp_path}/backup --config {cluster.layout.get_config_path(name)}"
+    run_command(f"admin backup {arguments}")
+    for path in data_directory.glob("store/*.sst"):
+        with contextlib.suppress(FileNotFoundError):  # A compaction has replaced it.
+            flip_byte(path)
+    wait_until(lambda: "recovering from peers" in cluster.layout.get_log_path(name).read_text())
+    wait_until(lambda: not list_quarantined_stores(data_directory))
+
+    cluster.stop("signer-1", signal_number=signal.SIGKILL)
+    certify_clause(cluster.config_path, url=url)
+    assert fetch_reply(cluster.config_path, early_reply.request_id, url=url) == early_reply
+    assert not (data_directory / "snapshot").exists()
+    run_command(f"admin restore {arguments} --set data_directory={tmp_path}/restored")
+    cluster.up()
 
 
 def test_answers_survive_the_loss_of_every_process(cluster, early_reply):

@@ -1,15 +1,15 @@
 """Restores a gateway's or signer's data directory from a backup."""
 
-import os
-import shutil
 import tempfile
 from contextlib import closing
 from pathlib import Path
 
 from venire.deploy.errors import DeploymentError
+from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.protocol.policy import decode_genesis
+from venire.replica.backup import copy_verified_store
 from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
 
 
@@ -24,9 +24,11 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
     genesis = decode_genesis(config.genesis_path.read_bytes())
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=config.data_directory) as staging_directory:
-        copy = shutil.copytree(source, Path(staging_directory) / STORE_DIRECTORY_NAME)
+        copy = Path(staging_directory) / STORE_DIRECTORY_NAME
+        copy_verified_store(backup_directory, copy)
         with closing(RocksStore(copy)) as store:
             last_round = Ledger(genesis, store).header.round
-        os.sync()
+            store.sync()
         copy.rename(destination)
+    sync_directory(config.data_directory)
     return last_round

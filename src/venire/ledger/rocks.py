@@ -2,18 +2,21 @@
 
 import asyncio
 import random
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import suppress
 from pathlib import Path
+from types import TracebackType
 from typing import Any, Final, cast
 
 from rocksdict import (
+    AccessType,
     BlockBasedIndexType,
     BlockBasedOptions,
     Cache,
     Checkpoint,
     DBCompressionType,
+    DBRecoveryMode,
     Options,
     Rdict,
     ReadOptions,
@@ -21,36 +24,60 @@ from rocksdict import (
 )
 
 from venire.errors import VenireError
-from venire.ledger.schema import STORE_VERSION
+from venire.ledger.store import OUTCOME_PREFIX, PAYLOAD_PREFIX
+
+STORE_VERSION: Final = 2
+# This file marks a store in which a checksum failed.
+CORRUPTION_MARKER_NAME: Final = "CORRUPT"
 
 _VERSION_KEY: Final = b"\x00version"
+_MIGRATION_KEY: Final = b"\x00migrating"
 _MEBIBYTE: Final = 1024 * 1024
+# Payloads have their own files so that erasing rewrites nothing else. Outcomes have theirs
+# because their random keys would make every compaction rewrite the sequential tables.
+_FAMILY_NAMES: Final = {PAYLOAD_PREFIX: "payloads", OUTCOME_PREFIX: "outcomes"}
+_DEFAULT_FAMILY_NAME: Final = "default"
+# Reading a row costs as much as reading this many bytes.
+_ROW_COST_BYTES: Final = 1024
 
 
 class StoreError(VenireError):
     """The store cannot be opened or written. The replica stops rather than acknowledge."""
 
 
-def _build_options() -> Options:
+class CorruptStoreError(StoreError):
+    """A file of the store is missing, truncated or does not match its checksum."""
+
+
+def _build_options(family_name: str, cache: Cache) -> Options:
     table_options = BlockBasedOptions()
-    # Every new request looks up a key that is absent.
-    table_options.set_bloom_filter(10, False)
     # With indexes and filters inside the cache, memory does not grow with the store. They are
-    # partitioned so that a small cache suffices; the page cache holds the same uncompressed blocks.
-    table_options.set_block_cache(Cache(24 * _MEBIBYTE))
+    # partitioned so that a small cache suffices.
+    table_options.set_block_cache(cache)
     table_options.set_index_type(BlockBasedIndexType.two_level_index_search())
     table_options.set_partition_filters(True)
     table_options.set_cache_index_and_filter_blocks(True)
     table_options.set_pin_l0_filter_and_index_blocks_in_cache(True)
     options = Options(raw_mode=True)
-    options.set_block_based_table_factory(table_options)
-    # Hashes, signatures and ciphertexts do not compress.
     options.set_compression_type(DBCompressionType.none())
+    if family_name == _FAMILY_NAMES[OUTCOME_PREFIX]:
+        # Every new request looks up a key that is absent.
+        table_options.set_bloom_filter(10, False)
+        options.set_memtable_whole_key_filtering(True)
+        options.set_memtable_prefix_bloom_ratio(0.02)
+    elif family_name == _DEFAULT_FAMILY_NAME:
+        # A `Settle` repeats the keys of a nearby `Accept`, and a header most of the previous one.
+        options.set_compression_type(DBCompressionType.lz4())
+        table_options.set_block_size(64 * 1024)
+    options.set_block_based_table_factory(table_options)
     # Replicas write the same data, so with equal sizes they would all compact at the same moment.
-    options.set_write_buffer_size(random.randint(24 * _MEBIBYTE, 40 * _MEBIBYTE))
-    options.set_memtable_whole_key_filtering(True)
-    options.set_memtable_prefix_bloom_ratio(0.01)
+    options.set_write_buffer_size(random.randint(12 * _MEBIBYTE, 20 * _MEBIBYTE))
     options.set_max_write_buffer_number(4)
+    # Erasing one payload rewrites the first level and one file of each other level.
+    options.set_max_bytes_for_level_base(64 * _MEBIBYTE)
+    options.set_target_file_size_base(16 * _MEBIBYTE)
+    options.create_missing_column_families(True)
+    options.set_max_total_wal_size(64 * _MEBIBYTE)
     options.set_max_background_jobs(2)
     # Incremental write-back keeps a flush from delaying the fsync calls of other processes.
     options.set_bytes_per_sync(_MEBIBYTE)
@@ -61,76 +88,200 @@ def _build_options() -> Options:
     return options
 
 
-class RocksStore:
-    def __init__(self, directory: Path) -> None:
+class _ErrorTranslator:
+    """A context manager that gives rocksdict's errors a type, and records corruption."""
+
+    def __init__(self, directory: Path, *, is_read_only: bool) -> None:
         self._directory = directory
-        self._sync_executor = ThreadPoolExecutor(1)
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._is_read_only = is_read_only
+        self.corruption: CorruptStoreError | None = None
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(
+        self, error_type: object, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        if error_type is not Exception:
+            return
+        if "Corruption" not in str(error):
+            raise StoreError(f"the store in {self._directory} failed: {error}") from error
+        self.corruption = CorruptStoreError(f"the store in {self._directory} is corrupt: {error}")
+        if not self._is_read_only:
+            with suppress(OSError):
+                (self._directory / CORRUPTION_MARKER_NAME).write_text(str(error))
+        raise self.corruption from error
+
+
+class RocksStore:
+    """The first byte of a key names its table. No call but `write` spans tables."""
+
+    def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
+        """`is_read_only` opens a snapshot: it is not migrated, and no file may be truncated."""
+        self._errors = _ErrorTranslator(directory, is_read_only=is_read_only)
+        self._executor = ThreadPoolExecutor(2)
         # Serving history to a peer must not evict the filters that new requests need.
         self._scan_options = ReadOptions()
         self._scan_options.fill_cache(False)  # type: ignore[call-arg]
-        options = _build_options()
-        with self._translate_errors():
-            # Unless the column family is named, rocksdict reopens it with an 8 MiB cache and
-            # without a Bloom filter, whatever `options` says.
-            self._database = Rdict(str(directory), options, {"default": options})
-        stored_version = self.get(_VERSION_KEY)
-        if stored_version is None:
-            self.write({_VERSION_KEY: STORE_VERSION.to_bytes(4)})
-        elif (version := int.from_bytes(stored_version)) != STORE_VERSION:
-            raise StoreError(f"the store in {directory} has {version=}, expected {STORE_VERSION}")
-
-    @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
+        if (marker_path := directory / CORRUPTION_MARKER_NAME).exists():
+            cause = marker_path.read_text(errors="replace")
+            raise CorruptStoreError(f"the store in {directory} is corrupt: {cause}")
+        with self._errors:
+            self._open_database(directory, is_read_only=is_read_only)
         try:
-            yield
-        except Exception as error:  # rocksdict raises no narrower type.
-            raise StoreError(f"the store in {self._directory} failed: {error}") from error
+            version = int.from_bytes(self.get(_VERSION_KEY) or b"")
+            if version > STORE_VERSION or (is_read_only and not version):
+                raise StoreError(
+                    f"the store in {directory} has {version=}, expected 1 to {STORE_VERSION}"
+                )
+            if not is_read_only:
+                with self._errors:
+                    self._migrate(version)
+            elif len(self._database.live_files()) != len(list(directory.glob("*.sst"))):
+                raise CorruptStoreError(f"the MANIFEST in {directory} omits a table file")
+        except StoreError:
+            self.close()
+            raise
+
+    def _open_database(self, directory: Path, *, is_read_only: bool) -> None:
+        names, access = [_DEFAULT_FAMILY_NAME, *_FAMILY_NAMES.values()], AccessType.read_write()
+        if is_read_only:
+            names, access = Rdict.list_cf(str(directory)), AccessType.read_only(False)
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        cache = Cache(24 * _MEBIBYTE)
+        # Unless a column family is named, rocksdict reopens it with default options.
+        options = {name: _build_options(name, cache) for name in names}
+        if is_read_only:
+            options[_DEFAULT_FAMILY_NAME].set_wal_recovery_mode(
+                DBRecoveryMode.absolute_consistency()
+            )
+        self._database = Rdict(str(directory), options[_DEFAULT_FAMILY_NAME], options, access)
+        self._families = {name: self._database.get_column_family(name) for name in names}
+        self._handles = {
+            prefix[0]: self._database.get_column_family_handle(name)
+            for prefix, name in _FAMILY_NAMES.items()
+            if name in names
+        }
+
+    def _migrate(self, version: int) -> None:
+        """Version 1 has one column family. An interrupted migration resumes at the next start."""
+        if version < STORE_VERSION:
+            marker = b"" if version else None
+            self.write({_VERSION_KEY: STORE_VERSION.to_bytes(4), _MIGRATION_KEY: marker})
+        if self.get(_MIGRATION_KEY) is None:
+            return
+        for prefix in _FAMILY_NAMES:
+            stop, family = bytes([prefix[0] + 1]), self._get_family(prefix)
+            for key, value in self._scan_family(self._database, prefix, stop):
+                family.put(key, value)
+            self._database.delete_range(prefix, stop)
+        self._flush_memtables()
+        # This also removes the payloads that version 1 pruned without rewriting their files.
+        self._database.compact_range(None, None)
+        self.write({_MIGRATION_KEY: None})
+
+    @property
+    def corruption(self) -> CorruptStoreError | None:
+        """The first sign of corruption stays here, even if a caller has handled it."""
+        return self._errors.corruption
+
+    def _get_family(self, key: bytes) -> Rdict:
+        return self._families[_FAMILY_NAMES.get(key[:1], _DEFAULT_FAMILY_NAME)]
 
     def get(self, key: bytes) -> bytes | None:
-        return cast("bytes | None", self._database.get(key))
+        with self._errors:
+            return cast("bytes | None", self._get_family(key).get(key))
 
     def get_many(self, keys: list[bytes]) -> list[bytes | None]:
-        return cast("list[bytes | None]", self._database.get(cast("list[Any]", keys)))
+        with self._errors:
+            values = self._get_family(keys[0]).get(cast("list[Any]", keys)) if keys else []
+        return cast("list[bytes | None]", values)
 
     def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
-        iterator = self._database.iter(self._scan_options)
-        iterator.seek(start)
-        while iterator.valid() and (key := iterator.key()) < stop:
-            yield key, iterator.value()
-            iterator.next()
-        with self._translate_errors():
-            iterator.status()
+        return self._scan_family(self._get_family(start), start, stop)
+
+    def _scan_family(
+        self, family: Rdict, start: bytes, stop: bytes
+    ) -> Iterator[tuple[bytes, bytes]]:
+        with self._errors:
+            iterator = family.iter(self._scan_options)
+            try:
+                iterator.seek(start)
+                while iterator.valid() and (key := iterator.key()) < stop:
+                    yield key, iterator.value()
+                    iterator.next()
+                iterator.status()
+            finally:
+                del iterator  # In a traceback, it would keep the database open.
 
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
-        batch = WriteBatch(raw_mode=True)
+        batch, get_handle = WriteBatch(raw_mode=True), self._handles.get
         for key, value in changes.items():
             if value is None:
-                batch.delete(key)
+                batch.delete(key, get_handle(key[0]))
             else:
-                batch.put(key, value)
-        with self._translate_errors():
+                batch.put(key, value, get_handle(key[0]))
+        with self._errors:
             self._database.write(batch)
 
     def delete_range(self, start: bytes, stop: bytes) -> None:
-        with self._translate_errors():
-            self._database.delete_range(start, stop)
+        with self._errors:
+            self._get_family(start).delete_range(start, stop)
 
     def sync(self) -> None:
         """Make every earlier write durable."""
-        with self._translate_errors():
+        with self._errors:
             self._database.flush_wal(True)
 
     async def sync_in_thread(self) -> None:
-        """Like `sync`, which releases the GIL, so the event loop runs meanwhile."""
-        await asyncio.get_running_loop().run_in_executor(self._sync_executor, self.sync)
+        await self._run_in_thread(self.sync)
+
+    async def purge_in_thread(self) -> None:
+        """Remove every deleted or overwritten payload from the files, including the WAL."""
+        await self._run_in_thread(self._purge_payloads)
+
+    async def _run_in_thread(self, function: Callable[[], None]) -> None:
+        """Syncs, flushes and compactions release the GIL, so the event loop runs meanwhile."""
+        await asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    def _purge_payloads(self) -> None:
+        with self._errors:
+            self._flush_memtables()
+            # Of the last level, this rewrites only the files that a newer key overlaps.
+            self._get_family(PAYLOAD_PREFIX).compact_range(None, None)
+
+    def _flush_memtables(self) -> None:
+        """RocksDB deletes a WAL file once every column family has flushed its writes."""
+        for family in self._families.values():
+            family.flush()
+
+    def verify_checksums(self) -> Iterator[None]:
+        """Read every block, and yield after about each millisecond with no file pinned."""
+        for family in self._families.values():
+            start: bytes | None = b""
+            while start is not None:
+                start = self._read_slice(family, start)
+                yield
+
+    def _read_slice(self, family: Rdict, start: bytes) -> bytes | None:
+        cost_bytes = 0
+        for key, value in self._scan_family(family, start, b"\xff"):
+            if cost_bytes >= _MEBIBYTE:
+                return key
+            cost_bytes += len(value) + _ROW_COST_BYTES
+        return None
 
     def create_snapshot(self, output_directory: Path) -> None:
         """Write a consistent copy, of hard links if it is on the same file system."""
-        with self._translate_errors():
+        with self._errors:
             Checkpoint(self._database).create_checkpoint(str(output_directory))
 
     def close(self) -> None:
-        self._sync_executor.shutdown()
-        with self._translate_errors():
+        self._executor.shutdown()
+        self._handles.clear()
+        # Each of these holds the database open, and is released even if its flush fails.
+        for family in self._families.values():
+            with suppress(StoreError), self._errors:
+                family.close()
+        with suppress(CorruptStoreError), self._errors:
             self._database.close()

@@ -8,15 +8,19 @@ from typing import Final, Literal
 import msgspec
 from msgspec import Struct
 
-from venire.ledger.store import KeyValueStore, ResidentTable, Table, WriteBuffer
+from venire.ledger.store import (
+    OUTCOME_PREFIX,
+    PAYLOAD_PREFIX,
+    KeyValueStore,
+    ResidentTable,
+    Table,
+    WriteBuffer,
+)
 from venire.protocol.entries import ChangePolicy, ClockReading, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header
 
-STORE_VERSION: Final = 1
-
 _ENTRY_PREFIX: Final = b"e"
-_PAYLOAD_PREFIX: Final = b"y"
 
 
 class _Row(Struct, frozen=True, array_like=True, gc=False):
@@ -121,12 +125,12 @@ class Tables:
         self.state_changes = Table(buffer, b"u", bytes)
         # By log position.
         self.entries = Table(buffer, _ENTRY_PREFIX, LoggedEntry)
-        self.payloads = Table(buffer, _PAYLOAD_PREFIX, bytes)
+        self.payloads = Table(buffer, PAYLOAD_PREFIX, bytes)
         self.settled_commits = Table(buffer, b"t", CommitLocation)
         # The log time of each `Accept` that has a pending request.
         self.open_accepts = Table(buffer, b"p", int)
         # By request key.
-        self.outcomes = Table(buffer, b"o", Outcome)
+        self.outcomes = Table(buffer, OUTCOME_PREFIX, Outcome)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
         # By gateway name: its part of `commits_this_second`.
@@ -155,7 +159,7 @@ class Tables:
 
     def encode_state_changes(self) -> bytes:
         """Return the open round's writes other than its entries and payloads, in key order."""
-        changes, prefixes = self.buffer.changes, _ENTRY_PREFIX + _PAYLOAD_PREFIX
+        changes, prefixes = self.buffer.changes, _ENTRY_PREFIX + PAYLOAD_PREFIX
         return msgspec.msgpack.encode(
             {key: changes[key] for key in sorted(changes) if key[0] not in prefixes}
         )

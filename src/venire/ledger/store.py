@@ -1,11 +1,14 @@
 """Typed tables over a key-value store, with writes buffered until a round is complete."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Generic, Protocol, TypeVar
+from typing import Final, Generic, Protocol, TypeVar
 
 import msgspec
 
 Row = TypeVar("Row")
+
+PAYLOAD_PREFIX: Final = b"y"
+OUTCOME_PREFIX: Final = b"o"
 
 
 class KeyValueStore(Protocol):

@@ -35,6 +35,10 @@ class Status(Message, frozen=True, kw_only=True):
     # Gateways only: whether its own pending requests advance, and its connected nodes.
     is_serving: bool = False
     node_count: Uint = 0
+    # The highest version of the ledger's rules that the replica can apply.
+    rules_version: Uint = 1
+    # The wall clock, or log time if that is later.
+    clock_ms: Uint = 0
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

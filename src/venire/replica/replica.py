@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import shutil
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import aclosing, suppress
@@ -12,24 +13,24 @@ from typing import Any, Final, NamedTuple
 
 from venire.errors import VenireError
 from venire.ledger.history import StoredRound
-from venire.ledger.ledger import CompletedRound, Ledger
-from venire.ledger.rocks import RocksStore
+from venire.ledger.ledger import CompletedRound
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, encode_record
 from venire.protocol.header import Header, SignedHeader
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signatures
-from venire.replica import messages
+from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
-from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import ShareCollector
 from venire.replica.transfer import build_transfer
-from venire.runtime import run_together, split_chunks
+from venire.runtime import BackgroundTasks, run_together, split_chunks
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
@@ -45,6 +46,8 @@ _MAX_RECOVERED_ROUND_COUNT: Final = 8
 # Longer than the idle heartbeat plus an election of the log's leader.
 _STALL_TIMEOUT_S: Final = 2.5
 _SYNC_INTERVAL_S: Final = 2.0
+# Each slice takes about a millisecond.
+_SCRUB_INTERVAL_S: Final = 0.5
 # Small jobs, so that preloading delays a verification by about a millisecond at most.
 _PRELOAD_KEY_COUNT: Final = 16
 
@@ -78,9 +81,12 @@ class Replica(ABC):
         self.name = config.name
         self.pools = pools
         genesis = decode_genesis(config.genesis_path.read_bytes())
+        self._data_directory = config.data_directory
         self._snapshot_directory = config.data_directory / SNAPSHOT_DIRECTORY_NAME
-        self.store = RocksStore(config.data_directory / STORE_DIRECTORY_NAME)
-        self.ledger = Ledger(genesis, self.store)
+        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+        self._snapshot_lock = asyncio.Lock()
+        self._snapshot_tasks = BackgroundTasks()
+        self.store, self.ledger = recovery.open_ledger(genesis, config.data_directory)
         tables = self.ledger.tables
         self.signed_header = tables.rounds[tables.signed_round.get(0) or 0].header
         self.log = LogClient(config.log, config.tls)
@@ -126,20 +132,29 @@ class Replica(ABC):
                 self._follow_beacon(),
                 self._catch_up.run(),
                 self._maintain_store(),
+                self._scrub_store(),
+                self._delete_quarantined_stores(),
+                self._snapshot_tasks.run(),
                 self._preload_roster_keys(),
                 *coroutines,
             )
         finally:
             await self.log.close()
             self.store.close()
+            if self.store.corruption:
+                logger.error("restarting", extra={"error": self.store.corruption})
+                recovery.restart_process()
 
     def get_status(self) -> Status:
         return Status(
-            signed_round=self.signed_header.round, durable_position=self._durable_position
+            signed_round=self.signed_header.round,
+            durable_position=self._durable_position,
+            rules_version=RULES_VERSION,
+            clock_ms=max(int(time.time() * 1000), self.ledger.time_ms),
         )
 
     def is_current(self) -> bool:
-        return self._has_caught_up and self.is_beacon_advancing()
+        return self._has_caught_up and self.is_beacon_advancing() and not self.store.corruption
 
     def is_beacon_advancing(self) -> bool:
         return self._loop.time() - self._last_round_s < _STALL_TIMEOUT_S
@@ -219,11 +234,20 @@ class Replica(ABC):
                 peer.is_transfer_pending = True
                 self._loop.call_at(peer.budget.next_transfer_s, self._send_transfer, peer, query)
             case messages.TakeSnapshot() if peer.name == self.name:
-                shutil.rmtree(self._snapshot_directory, ignore_errors=True)
-                self.store.create_snapshot(self._snapshot_directory)
-                peer.send_message(messages.SnapshotTaken())
+                self._snapshot_tasks.start(self._hold_snapshot(peer))
             case _:
                 raise PeerError(f"unexpected {type(query).__name__} from {peer.name}")
+
+    async def _hold_snapshot(self, peer: InboundPeer) -> None:
+        """A snapshot's hard links would keep erased payloads, so it ends with its connection."""
+        async with self._snapshot_lock:
+            await self.store.purge_in_thread()
+            try:
+                self.store.create_snapshot(self._snapshot_directory)
+                peer.send_message(messages.SnapshotTaken())
+                await peer.wait_closed()
+            finally:
+                shutil.rmtree(self._snapshot_directory, ignore_errors=True)
 
     def _send_transfer(self, peer: InboundPeer, query: messages.FetchRounds) -> None:
         if peer.is_open:
@@ -236,6 +260,8 @@ class Replica(ABC):
 
     async def _poll_peers(self) -> None:
         while True:
+            if self.store.corruption:
+                raise self.store.corruption  # A request handler may have met and handled it.
             self.peers.poll_peers(self._list_policies(), self.signed_header.round)
             self._progress_event.set()
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -307,6 +333,18 @@ class Replica(ABC):
                     tables.payloads.encode_key(0), tables.payloads.encode_key(stop)
                 )
             await asyncio.sleep(_SYNC_INTERVAL_S)
+
+    async def _scrub_store(self) -> None:
+        """Find damage to old blocks while the other replicas still have intact copies."""
+        while True:
+            for _ in self.store.verify_checksums():
+                await asyncio.sleep(_SCRUB_INTERVAL_S)
+
+    async def _delete_quarantined_stores(self) -> None:
+        for directory in recovery.list_quarantined_stores(self._data_directory):
+            await self.wait_until(self.is_current)
+            await self.store.sync_in_thread()
+            await asyncio.to_thread(shutil.rmtree, directory)
 
     async def _preload_roster_keys(self) -> None:
         """Decompressing the keys of one batch on demand would add 18 ms to its settlement."""

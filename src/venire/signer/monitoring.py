@@ -16,9 +16,12 @@ async def serve_monitoring(signer: Signer, address: str) -> None:
         return web.json_response({"status": "live"})
 
     async def get_readiness(request: web.Request) -> web.Response:
-        if signer.is_current():
+        if not signer.is_clock_confirmed:
+            status = "too few signers confirm this clock"
+        elif not signer.is_current():
+            status = "catching up" if signer.is_beacon_advancing() else "the beacon is stalled"
+        else:
             return web.json_response({"status": "ready"})
-        status = "catching up" if signer.is_beacon_advancing() else "the beacon is stalled"
         return web.json_response({"status": status}, status=503)
 
     registry = CollectorRegistry()

@@ -2,10 +2,8 @@
 
 import asyncio
 import logging
-import random
-import time
 from collections.abc import Coroutine
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import lru_cache
 from typing import Any, Final, NamedTuple
 
@@ -16,8 +14,7 @@ from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord, LogUnavailableError
 from venire.protocol import bls
-from venire.protocol.authorization import sign_tick
-from venire.protocol.entries import ClockReading, Entry, LoggedEntry, decode_record
+from venire.protocol.entries import Entry, LoggedEntry, decode_record
 from venire.protocol.header import Header
 from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Poll, Proposal, Query, Share
@@ -25,14 +22,14 @@ from venire.replica.peers import InboundPeer
 from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
+from venire.signer.clock import append_clock_readings, wait_for_confirmed_offset
 from venire.signer.config import SignerConfig, load_signer_keys
+from venire.signer.guard import HeaderGuard
 from venire.signer.trimming import vote_for_trims
 from venire.transport.messaging import encode_message
 
 logger = logging.getLogger(__name__)
 
-# Log time lags real time by about half of this, and so do refusals.
-TICK_INTERVAL_S: Final = 0.2
 _MAX_QUEUED_ENTRY_COUNT: Final = 64
 # Shares of this many signed rounds are resent, so catch-up can stop this near the end.
 _RESENT_ROUND_COUNT: Final = 32
@@ -59,18 +56,21 @@ class Signer(Replica):
         self._secret_shares = keys.index_shares()
         self._queue: asyncio.Queue[_QueuedEntry] = asyncio.Queue(_MAX_QUEUED_ENTRY_COUNT)
         self._get_share = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._sign_round)
+        self._guard = HeaderGuard(config.data_directory, config.name)
+        self.is_clock_confirmed = False
         self._synced_round = 0
         self._round_event = asyncio.Event()
         self._signature_event = asyncio.Event()
 
     async def serve(self, *coroutines: Coroutine[Any, Any, None]) -> None:
-        await self.run(
-            self._apply_entries(),
-            self._start_signing(),
-            self._append_ticks(),
-            vote_for_trims(self),
-            *coroutines,
-        )
+        with closing(self._guard):
+            await self.run(
+                self._apply_entries(),
+                self._start_signing(),
+                self._append_ticks(),
+                vote_for_trims(self),
+                *coroutines,
+            )
 
     def _get_subscription_position(self) -> int:
         # Reading the last applied record again detects a log that was rewound and rewritten.
@@ -215,13 +215,15 @@ class Signer(Replica):
             peer.last_shared_round = round_number
 
     def _sign_round(self, round_number: int) -> _EncodedShare | None:
-        """Return None if the policy does not list this signer for `round_number`."""
+        """Return None if the policy or the guard rules out a share of `round_number`."""
         tables = self.ledger.tables
         previous = tables.rounds[round_number - 1].header
         signers = {signer.name: signer for signer in self.get_signers_after(previous)}
         if self.name not in signers:
             return None
         header = tables.rounds[round_number].header
+        if not self._guard.record_header(header):
+            return None
         rows = tables.entries.scan(range(previous.log_position + 1, header.log_position + 1))
         proposal = Proposal(header, tuple(row.position for _, row in rows if not row.is_valid))
         secret_share = self._get_secret_share(signers[self.name].share_key)
@@ -236,15 +238,6 @@ class Signer(Replica):
         return self._secret_shares[share_key]
 
     async def _append_ticks(self) -> None:
-        offset_s = time.time() - time.monotonic()
-        while True:
-            now_s = time.monotonic()
-            offset_s = max(offset_s, self.ledger.time_ms / 1000 - now_s)
-            reading = ClockReading(
-                round=self.ledger.header.round, time_ms=int((now_s + offset_s) * 1000)
-            )
-            tick = sign_tick(
-                reading, network_id=self.ledger.network_id, clock_secret=self._clock_secret
-            )
-            await self.append_entry(tick)
-            await asyncio.sleep(TICK_INTERVAL_S * random.uniform(0.9, 1.1))
+        offset_s = await wait_for_confirmed_offset(self)
+        self.is_clock_confirmed = True
+        await append_clock_readings(self, self._clock_secret, offset_s=offset_s)

@@ -1,0 +1,58 @@
+"""Replaces a corrupt store with an empty one, which catch-up then fills from the peers."""
+
+import logging
+import os
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NoReturn
+
+from venire.files import sync_directory
+from venire.ledger.ledger import Ledger
+from venire.ledger.rocks import CorruptStoreError, RocksStore
+from venire.protocol.policy import Genesis
+from venire.replica.config import STORE_DIRECTORY_NAME
+
+logger = logging.getLogger(__name__)
+
+_QUARANTINE_PREFIX: Final = "corrupt-store-"
+_CHILD_EXIT_TIMEOUT_S: Final = 10.0
+
+
+def open_ledger(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
+    """A corrupt store is only moved aside, because no peer may have its data."""
+    directory, store = data_directory / STORE_DIRECTORY_NAME, None
+    try:
+        store = RocksStore(directory)
+        return store, Ledger(genesis, store)
+    except CorruptStoreError as error:
+        if store is not None:
+            store.close()
+        quarantine = tempfile.mkdtemp(prefix=_QUARANTINE_PREFIX, dir=data_directory)
+        logger.error("recovering from peers", extra={"error": error, "quarantine": quarantine})
+    directory.replace(quarantine)
+    sync_directory(data_directory)
+    store = RocksStore(directory)
+    return store, Ledger(genesis, store)
+
+
+def list_quarantined_stores(data_directory: Path) -> list[Path]:
+    return list(data_directory.glob(f"{_QUARANTINE_PREFIX}*"))
+
+
+def restart_process() -> NoReturn:
+    """Run this process's command again under the same PID, so that no stale state survives."""
+    # A child exits, and releases its ports, when its socket to this process closes.
+    with Path(os.devnull).open("rb") as null_file:
+        for descriptor in [int(path.name) for path in Path("/dev/fd").iterdir()]:
+            with suppress(OSError):
+                if descriptor != null_file.fileno() and not os.get_inheritable(descriptor):
+                    os.dup2(null_file.fileno(), descriptor, inheritable=False)
+    deadline_s = time.monotonic() + _CHILD_EXIT_TIMEOUT_S
+    with suppress(ChildProcessError):
+        while time.monotonic() < deadline_s:
+            os.waitpid(-1, os.WNOHANG)
+            time.sleep(0.01)
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
