@@ -9,6 +9,7 @@ the logits are random and no process runs the roster's nodes. Log time and churn
 
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -22,7 +23,7 @@ from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.keyring import Keyring
-from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.answers import commit_input
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.config import LogMemberConfig
@@ -73,7 +74,6 @@ class History(SignedLog):
         self._tenant_id = parse_tenant_id(cluster.api_key)
         self._texts = generate_texts()
         self._keyring = Keyring(self.keys.gateway_secret)
-        self._reader = AnswerReader(self.ledger, self._keyring)
 
     def append_entry(self, entry, payload=b""):
         self.apply_entry(entry, payload)
@@ -92,7 +92,9 @@ class History(SignedLog):
         random, labels = self.keys.random, self.keys.genesis.policy.models[0].labels
         keys = tuple(requests.compute_request_key(self._tenant_id, item) for item in request_ids)
         texts = [derive_text(self._texts, item).encode() for item in request_ids]
-        _, salts, commitments = zip(*map(self._reader.commit_input, keys, texts), strict=True)
+        _, salts, commitments = zip(
+            *map(partial(commit_input, self._keyring), keys, texts), strict=True
+        )
         outputs = random.randbytes(LOGIT_SIZE_BYTES * len(labels) * len(keys))
         keyed_salts = [key + salt for key, salt in zip(keys, salts, strict=True)]
         tree = requests.build_activation_tree(keyed_salts=keyed_salts, activations=outputs)

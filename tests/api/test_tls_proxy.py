@@ -7,10 +7,10 @@ from contextlib import suppress
 from random import Random
 
 import pytest
+from venire.gateway.frontend.tls_proxy import TlsProxy
 
 from venire.gateway.config import HttpsFiles
 from venire.gateway.frontend.https import HttpsContext
-from venire.gateway.frontend.tls_proxy import TlsProxy
 from venire.runtime import cancel_tasks
 from venire.transport.accepting import open_server_sockets
 from venire.transport.authority import create_authority, issue_tls_files

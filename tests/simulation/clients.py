@@ -3,11 +3,16 @@
 import asyncio
 from dataclasses import dataclass
 
+import msgspec
+
 from tests.support.network import TENANT_ID
 from venire.gateway.errors import RequestError
+from venire.gateway.tenants import Tenant
+from venire.protocol.api import Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 
+TENANT = Tenant("simulated", TENANT_ID, [])
 # The last one is bulk work.
 DEADLINES_MS = (1, 150, 1_000, 3_000, DEFAULT_DEADLINE_MS, DEFAULT_DEADLINE_MS, 40_000)
 
@@ -53,7 +58,7 @@ class Clients:
         )
         self.history.append(operation)
         process = machine.process
-        if process.is_alive and process in self._cluster.gateways:
+        if process.is_alive and process in self._cluster.frontends:
             call = self._call_gateway(process, operation, deadline_ms, wait_ms)
             self._calls.append(process.start_task(call))
         else:
@@ -122,15 +127,15 @@ class Clients:
                     group.create_task(use_request_id(random.randbytes(4).hex()))
 
     async def _call_gateway(self, process, operation, deadline_ms, wait_ms):
-        service, request_id = self._cluster.gateways[process].requests, operation.request_id
+        service, request_id = self._cluster.frontends[process], operation.request_id
         reply = error_type = None
         try:
             if operation.text is None:
-                reply = await service.read_reply(TENANT_ID, request_id, wait_ms=wait_ms)
+                reply = await service.read_reply(TENANT, request_id, wait_ms=wait_ms)
             else:
-                text = operation.text.encode()
-                query = service.admit_request(TENANT_ID, request_id, text, deadline_ms)
-                reply = await service.wait_for_reply(query, wait_ms=wait_ms)
+                submission = Submission(request_id, operation.text, deadline_ms)
+                reply = await service.submit_request(TENANT, submission, wait_ms=wait_ms)
+            reply = msgspec.json.decode(msgspec.json.encode(reply), type=Reply)
         except RequestError as error:
             error_type = type(error)
         except Exception as error:

@@ -15,7 +15,9 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
-from venire.gateway.frontend.server import serve_api
+from venire.gateway.frontend.requests import RequestClient
+from venire.gateway.frontend.server import open_api_sockets, serve_api
+from venire.gateway.gateway import Gateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
 from venire.model.weights import decode_model
@@ -80,8 +82,15 @@ def simulate_environment(cluster, *, is_real):
     """Yield the nodes' engine. `is_real` keeps BLS12-381 and the shipped model."""
     engine = load_shipped_engine()[1] if is_real else FakeEngine()
 
-    async def publish_gateway(gateway, *arguments, **options):
-        cluster.gateways[CURRENT_PROCESS.get()] = gateway
+    cluster.frontends = {}
+
+    def publish_gateway(*arguments):
+        gateway = cluster.gateways[CURRENT_PROCESS.get()] = Gateway(*arguments)
+        return gateway
+
+    async def publish_frontend(backend, *arguments):
+        await backend.settings_event.wait()
+        cluster.frontends[CURRENT_PROCESS.get()] = RequestClient(backend)
         await _wait_forever()
 
     def connect_log(config, tls_files):
@@ -114,7 +123,9 @@ def simulate_environment(cluster, *, is_real):
                 (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
                 (open_server_sockets, cluster.loop.open_server_sockets),
                 (LogClient, connect_log),
-                (serve_api, publish_gateway),
+                (Gateway, publish_gateway),
+                (serve_api, publish_frontend),
+                (open_api_sockets, lambda *arguments, **options: []),
                 (tls.create_server_context, _do_nothing),
                 (tls.create_client_context, _do_nothing),
                 (tls.create_anonymous_client_context, _do_nothing),

@@ -39,17 +39,17 @@ def find_error_type(network, reply, **client_options):
     return None
 
 
-def test_gateway_is_not_ready_while_a_tls_proxy_is_paused(network):
+def test_gateway_is_not_ready_while_a_frontend_is_paused(network):
     def fetch_error():
         return fetch_status(network.config_path, network.get_url(0)).readiness_error or ""
 
-    proxy = network.find_child("gateway-0", "https")
-    proxy.suspend()
+    frontend = network.find_child("gateway-0", "frontend")
+    frontend.suspend()
     try:
         wait_until(lambda: "child process" in fetch_error())
         assert certify_clause(network.config_path).status == "certified"
     finally:
-        proxy.resume()
+        frontend.resume()
     wait_until(lambda: not fetch_error())
 
 

@@ -15,7 +15,7 @@ from venire.protocol.api import GatewayStatus
 @add_gateway_options
 @click.option("--json", "is_json", is_flag=True, help="Print each gateway's status by URL.")
 def command(gateway_urls: tuple[str, ...], ca_path: Path | None, is_json: bool) -> None:
-    """Show the network and each gateway. The exit status is 0 only if all gateways are ready."""
+    """Show the network and each gateway. The exit status is 0 only if all can certify requests."""
     results = asyncio.run(fetch_statuses(gateway_urls, ca_path=ca_path))
     statuses = [result for result in results.values() if isinstance(result, GatewayStatus)]
     if is_json:
@@ -28,7 +28,7 @@ def command(gateway_urls: tuple[str, ...], ca_path: Path | None, is_json: bool) 
                 click.echo(_format_gateway(url, result))
             else:
                 click.echo(f"unreachable  {result}")
-    if sum(status.is_ready for status in statuses) < len(results):
+    if sum(status.is_ready and not status.model_errors for status in statuses) < len(results):
         raise SystemExit(1)
 
 
@@ -51,6 +51,11 @@ def _format_gateway(url: str, status: GatewayStatus) -> str:
         "ready" if status.is_ready else f"not ready ({status.readiness_error})",
         f"{status.serving_node_count} nodes",
     ]
+    if status.is_ready:
+        parts += [
+            f"cannot serve model {model_id[:12]} ({error})"
+            for model_id, error in status.model_errors.items()
+        ]
     if request_count := status.counters.requests:
         mean_ms = status.stage_durations["total"].sum_ms / request_count
         parts.append(f"{request_count} requests at a mean of {mean_ms:.0f} ms")

@@ -1,50 +1,169 @@
-"""The parts of a running gateway, as its client API sees them."""
+"""Assembles a gateway's main process. Each part calls only those that are created before it.
 
+A request passes from a frontend to `requests`, which hands it to `acceptor` and `driver`. Those
+append to the log. Its outcome returns in a signed round, from which `reads` answers the frontend.
+"""
+
+import asyncio
 import socket
-from collections.abc import Coroutine
-from typing import Any
+from typing import Final, NamedTuple
 
 from venire.config import ConfigError
+from venire.gateway.accounts import Accounts
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
-from venire.gateway.dispatcher import Dispatcher
+from venire.gateway.delivery.sender import TaskSender
+from venire.gateway.driver import Driver
+from venire.gateway.executor.batch import GatewayIdentity
+from venire.gateway.executor.executor import RoundSummary
+from venire.gateway.frontends import FrontendConnection
+from venire.gateway.health import Health
 from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
+from venire.gateway.messages import Settings
+from venire.gateway.operations import OperationService
+from venire.gateway.registrar import Registrar
 from venire.gateway.requests import RequestService
+from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.status import StatusReporter
+from venire.gateway.store.acceptor import Acceptor
+from venire.gateway.store.answers import AnswerReader
 from venire.gateway.store.follower import Follower
+from venire.gateway.store.reads import LedgerReads
+from venire.gateway.store.takeover import Takeover
+from venire.protocol.header import SignedHeader
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
+
+_HEALTH_INTERVAL_S: Final = 0.05
+# Other gateways take over whatever is still pending this long after a shutdown began.
+_DRAIN_TIMEOUT_S: Final = 5.0
+
+
+class ChildProcesses(NamedTuple):
+    frontend_sockets: list[socket.socket]
+    response_counts: ResponseCounts
+    pools: VerifierPools
+    relay_sockets: list[socket.socket]
 
 
 class Gateway:
     def __init__(
-        self, config: GatewayConfig, pools: VerifierPools, relay_sockets: list[socket.socket]
+        self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
     ) -> None:
         secret = config.secret_path.read_bytes()
         if len(secret) != SECRET_SIZE_BYTES:
             raise ConfigError(f"{config.secret_path} must hold exactly {SECRET_SIZE_BYTES} bytes")
         keyring = Keyring(secret)
-        self.config = config
-        self._tasks = BackgroundTasks()
-        self.follower = Follower(config, pools)
-        self.dispatcher = Dispatcher(config.scheduling, self.follower, keyring, self._tasks)
-        self._relay_sockets = {RelayConnection(self.dispatcher): end for end in relay_sockets}
-        self.requests = RequestService(
-            self.follower,
-            self.dispatcher,
-            keyring,
-            self._tasks,
-            [pools.beacon, pools.general, *self._relay_sockets],
+        self._tasks = tasks = BackgroundTasks()
+        self._pools = children.pools
+        self.follower = follower = Follower(config, children.pools)
+        reader = AnswerReader(follower.ledger, keyring)
+        self._reads = LedgerReads(follower, reader, tasks)
+        self._takeover = Takeover(config.name, follower.ledger, reader)
+        acceptor = Acceptor(follower, keyring, tasks)
+        self.registrar = Registrar(follower, tasks)
+        self.driver = Driver(
+            GatewayIdentity(config.name, follower.ledger.network_id, keyring),
+            follower.get_epoch(),
+            log=follower,
+            acceptor=acceptor,
+            registrar=self.registrar,
+            sender=TaskSender(config, self.registrar.links, follower.get_epoch()),
+            verifiers=children.pools.general,
         )
+        self._health = Health(follower, self.driver)
+        self._accounts = Accounts(config.tenants_path)
+        self._requests = RequestService(
+            follower=follower,
+            reads=self._reads,
+            acceptor=acceptor,
+            driver=self.driver,
+            keyring=keyring,
+            accounts=self._accounts,
+            health=self._health,
+        )
+        reporter = StatusReporter(
+            config,
+            follower=follower,
+            registrar=self.registrar,
+            driver=self.driver,
+            health=self._health,
+            response_counts=children.response_counts,
+            shipped_model_id=shipped_model_id,
+        )
+        operations = OperationService(follower, self._health, reporter, tasks)
+        self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
+        self._frontends = {
+            FrontendConnection(self._requests, operations): end for end in children.frontend_sockets
+        }
 
-    async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
+    async def run(self) -> None:
+        """Serve until cancelled, and then let the admitted requests finish."""
+        task = asyncio.create_task(self._run_parts())
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            await self._drain_requests(task)
+            task.cancel()
+        await task
+
+    async def _run_parts(self) -> None:
         await self.follower.run(
             self._tasks.run(),
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
-            self.dispatcher.run(),
-            self.dispatcher.track_round_trip(),
-            self.dispatcher.registrar.run(),
-            self.requests.run(),
-            *(relay.run(end) for relay, end in self._relay_sockets.items()),
-            *coroutines,
+            self.registrar.run(),
+            self.driver.run(),
+            self._requests.run(),
+            self._follow_rounds(),
+            self._monitor_health(),
+            *(relay.run(end) for relay, end in self._relays.items()),
+            *(frontend.run(end) for frontend, end in self._frontends.items()),
         )
+
+    async def _drain_requests(self, task: asyncio.Task[None]) -> None:
+        self._health.start_draining()
+        loop = asyncio.get_running_loop()
+        end_time_s = loop.time() + _DRAIN_TIMEOUT_S
+        while self.driver.requests and self.follower.is_current():
+            if task.done() or loop.time() >= end_time_s:
+                break
+            await asyncio.sleep(_HEALTH_INTERVAL_S)
+        await asyncio.sleep(0)  # The last results are sent in the next iteration of the loop.
+
+    async def _follow_rounds(self) -> None:
+        async for update in self.follower.follow_rounds():
+            completed = update.completed
+            self.registrar.handle_round()
+            self.driver.remove_requests(
+                self._takeover.handle_round(completed, self.driver.requests)
+            )
+            self.driver.handle_round(
+                RoundSummary(
+                    SignedHeader(completed.header, update.signature),
+                    update.epoch,
+                    completed.entries,
+                    completed.commitments,
+                    completed.finished_keys,
+                )
+            )
+            self._reads.handle_round(update)
+            self._requests.handle_round(update)
+
+    async def _monitor_health(self) -> None:
+        while True:
+            self._health.update(
+                [self._pools.beacon, self._pools.general, *self._relays, *self._frontends]
+            )
+            if self.follower.is_current():
+                for request in self._takeover.adopt_requests(
+                    self.driver.requests,
+                    serving_peers=self._health.serving_peers,
+                    served_model_ids=self._health.served_model_ids,
+                ):
+                    self.driver.add_request(request)
+            self._accounts.reload_tenants()
+            settings = Settings(self._accounts.tenants, self.follower.get_epoch().policy)
+            for frontend in self._frontends:
+                frontend.update_settings(settings)
+            await asyncio.sleep(_HEALTH_INTERVAL_S)

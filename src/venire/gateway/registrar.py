@@ -3,14 +3,12 @@
 import asyncio
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Callable
 from itertools import islice
 from typing import Final
 
 from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.store.follower import Follower
-from venire.ledger.ledger import CompletedRound
 from venire.protocol import messages
 from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import Join, Leave
@@ -33,16 +31,10 @@ _DEPARTURE_UPDATES: Final = {
 
 
 class Registrar:
-    def __init__(
-        self,
-        follower: Follower,
-        tasks: BackgroundTasks,
-        set_node_models: Callable[[bytes, tuple[bytes, ...]], None],
-    ) -> None:
+    def __init__(self, follower: Follower, tasks: BackgroundTasks) -> None:
         self._follower = follower
         self._ledger = follower.ledger
         self._tasks = tasks
-        self._set_node_models = set_node_models
         # By public key: the admitted links, those that are joining or leaving, and the suspended.
         self.links: dict[bytes, Link] = {}
         self._pending_links: dict[bytes, Link] = {}
@@ -57,7 +49,6 @@ class Registrar:
         self._append_slots = asyncio.Semaphore(_MAX_CONCURRENT_APPEND_COUNT)
         # A wave of joins occupies one verifier process, and leaves the others to the votes.
         self._verification_lock = asyncio.Lock()
-        follower.round_listeners.append(self._handle_round)
 
     def count_serving_nodes(self, model_id: bytes) -> int:
         """Return how many roster members are connected and can run `model_id`."""
@@ -107,7 +98,6 @@ class Registrar:
             self._serving_counts.subtract(link.model_ids)
             self._serving_counts.update(model_ids)
         link.model_ids = model_ids
-        self._set_node_models(link.join.public_key, model_ids)
 
     async def _verify_entry(self, entry: Join | Leave) -> bool:
         ledger = self._ledger
@@ -146,7 +136,7 @@ class Registrar:
         gateways = {spec.name: spec.node_address for spec in policy.gateways}
         return messages.Directory(tuple(self._epoch.manifests), gateways)
 
-    def _handle_round(self, completed: CompletedRound) -> None:
+    def handle_round(self) -> None:
         previous, self._epoch = self._epoch, self._ledger.membership.epoch
         if self._epoch is previous:
             return

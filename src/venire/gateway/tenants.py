@@ -33,12 +33,14 @@ class ApiKeyRecord(Struct, frozen=True, forbid_unknown_fields=True):
     creation_time: datetime
 
 
-class Tenant(Struct, forbid_unknown_fields=True):
+class Tenant(Struct, omit_defaults=True, forbid_unknown_fields=True):
     name: Name
     tenant_id: TenantId
     keys: list[ApiKeyRecord]
     # At each gateway. None is unlimited.
     requests_per_minute: Annotated[int, Meta(ge=1)] | None = None
+    # A name, or an ID in hex. None is the first model of the policy.
+    default_model: str | None = None
 
 
 class _TenantsFile(Struct, forbid_unknown_fields=True):

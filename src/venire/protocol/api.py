@@ -10,6 +10,7 @@ from venire.errors import VenireError
 from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.limits import MAX_DEADLINE_MS, MAX_REQUEST_ID_SIZE_BYTES, MAX_TEXT_SIZE_BYTES
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Policy
 
 MAX_BULK_REQUEST_COUNT: Final = 1_000
@@ -36,6 +37,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     request_id: str
     text: str
     deadline_ms: int | None = None
+    model: str | None = None  # A name, or an ID in hex. The default is the tenant's.
 
     def check_limits(self) -> None:
         check_request_id(self.request_id)
@@ -72,8 +74,45 @@ class Problem(Struct, frozen=True, kw_only=True, omit_defaults=True):
     detail: str
     index: int | None = None
     request_id: str | None = None
-    # Equal to `detail`, for Open Inference Protocol clients.
-    error: str | None = None
+    # Repeats `detail` where Open Inference Protocol and OpenAI clients read it.
+    error: str | dict[str, str] | None = None
+    ready: bool | None = None  # False on a readiness route of the Open Inference Protocol.
+
+
+class ModelDescription(Struct, frozen=True, kw_only=True):
+    """A superset of OpenAI's model object."""
+
+    id: str  # The name, or `model_id` for a model without one.
+    model_id: str
+    is_default: bool
+    segments_per_committee: int
+    manifest: ModelManifest
+    object: str = "model"
+    created: int = 0
+    owned_by: str = "venire"
+
+
+class ModelList(Struct, frozen=True):
+    data: list[ModelDescription]
+    object: str = "list"
+
+
+class AppliedEntry(Struct, frozen=True):
+    """The entry is part of the ledger as of `round`."""
+
+    round: int
+
+
+class RevocationLists(Struct, frozen=True, forbid_unknown_fields=True):
+    """X.509 CRLs of one certificate each."""
+
+    pem: str
+
+
+class StoredRevocations(Struct, frozen=True):
+    """`gateway` has stored the revocations durably, and forwards them to every log member."""
+
+    gateway: str
 
 
 class LogHead(Struct, frozen=True, kw_only=True):
@@ -158,6 +197,12 @@ class GatewayStatus(Struct, frozen=True, kw_only=True):
     stage_durations: dict[str, DurationHistogram]
     # By HTTP status. Each rejected item of a bulk call also counts.
     response_counts: dict[int, int]
+    # By model ID in hex: why this gateway cannot certify that model's requests now.
+    model_errors: dict[str, str] = {}
+    # The generations of the gateway secret that this gateway holds.
+    secret_count: int = 1
+    # By name: the latest ledger rules that this gateway and each live peer support.
+    replica_rules_versions: dict[str, int] = {}
 
 
 def check_request_id(request_id: str) -> None:

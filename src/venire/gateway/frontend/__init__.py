@@ -1,1 +1,1 @@
-"""The gateway's HTTP API. It shares the scheduler's loop, so long work runs in short slices."""
+"""The child processes of a gateway that serve HTTP: TLS, authentication and encoding."""

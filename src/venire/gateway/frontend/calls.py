@@ -8,8 +8,9 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 
-from venire.gateway.frontend.authentication import Account
-from venire.gateway.frontend.budgets import CpuBudget, Reservation
+from venire.gateway.budgets import CpuBudget
+from venire.gateway.frontend.budgets import Reservation
+from venire.gateway.tenants import Tenant
 from venire.protocol.api import InvalidRequestError
 
 Body = TypeVar("Body")
@@ -18,6 +19,7 @@ JSON_TYPE: Final = "application/json"
 NDJSON_TYPE: Final = "application/x-ndjson"
 
 _WRITE_TIMEOUT_S: Final = 30.0
+_CHUNK_SIZE_BYTES: Final = 1024 * 1024
 # A decoder's message can quote a field name of any length.
 _MAX_DETAIL_LENGTH: Final = 200
 # msgspec checks an array's length only after building it, which for 1 MiB of empty arrays would
@@ -28,7 +30,7 @@ _ENCODER: Final = msgspec.json.Encoder()
 
 class Call(NamedTuple):
     request: web.BaseRequest
-    account: Account
+    tenant: Tenant
     cpu_budget: CpuBudget
     reservation: Reservation
     path_arguments: tuple[str, ...]  # Still percent-encoded.
@@ -45,9 +47,6 @@ class Route(NamedTuple):
     is_public: bool = False
     body_type: object = None
     max_body_size_bytes: int = 0
-    # Takes the body, and raises the error with which `handle_call` would reject it without
-    # waiting. It has no effect if it returns.
-    check_admission: Callable[[Account, bytes], None] | None = None
     # Held while a call is in progress, apart from its body. The default covers a TLS connection.
     memory_bytes: int = 64 * 1024
     response_type: object = str
@@ -55,6 +54,26 @@ class Route(NamedTuple):
     # Integer query parameters, as (name, description).
     parameters: tuple[tuple[str, str], ...] = ()
     statuses: tuple[int, ...] = (200,)
+
+
+def create_probe_route(
+    path: str,
+    handle_call: Callable[[Call], Awaitable[web.StreamResponse]],
+    summary: str,
+    response_type: object,
+    content_type: str = JSON_TYPE,
+) -> Route:
+    """Return a public route with a small response. It reserves no memory, so it is never shed."""
+    return Route(
+        "GET",
+        path,
+        handle_call,
+        summary,
+        is_public=True,
+        memory_bytes=0,
+        response_type=response_type,
+        content_type=content_type,
+    )
 
 
 def parse_integer(
@@ -98,13 +117,24 @@ async def stream_lines(call: Call, chunks: AsyncGenerator[bytes, None]) -> web.S
     async with aclosing(chunks):
         await response.prepare(call.request)
         async for chunk in chunks:
-            await write_chunk(response, chunk)
+            await _write_chunk(call, response, chunk)
     return response
 
 
-async def write_chunk(response: web.StreamResponse, chunk: bytes) -> None:
+async def send_body(call: Call, body: bytes, headers: Mapping[str, str]) -> web.StreamResponse:
+    """Write a large response, which keeps the call's reservation until the client has read it."""
+    response = web.StreamResponse(headers=headers)
+    response.content_length = len(body)
+    await response.prepare(call.request)
+    for offset in range(0, len(body), _CHUNK_SIZE_BYTES):
+        await _write_chunk(call, response, body[offset : offset + _CHUNK_SIZE_BYTES])
+    return response
+
+
+async def _write_chunk(call: Call, response: web.StreamResponse, chunk: bytes) -> None:
     try:
         async with asyncio.timeout(_WRITE_TIMEOUT_S):
-            await response.write(chunk)
+            with call.reservation.wait_for_client():
+                await response.write(chunk)
     except TimeoutError:
         raise ConnectionAbortedError("the client stopped reading") from None

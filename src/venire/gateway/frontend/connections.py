@@ -1,63 +1,91 @@
-"""Bounds idle connections, and the requests that one iteration of the event loop starts."""
+"""Accepts client connections, passes them to aiohttp and bounds the idle ones."""
 
 import asyncio
 import logging
+import socket
+import ssl
 from collections import OrderedDict
+from contextlib import ExitStack
+from functools import partial
 from typing import Final
 
 from aiohttp import web
-from aiohttp.http import HttpVersion11, RawRequestMessage
-from aiohttp.streams import EMPTY_PAYLOAD
 
 from venire.gateway.frontend.problems import HttpError, build_error_response
 from venire.gateway.frontend.router import Router
+from venire.runtime import run_together
+from venire.transport.accepting import BACKLOG_SIZE, AnonymousConnection, Listener
 
 logger = logging.getLogger(__name__)
 
 # A connection is idle outside a route handler: while the client sends headers, reads a response
 # or does nothing. The router's memory budgets bound the others.
 _IDLE_TIMEOUT_S: Final = 75.0
-_MAX_IDLE_CONNECTION_COUNT: Final = 16_384
-# A batch needs dozens of consecutive iterations, so goodput falls as iterations get longer.
-_MAX_STARTS_PER_ITERATION: Final = 32
+_MAX_IDLE_CONNECTION_COUNT: Final = 8_192
+_IDLE_CHECK_INTERVAL_S: Final = 0.5
+_HANDSHAKE_TIMEOUT_S: Final = 10.0
+# At about 2 ms of CPU each, this many finish within the timeout.
+_MAX_HANDSHAKE_COUNT: Final = 4096
+_MAX_BUFFER_SIZE_BYTES: Final = 128 * 1024
+# libuv accepts one connection per listening descriptor and loop iteration. On a busy loop that
+# is fewer than clients open when latency rises, so the socket is watched through duplicates.
+_ACCEPTS_PER_ITERATION: Final = 8
+# Lets responses that are being written finish. The main process has waited for their outcomes.
+_SHUTDOWN_TIMEOUT_S: Final = 1.0
 
 
-class HttpServer(web.Server):
+class HttpServer:
     def __init__(self, router: Router) -> None:
-        super().__init__(self._track_request, handler_cancellation=True)
         self._router = router
-        # Connections with a parsed request that has not started, in order of arrival.
-        self._queued_connections: OrderedDict[_Connection, None] = OrderedDict()
-        self._idle_times_s: OrderedDict[web.RequestHandler, float] = OrderedDict()
-        # aiohttp forgets a transport when it starts to close, which a slow reader can prolong.
+        self._loop = asyncio.get_running_loop()
+        self._server = web.Server(self._track_request, handler_cancellation=True)
         self._transports: dict[web.RequestHandler, asyncio.Transport] = {}
+        self._idle_times_s: OrderedDict[web.RequestHandler, float] = OrderedDict()
 
-    def __call__(self) -> web.RequestHandler:
-        return _Connection(
-            self,
-            loop=self._loop,
-            access_log=None,  # type: ignore[arg-type]
-            auto_decompress=False,
-            max_headers=48,
-            max_field_size=4096,
-            read_bufsize=64 * 1024,
-            lingering_time=2.0,
-        )
+    async def run(self, sockets: list[socket.socket], context: ssl.SSLContext | None) -> None:
+        """Serve until cancelled, and then close `sockets` and finish the responses in progress."""
+        try:
+            await run_together(self._accept_connections(sockets, context), self._check_idle_times())
+        finally:
+            self._server.pre_shutdown()
+            await self._server.shutdown(_SHUTDOWN_TIMEOUT_S)
 
-    def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
-        super().connection_made(handler, transport)
+    def add_connection(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         self._transports[handler] = transport
         self._idle_times_s[handler] = self._loop.time()
-        self.close_idle_connections()
+        self._close_idle_connections()
 
-    def connection_lost(
-        self, handler: web.RequestHandler, exc: BaseException | None = None
-    ) -> None:
-        super().connection_lost(handler, exc)
+    def remove_connection(self, handler: web.RequestHandler) -> None:
         self._transports.pop(handler, None)
         self._idle_times_s.pop(handler, None)
 
-    def close_idle_connections(self) -> None:
+    async def _accept_connections(
+        self, sockets: list[socket.socket], context: ssl.SSLContext | None
+    ) -> None:
+        create_connection = partial(_Connection, self, self._server)
+        if context:
+            await Listener(
+                create_connection,
+                ssl_context=context,
+                max_handshake_count=_MAX_HANDSHAKE_COUNT,
+                handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
+            ).serve_sockets(sockets)
+            return
+        with ExitStack() as stack:
+            for bound in sockets:
+                for copy in [bound, *(bound.dup() for _ in range(_ACCEPTS_PER_ITERATION - 1))]:
+                    listener = await self._loop.create_server(
+                        create_connection, sock=copy, backlog=BACKLOG_SIZE
+                    )
+                    stack.callback(listener.close)
+            await asyncio.Event().wait()
+
+    async def _check_idle_times(self) -> None:
+        while True:
+            await asyncio.sleep(_IDLE_CHECK_INTERVAL_S)
+            self._close_idle_connections()
+
+    def _close_idle_connections(self) -> None:
         expiry_time_s = self._loop.time() - _IDLE_TIMEOUT_S
         while self._idle_times_s and (
             len(self._idle_times_s) > _MAX_IDLE_CONNECTION_COUNT
@@ -65,21 +93,6 @@ class HttpServer(web.Server):
         ):
             handler, _ = self._idle_times_s.popitem(last=False)
             self._transports[handler].abort()
-
-    def queue_connection(self, connection: "_Connection") -> None:
-        if not self._queued_connections:
-            self._loop.call_soon(self._start_requests)
-        self._queued_connections[connection] = None
-
-    def _start_requests(self) -> None:
-        for _ in range(min(len(self._queued_connections), _MAX_STARTS_PER_ITERATION)):
-            connection, _ = self._queued_connections.popitem(last=False)
-            if connection in self._idle_times_s:
-                self._idle_times_s[connection] = self._loop.time()
-                self._idle_times_s.move_to_end(connection)
-            connection.start_request(self._router)
-        if self._queued_connections:
-            self._loop.call_soon(self._start_requests)
 
     async def _track_request(self, request: web.BaseRequest) -> web.StreamResponse:
         handler = request.protocol
@@ -91,48 +104,43 @@ class HttpServer(web.Server):
                 self._idle_times_s[handler] = self._loop.time()
 
 
-class _Connection(web.RequestHandler):
-    """Can reject a request before aiohttp creates its task, request, writer and response.
+class _Connection(AnonymousConnection):
+    """Adapts aiohttp's protocol to `Listener`, whose TLS needs no buffer per connection."""
 
-    aiohttp's parser alone delimits requests. Its connection task awaits `_waiter` only once every
-    earlier response is written, so a rejection at that time is in order.
-    """
+    def __init__(self, owner: HttpServer, server: web.Server) -> None:
+        super().__init__(max_frame_size_bytes=0, max_buffer_size_bytes=_MAX_BUFFER_SIZE_BYTES)
+        self._owner = owner
+        self._handler = _Handler(
+            server,
+            loop=self._loop,
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            max_headers=48,
+            max_field_size=4096,
+            read_bufsize=64 * 1024,
+            lingering_time=2.0,
+        )
+
+    def handle_open(self) -> None:
+        self.handshake_end_event.set()
+        self._handler.connection_made(self.transport)
+        self._owner.add_connection(self._handler, self.transport)
 
     def data_received(self, data: bytes) -> None:
-        # Without `_waiter`, aiohttp appends to `_messages` and does not wake its connection task.
-        waiter, self._waiter = self._waiter, None
-        try:
-            super().data_received(data)
-        finally:
-            self._waiter = waiter
-        if waiter is not None and self._messages and isinstance(self._manager, HttpServer):
-            self._manager.queue_connection(self)
+        self._handler.data_received(data)
 
-    def start_request(self, router: Router) -> None:
-        waiter = self._waiter
-        if waiter is None or waiter.done() or self.transport is None or self._parser is None:
-            return
-        if rejection := self._find_rejection(router):
-            self._messages.clear()
-            self._parser.message_consumed()
-            self.transport.write(rejection)
-        else:
-            waiter.set_result(None)
+    def pause_writing(self) -> None:
+        self._handler.pause_writing()
 
-    def _find_rejection(self, router: Router) -> bytes | None:
-        """Leave pipelining, partial bodies, upgrades, closing and backpressure to aiohttp."""
-        message, payload = self._messages[0]
-        if (
-            len(self._messages) == 1
-            and isinstance(message, RawRequestMessage)
-            and message.version == HttpVersion11
-            and not (message.should_close or message.upgrade or self.writing_paused)
-            and payload is not EMPTY_PAYLOAD
-            and payload.is_eof()
-        ):
-            return router.find_rejection(message, b"".join(payload._buffer))
-        return None
+    def resume_writing(self) -> None:
+        self._handler.resume_writing()
 
+    def handle_close(self) -> None:
+        self._owner.remove_connection(self._handler)
+        self._handler.connection_lost(None)
+
+
+class _Handler(web.RequestHandler):
     def handle_error(
         self,
         request: web.BaseRequest,

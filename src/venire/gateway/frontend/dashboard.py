@@ -6,7 +6,7 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from venire.gateway.frontend.calls import Call, Route
+from venire.gateway.frontend.calls import Call, Route, create_probe_route
 
 
 def create_dashboard_route() -> Route:
@@ -23,4 +23,4 @@ def create_dashboard_route() -> Route:
         headers = {"Content-Security-Policy": policy}
         return web.Response(text=page, content_type="text/html", headers=headers)
 
-    return Route("GET", "/", get_page, "Show the dashboard", True, content_type="text/html")
+    return create_probe_route("/", get_page, "Show the dashboard", str, "text/html")

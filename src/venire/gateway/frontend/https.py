@@ -1,12 +1,16 @@
 """The TLS context of the client API, whose certificate can be replaced while it serves."""
 
+import asyncio
 import logging
 import ssl
+from typing import Final
 
 from venire.gateway.config import HttpsFiles
 from venire.transport.tls import TlsError
 
 logger = logging.getLogger(__name__)
+
+_RELOAD_INTERVAL_S: Final = 0.5
 
 
 class HttpsContext:
@@ -15,6 +19,11 @@ class HttpsContext:
         self._contents = [path.read_bytes() for path in self._paths]
         self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         self._load_certificate(self.context)
+
+    async def follow_files(self) -> None:
+        while True:
+            await asyncio.sleep(_RELOAD_INTERVAL_S)
+            self.reload_certificate()
 
     def reload_certificate(self) -> None:
         try:

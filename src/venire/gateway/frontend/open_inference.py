@@ -1,6 +1,5 @@
 """Routes of the Open Inference Protocol v2, for clients such as tritonclient."""
 
-import asyncio
 import secrets
 from importlib.metadata import version
 from typing import Final
@@ -8,35 +7,19 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from venire.gateway.errors import UnavailableError
-from venire.gateway.frontend.calls import (
-    JSON_TYPE,
-    Call,
-    Route,
-    build_json_response,
-    parse_integer,
-    write_chunk,
-)
-from venire.gateway.frontend.inference import BULK_SLICE_SIZE, admit_submission
-from venire.gateway.frontend.problems import HttpError
-from venire.gateway.frontend.tensors import (
-    InferenceRequest,
-    InferenceResponse,
-    Tensor,
-    decode_inference_request,
-)
-from venire.gateway.requests import Query, RequestService
+from venire.gateway.frontend import batches, calls, tensors
+from venire.gateway.frontend.backend import Backend
+from venire.gateway.frontend.calls import Call, Route, build_json_response
+from venire.gateway.frontend.requests import RequestClient
+from venire.gateway.frontend.tensors import InferenceRequest, InferenceResponse, Tensor
+from venire.gateway.messages import CheckReadiness
 from venire.protocol import api
-from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.protocol.manifest import ModelManifest
 
-# The name stands for whichever model the policy assigns to new requests.
-_MODEL_NAME: Final = "venire"
-_MODEL_PATH: Final = f"/v2/models/{_MODEL_NAME}"
+_MODEL_PATH: Final = "/v2/models/{model}"
 _JSON_SIZE_HEADER: Final = "Inference-Header-Content-Length"
-# A larger tensor gets the default deadline of a bulk call.
-_MAX_INTERACTIVE_COUNT: Final = 64
-# The response is assembled in memory: about three copies of each certificate.
-_ITEM_MEMORY_BYTES: Final = 16 * 1024
+_PLATFORM: Final = "venire"
+_INPUTS: Final = [Tensor("text", "BYTES", [-1]), Tensor("request_id", "BYTES", [-1])]
 
 
 class ServerMetadata(msgspec.Struct):
@@ -52,17 +35,38 @@ class ModelMetadata(msgspec.Struct):
     outputs: list[Tensor]
 
 
+class TensorConfig(msgspec.Struct, omit_defaults=True):
+    name: str
+    data_type: str
+    dims: list[int]
+    optional: bool = False
+
+
+class ModelConfig(msgspec.Struct):
+    """Triton's model configuration. `max_batch_size` is 0 because `dims` include the batch."""
+
+    name: str
+    platform: str
+    max_batch_size: int
+    input: list[TensorConfig]
+    output: list[TensorConfig]
+
+
 class ModelReadiness(msgspec.Struct):
     name: str
     ready: bool
 
 
 class OpenInferenceRoutes:
-    def __init__(self, requests: RequestService) -> None:
+    def __init__(self, backend: Backend, requests: RequestClient) -> None:
+        self._backend = backend
         self._requests = requests
-        self._server_metadata = ServerMetadata("venire", version("venire"), ["binary_tensor_data"])
+        self._server_metadata = ServerMetadata(
+            "venire", version("venire"), ["binary_tensor_data", "model_configuration"]
+        )
 
     def list_routes(self) -> list[Route]:
+        create_probe = calls.create_probe_route
         return [
             Route(
                 "POST",
@@ -73,103 +77,111 @@ class OpenInferenceRoutes:
                 max_body_size_bytes=api.MAX_BULK_BODY_SIZE_BYTES,
                 response_type=InferenceResponse,
             ),
-            *(
-                Route("GET", path, handle_call, summary, is_public=True, response_type=body_type)
-                for path, handle_call, summary, body_type in (
-                    ("/v2", self._describe_server, "Describe the server", ServerMetadata),
-                    (_MODEL_PATH, self._describe_model, "Describe the tensors", ModelMetadata),
-                    (f"{_MODEL_PATH}/ready", self._check_model, "Check readiness", ModelReadiness),
-                )
+            create_probe("/v2", self._describe_server, "Describe the server", ServerMetadata),
+            create_probe(
+                "/v2/health/live", self._check_liveness, "Check liveness", dict[str, bool]
+            ),
+            create_probe(
+                "/v2/health/ready",
+                self._check_models,
+                "Check that every model is ready",
+                dict[str, bool],
+            ),
+            create_probe(_MODEL_PATH, self._describe_model, "Describe the tensors", ModelMetadata),
+            create_probe(
+                f"{_MODEL_PATH}/config", self._get_config, "Get the configuration", ModelConfig
+            ),
+            create_probe(
+                f"{_MODEL_PATH}/ready",
+                self._check_model,
+                "Check that enough nodes run the model",
+                ModelReadiness,
             ),
         ]
 
     async def _describe_server(self, call: Call) -> web.Response:
         return build_json_response(self._server_metadata)
 
-    async def _describe_model(self, call: Call) -> web.Response:
-        outputs = [
-            Tensor("label", "BYTES", [-1]),
-            Tensor("logits", "INT32", [-1, -1]),
-            Tensor("reply", "BYTES", [-1]),
-        ]
-        inputs = [Tensor("text", "BYTES", [-1])]
-        return build_json_response(ModelMetadata(_MODEL_NAME, "venire", inputs, outputs))
+    async def _check_liveness(self, call: Call) -> web.Response:
+        return build_json_response({"live": True})
+
+    async def _check_models(self, call: Call) -> web.Response:
+        operation = CheckReadiness(tuple(self._backend.models.manifests))
+        await self._backend.perform_operation(operation, call.tenant.tenant_id)
+        return build_json_response({"ready": True})
 
     async def _check_model(self, call: Call) -> web.Response:
-        if error := self._requests.find_readiness_error():
-            raise UnavailableError(error)
-        return build_json_response(ModelReadiness(_MODEL_NAME, True))
+        [name] = call.path_arguments
+        model_id = batches.find_addressed_model(self._backend.models, name, call)
+        await self._backend.perform_operation(CheckReadiness((model_id,)), call.tenant.tenant_id)
+        return build_json_response(ModelReadiness(name, True))
+
+    async def _describe_model(self, call: Call) -> web.Response:
+        [name], outputs = call.path_arguments, _list_outputs(self._find_manifest(call))
+        return build_json_response(ModelMetadata(name, _PLATFORM, _INPUTS, outputs))
+
+    async def _get_config(self, call: Call) -> web.Response:
+        def convert_tensor(tensor: Tensor) -> TensorConfig:
+            data_type = f"TYPE_{tensor.datatype}".replace("BYTES", "STRING")
+            return TensorConfig(tensor.name, data_type, tensor.shape, tensor.name == "request_id")
+
+        inputs = list(map(convert_tensor, _INPUTS))
+        outputs = list(map(convert_tensor, _list_outputs(self._find_manifest(call))))
+        return build_json_response(
+            ModelConfig(call.path_arguments[0], _PLATFORM, 0, inputs, outputs)
+        )
 
     async def _infer_tensor(self, call: Call) -> web.StreamResponse:
+        [model_name], manifest = call.path_arguments, self._find_manifest(call)
         size_bytes = len(call.body)
-        json_size_bytes = parse_integer(
+        json_size_bytes = calls.parse_integer(
             call.request.headers, _JSON_SIZE_HEADER, default=size_bytes, maximum=size_bytes
         )
-        async with call.cpu_budget.acquire_slice():
-            request, inputs = decode_inference_request(call.body, json_size_bytes)
-        call.reservation.add_bytes(len(inputs["text"]) * _ITEM_MEMORY_BYTES)
-        call_id = request.id or secrets.token_hex(16)
-        queries: list[Query] = []
-        is_bulk = len(inputs["text"]) > _MAX_INTERACTIVE_COUNT
-        deadline_ms = api.DEFAULT_BULK_DEADLINE_MS if is_bulk else DEFAULT_DEADLINE_MS
-        for submission in _build_submissions(inputs, call_id, request.parameters.deadline_ms):
-            queries.append(admit_submission(self._requests, call.account, submission, deadline_ms))
-            if len(queries) % BULK_SLICE_SIZE == 0:
-                await asyncio.sleep(0)
-        is_binary = request.select_outputs()
-        outputs = [t for t in await self._collect_outputs(queries) if t.name in is_binary]
-        binary_parts = [tensor.take_binary_data() for tensor in outputs if is_binary[tensor.name]]
-        header = msgspec.json.encode(InferenceResponse(_MODEL_NAME, call_id, outputs))
-        response = web.StreamResponse()
-        response.content_length = len(header) + sum(map(len, binary_parts))
-        if binary_parts:
-            response.headers[_JSON_SIZE_HEADER] = str(len(header))
-        else:
-            response.content_type = JSON_TYPE
-        # Writing here keeps the reservation until a slow client has read the response.
-        await response.prepare(call.request)
-        await write_chunk(response, b"".join([header, *binary_parts]))
-        return response
-
-    async def _collect_outputs(self, queries: list[Query]) -> list[Tensor]:
-        labels: list[str] = []
-        logits: list[int] = []
-        replies: list[str] = []
-        for query in queries:
-            reply = await self._requests.wait_for_reply(query, wait_ms=None)
-            # The protocol has no status for a result that is pending or refused.
-            if reply.status == "pending":
-                raise UnavailableError(f"request {query.request_id!r} is still pending")
-            if reply.output is None:
-                detail = f"request {query.request_id!r} was refused at its deadline; use a new ID"
-                raise HttpError(504, detail)
-            labels.append(reply.output.label or "")
-            logits += reply.output.logits
-            replies.append(msgspec.json.encode(reply).decode())
-            if len(logits) != len(labels) * len(reply.output.logits):
-                raise HttpError(409, "the request IDs are bound to models with different labels")
-            if len(labels) % BULK_SLICE_SIZE == 0:
-                await asyncio.sleep(0)
-        return [
-            Tensor("label", "BYTES", [len(labels)], labels),
-            Tensor("logits", "INT32", [len(labels), len(logits) // len(labels)], logits),
-            Tensor("reply", "BYTES", [len(labels)], replies),
+        async with call.cpu_budget.acquire_slice(is_busy=False):
+            request, inputs = tensors.decode_inference_request(call.body, json_size_bytes)
+        outputs = request.select_outputs(_list_outputs(manifest))
+        call_id, texts = request.id or secrets.token_hex(16), inputs["text"]
+        request_ids = inputs.get("request_id", batches.derive_request_ids(call_id, len(texts)))
+        submissions = [
+            api.Submission(request_id, text, request.parameters.deadline_ms, model_name)
+            for request_id, text in zip(request_ids, texts, strict=True)
         ]
+        results = await batches.certify_texts(self._requests, call, manifest, submissions)
+        for tensor, _ in outputs:
+            tensor.shape[0], tensor.data = len(results), _list_elements(tensor.name, results)
+        binary_parts = [tensor.take_binary_data() for tensor, is_binary in outputs if is_binary]
+        response = InferenceResponse(model_name, call_id, [tensor for tensor, _ in outputs])
+        header = msgspec.json.encode(response)
+        headers = (
+            {_JSON_SIZE_HEADER: str(len(header))}
+            if binary_parts
+            else {"Content-Type": calls.JSON_TYPE}
+        )
+        return await calls.send_body(call, b"".join([header, *binary_parts]), headers)
+
+    def _find_manifest(self, call: Call) -> ModelManifest:
+        models = self._backend.models
+        return models.manifests[batches.find_addressed_model(models, call.path_arguments[0], call)]
 
 
-def _build_submissions(
-    inputs: dict[str, list[str]], call_id: str, deadline_ms: int | None
-) -> list[api.Submission]:
-    """Check every element first, so that an invalid call admits none."""
-    api.check_request_id(call_id)
-    texts = inputs["text"]
-    request_ids = inputs.get("request_id") or (
-        [call_id] if len(texts) == 1 else [f"{call_id}/{index}" for index in range(len(texts))]
-    )
-    submissions = [
-        api.Submission(request_id, text, deadline_ms)
-        for request_id, text in zip(request_ids, texts, strict=True)
+def _list_outputs(manifest: ModelManifest) -> list[Tensor]:
+    reply = Tensor("reply", "BYTES", [-1])
+    if manifest.profile and manifest.is_embedding:
+        return [Tensor("embedding", "FP32", [-1, manifest.profile.output_count]), reply]
+    return [
+        Tensor("label", "BYTES", [-1]),
+        Tensor("logits", "INT32", [-1, len(manifest.labels)]),
+        reply,
+        Tensor("confidence", "FP32", [-1]),
+        Tensor("category", "BYTES", [-1]),
     ]
-    for submission in submissions:
-        submission.check_limits()
-    return submissions
+
+
+def _list_elements(name: str, results: list[batches.CertifiedText]) -> list[str | float]:
+    """Every tensor but `reply` has the name of a field of `Output`. None is an empty string."""
+    if name == "reply":
+        return [result.reply_json.decode() for result in results]
+    values = [getattr(result.output, name) for result in results]
+    if isinstance(values[0], tuple):
+        return [element for row in values for element in row]
+    return ["" if value is None else value for value in values]

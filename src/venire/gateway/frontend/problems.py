@@ -1,28 +1,17 @@
 """Maps errors to RFC 9457 responses."""
 
-import time
-from email.utils import formatdate
-from functools import lru_cache
 from http import HTTPStatus
-from typing import Final, TypeAlias
+from typing import Final
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from venire.errors import VenireError
 from venire.gateway import errors
 from venire.protocol.api import InvalidRequestError, Problem
 
-_Headers: TypeAlias = tuple[tuple[str, str], ...]
-
 _PROBLEM_TYPE: Final = "application/problem+json"
-_STATUSES: Final[dict[type[VenireError], int]] = {
-    InvalidRequestError: 400,
-    errors.UnknownRequestError: 404,
-    errors.ConflictError: 409,
-    errors.PrunedError: 410,
-    errors.OverloadedError: 429,
-}
 _DEFAULT_HEADERS: Final = {
     401: {"WWW-Authenticate": "Bearer"},
     429: {"Retry-After": "1"},
@@ -39,7 +28,11 @@ class HttpError(VenireError):
 
 def get_error_status(error: VenireError) -> int:
     """Any error without a status of its own leaves the request's state unknown, which is 503."""
-    return error.status if isinstance(error, HttpError) else _STATUSES.get(type(error), 503)
+    if isinstance(error, HttpError):
+        return error.status
+    if isinstance(error, errors.RequestError):
+        return error.http_status
+    return 400 if isinstance(error, InvalidRequestError) else 503
 
 
 def build_problem(status: int, detail: str) -> Problem:
@@ -47,43 +40,19 @@ def build_problem(status: int, detail: str) -> Problem:
     return Problem(type="about:blank", title=title, status=status, detail=detail)
 
 
-def build_error_response(error: VenireError, *, has_error_member: bool = False) -> web.Response:
-    status = get_error_status(error)
-    return web.Response(
-        status=status,
-        body=_encode_problem(status, str(error), has_error_member),
-        headers=_get_headers(error, status),
-        content_type=_PROBLEM_TYPE,
-    )
-
-
-def encode_error_response(error: VenireError) -> bytes:
-    """Return what `build_error_response` sends on a persistent HTTP/1.1 connection."""
-    status = get_error_status(error)
-    return _encode_response(status, str(error), _get_headers(error, status), int(time.time()))
-
-
-def _get_headers(error: VenireError, status: int) -> _Headers:
-    headers = error.headers if isinstance(error, HttpError) else None
-    return tuple((headers or _DEFAULT_HEADERS.get(status, {})).items())
-
-
-@lru_cache(maxsize=64)
-def _encode_response(status: int, detail: str, headers: _Headers, time_s: int) -> bytes:
-    body = _encode_problem(status, detail, False)
-    lines = [
-        f"HTTP/1.1 {status} {HTTPStatus(status).phrase}",
-        *map(": ".join, headers),
-        f"Content-Type: {_PROBLEM_TYPE}",
-        f"Content-Length: {len(body)}",
-        f"Date: {formatdate(time_s, usegmt=True)}",
-    ]
-    return "\r\n".join([*lines, "", ""]).encode() + body
-
-
-@lru_cache(maxsize=64)
-def _encode_problem(status: int, detail: str, has_error_member: bool) -> bytes:
+def build_error_response(error: VenireError, path: str = "") -> web.Response:
+    """`path` selects the members that the clients of another protocol read."""
+    status, detail = get_error_status(error), str(error)
     problem = build_problem(status, detail)
-    if has_error_member:
-        problem = msgspec.structs.replace(problem, error=detail)
-    return msgspec.json.encode(problem) + b"\n"
+    if path.startswith("/v2"):
+        problem = replace(problem, error=detail, ready=False if path.endswith("/ready") else None)
+    elif path.startswith(("/v1/embeddings", "/v1/models")):
+        error_type = "invalid_request_error" if status < 500 else "server_error"
+        problem = replace(problem, error={"message": detail, "type": error_type})
+    headers = _DEFAULT_HEADERS.get(status)
+    if isinstance(error, errors.OverloadedError):
+        headers = {"Retry-After": str(error.retry_after_s)}
+    elif isinstance(error, HttpError):
+        headers = error.headers or headers
+    body = msgspec.json.encode(problem) + b"\n"
+    return web.Response(status=status, body=body, headers=headers, content_type=_PROBLEM_TYPE)

@@ -1,55 +1,45 @@
 """Matches a request to its route, authenticates it and reads its body within the limits."""
 
 import asyncio
-import logging
 import re
-import time
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import Final
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError, RawRequestMessage
+from aiohttp.http import HttpProcessingError
 
 from venire.errors import VenireError
-from venire.gateway.frontend.authentication import ANONYMOUS_ACCOUNT, Authenticator
-from venire.gateway.frontend.budgets import CpuBudget, MemoryBudget, Reservation
+from venire.gateway.budgets import CpuBudget
+from venire.gateway.frontend.authentication import ANONYMOUS_TENANT
+from venire.gateway.frontend.backend import Backend
+from venire.gateway.frontend.budgets import MemoryBudget, Reservation
 from venire.gateway.frontend.calls import NDJSON_TYPE, Call, Route
 from venire.gateway.frontend.problems import (
     HttpError,
     build_error_response,
-    encode_error_response,
-    get_error_status,
 )
 
-logger = logging.getLogger(__name__)
-
-# One tenant can reserve half: about 8,000 waiting requests or 100,000 bulk items.
-_TENANT_MEMORY_BYTES: Final = 1024 * 1024 * 1024
-_ANONYMOUS_MEMORY_BYTES: Final = 64 * 1024 * 1024
+# Per frontend. One tenant can reserve half: about 4,000 waiting requests or 50,000 bulk items.
+_TENANT_MEMORY_BYTES: Final = 512 * 1024 * 1024
+_ANONYMOUS_MEMORY_BYTES: Final = 32 * 1024 * 1024
 # A body is held as bytes, as decoded strings and as UTF-8 texts.
 _BODY_COPY_COUNT: Final = 3
 _BODY_TIMEOUT_S: Final = 30.0
-# `find_rejection` repeats work for an admitted request, so it runs only this long after a
-# response with one of these statuses.
-_SHEDDING_DURATION_S: Final = 1.0
-_SHEDDING_STATUSES: Final = (429, 503)
 
 
 class Router:
     def __init__(
-        self,
-        routes: Iterable[Route],
-        authenticator: Authenticator,
-        response_counts: Counter[int],
-        is_busy: Callable[[], bool],
+        self, routes: Iterable[Route], backend: Backend, response_counts: memoryview
     ) -> None:
-        self._authenticator = authenticator
+        self._backend = backend
         self._response_counts = response_counts
-        self._shedding_end_s = 0.0
-        # Separate, so that anonymous callers cannot delay the epoch records that clients need.
-        self._tenant_budgets = MemoryBudget(_TENANT_MEMORY_BYTES), CpuBudget(is_busy)
-        self._anonymous_budgets = MemoryBudget(_ANONYMOUS_MEMORY_BYTES), CpuBudget(is_busy)
+        self._cpu_budgets: defaultdict[bytes, CpuBudget] = defaultdict(CpuBudget)
+        self._tenant_budget = MemoryBudget(_TENANT_MEMORY_BYTES)
+        # By path, so that anonymous callers of one route cannot exclude those of another.
+        self._anonymous_budgets: defaultdict[str, MemoryBudget] = defaultdict(
+            lambda: MemoryBudget(_ANONYMOUS_MEMORY_BYTES)
+        )
         self._static_routes: dict[str, dict[str, Route]] = {}
         for route in routes:
             self._static_routes.setdefault(route.path, {})[route.method] = route
@@ -69,34 +59,9 @@ class Router:
         except VenireError as error:
             if request.writer.output_size:
                 raise
-            response = build_error_response(error, has_error_member=path.startswith("/v2"))
-        self._record_response(response.status)
+            response = build_error_response(error, path)
+        self._response_counts[response.status] += 1
         return response
-
-    def find_rejection(self, message: RawRequestMessage, body: bytes) -> bytes | None:
-        """Return a complete error response, or None to leave the request to `handle_request`."""
-        if time.monotonic() >= self._shedding_end_s or "Content-Encoding" in message.headers:
-            return None
-        route = self._static_routes.get(message.path, {}).get(message.method)
-        if not route or not route.check_admission or len(body) > route.max_body_size_bytes:
-            return None
-        account = self._authenticator.find_account(message.headers.get("Authorization", ""))
-        if account is ANONYMOUS_ACCOUNT:
-            return None
-        try:
-            route.check_admission(account, body)
-        except VenireError as error:
-            self._record_response(get_error_status(error))
-            return encode_error_response(error)
-        except Exception:
-            # An exception in the caller would strand the requests of other connections.
-            logger.exception("admission check failed")
-        return None
-
-    def _record_response(self, status: int) -> None:
-        self._response_counts[status] += 1
-        if status in _SHEDDING_STATUSES:
-            self._shedding_end_s = time.monotonic() + _SHEDDING_DURATION_S
 
     def _match_route(self, method: str, path: str) -> tuple[Route, tuple[str, ...]]:
         routes, arguments = self._match_path(path)
@@ -116,18 +81,19 @@ class Router:
     async def _call_route(
         self, request: web.BaseRequest, route: Route, arguments: tuple[str, ...]
     ) -> web.StreamResponse:
-        account = self._authenticator.find_account(request.headers.get("Authorization", ""))
-        if account is not ANONYMOUS_ACCOUNT:
-            memory_budget, cpu_budget = self._tenant_budgets
+        tenant = self._backend.authenticator.find_tenant(request.headers.get("Authorization", ""))
+        if tenant is not ANONYMOUS_TENANT:
+            budget = self._tenant_budget
         elif route.is_public:
-            memory_budget, cpu_budget = self._anonymous_budgets
+            budget = self._anonymous_budgets[route.path]
         else:
             raise HttpError(401, "the Authorization header must be 'Bearer <valid API key>'")
-        body_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
-        with Reservation(memory_budget, account.tenant_id) as reservation:
-            reservation.add_bytes(route.memory_bytes + _BODY_COPY_COUNT * body_size_bytes)
-            body = await _read_body(request, body_size_bytes) if body_size_bytes else b""
-            call = Call(request, account, cpu_budget, reservation, arguments, body)
+        max_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
+        with Reservation(budget, tenant.tenant_id, request.transport) as reservation:
+            reservation.add_bytes(route.memory_bytes)
+            body = await _read_body(request, max_size_bytes, reservation) if max_size_bytes else b""
+            cpu_budget = self._cpu_budgets[tenant.tenant_id]
+            call = Call(request, tenant, cpu_budget, reservation, arguments, body)
             return await route.handle_call(call)
 
 
@@ -152,19 +118,25 @@ def _check_body_headers(request: web.BaseRequest, route: Route) -> int:
     return size_bytes
 
 
-async def _read_body(request: web.BaseRequest, max_size_bytes: int) -> bytes:
+async def _read_body(
+    request: web.BaseRequest, max_size_bytes: int, reservation: Reservation
+) -> bytes:
+    """Reserve memory as the body arrives, so that a declared length costs nothing."""
     content = request.content
     if content.is_eof() and content.total_bytes <= max_size_bytes:
+        reservation.add_bytes(_BODY_COPY_COUNT * content.total_bytes)
         return content.read_nowait()
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     body = bytearray()
     try:
         async with asyncio.timeout(_BODY_TIMEOUT_S):
-            while chunk := await content.readany():
-                body += chunk
-                if len(body) > max_size_bytes:
-                    raise _build_size_error(max_size_bytes)
+            with reservation.wait_for_client():
+                while chunk := await content.readany():
+                    if len(body) + len(chunk) > max_size_bytes:
+                        raise _build_size_error(max_size_bytes)
+                    reservation.add_bytes(_BODY_COPY_COUNT * len(chunk))
+                    body += chunk
     except TimeoutError:
         raise HttpError(408, f"the body did not arrive within {_BODY_TIMEOUT_S:g} s") from None
     except (web.RequestPayloadError, HttpProcessingError):

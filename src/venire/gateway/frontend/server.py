@@ -1,82 +1,61 @@
-"""Assembles the client API and serves it."""
+"""Forks the frontends, each of which serves the whole client API on the same port."""
 
 import asyncio
 import socket
-from typing import Final
+from contextlib import ExitStack
+from functools import partial
 
 from venire.config import ConfigError
-from venire.gateway.frontend.authentication import Authenticator
+from venire.gateway.config import GatewayConfig
+from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.connections import HttpServer
 from venire.gateway.frontend.dashboard import create_dashboard_route
+from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.inference import InferenceRoutes
-from venire.gateway.frontend.monitoring import MonitoringRoutes
 from venire.gateway.frontend.open_inference import OpenInferenceRoutes
+from venire.gateway.frontend.openai import OpenAiRoutes
 from venire.gateway.frontend.openapi import create_openapi_route
-from venire.gateway.frontend.operator_entries import OperatorRoutes
-from venire.gateway.frontend.public_log import PublicLogRoutes
-from venire.gateway.frontend.revocations import create_revocation_route
+from venire.gateway.frontend.public import PublicRoutes
+from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
-from venire.gateway.frontend.statistics import Statistics
-from venire.gateway.frontend.tls_proxy import TlsProxyPool
-from venire.gateway.gateway import Gateway
+from venire.gateway.response_counts import ResponseCounts
 from venire.protocol.api import is_loopback_host
+from venire.replica.processes import fork_child
 from venire.runtime import run_together
-from venire.transport.accepting import BACKLOG_SIZE, open_server_sockets
+from venire.service import run_service
+from venire.transport.accepting import open_server_sockets
 from venire.transport.dialing import parse_address
 
-_MAINTENANCE_INTERVAL_S: Final = 0.5
-# libuv accepts one connection per listening descriptor and loop iteration. On a busy loop that
-# is fewer than clients open when latency rises, so the socket is watched through duplicates.
-_ACCEPTS_PER_ITERATION: Final = 32
-# Lets responses that are being written finish. `run_with_drain` has waited for their outcomes.
-_SHUTDOWN_TIMEOUT_S: Final = 1.0
+
+def fork_frontends(config: GatewayConfig, response_counts: ResponseCounts) -> list[socket.socket]:
+    """Return a socket to each frontend. Call this before any thread or event loop exists."""
+
+    async def serve(index: int, parent_socket: socket.socket) -> None:
+        backend = Backend()
+        await asyncio.get_running_loop().create_unix_connection(lambda: backend, sock=parent_socket)
+        async with asyncio.TaskGroup() as group:
+            server = group.create_task(
+                serve_api(backend, server_sockets, https, response_counts.get_row(index))
+            )
+            await backend.wait_closed()
+            server.cancel()
+
+    def run_frontend(index: int, parent_socket: socket.socket) -> None:
+        run_service(serve(index, parent_socket), name=f"{config.name}/frontend")
+
+    https = HttpsContext(config.https) if config.https else None
+    server_sockets = open_api_sockets(config.api_listen_address, is_https=bool(https))
+    with ExitStack() as stack:
+        for server_socket in server_sockets:
+            stack.enter_context(server_socket)
+        return [
+            fork_child(partial(run_frontend, index), name="frontend")
+            for index in range(config.frontend_count)
+        ]
 
 
-async def serve_api(
-    gateway: Gateway, shipped_model_id: bytes, proxies: TlsProxyPool | None
-) -> None:
-    config, statistics = gateway.config, Statistics(gateway, shipped_model_id)
-    authenticator = Authenticator(config.tenants_path)
-    public_log = PublicLogRoutes(gateway.follower)
-    routes = [
-        *InferenceRoutes(gateway.requests, statistics.response_counts).list_routes(),
-        *OpenInferenceRoutes(gateway.requests).list_routes(),
-        *public_log.list_routes(),
-        create_revocation_route(gateway.config.name, gateway.follower.peers.revocations),
-        *OperatorRoutes(gateway.follower).list_routes(),
-        *MonitoringRoutes(gateway, statistics).list_routes(),
-        create_dashboard_route(),
-    ]
-    router = Router(
-        [*routes, create_openapi_route(routes)],
-        authenticator,
-        statistics.response_counts,
-        is_busy=lambda: bool(gateway.dispatcher.scheduler.requests),
-    )
-    server = HttpServer(router)
-
-    async def maintain_server() -> None:
-        while True:
-            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
-            server.close_idle_connections()
-            authenticator.reload_accounts()
-
-    sockets = (
-        [proxies.backend_socket] if proxies else open_loopback_sockets(config.api_listen_address)
-    )
-    listeners = await start_listeners(server, sockets)
-    try:
-        monitors = [proxies.run(gateway.requests)] if proxies else []
-        await run_together(maintain_server(), public_log.run_barriers(), *monitors)
-    finally:
-        for listener in listeners:
-            listener.close()
-        server.pre_shutdown()
-        await server.shutdown(_SHUTDOWN_TIMEOUT_S)
-
-
-def open_loopback_sockets(address: str) -> list[socket.socket]:
-    if not is_loopback_host(parse_address(address)[0]):
+def open_api_sockets(address: str, *, is_https: bool) -> list[socket.socket]:
+    if not is_https and not is_loopback_host(parse_address(address)[0]):
         raise ConfigError(
             f"api_listen_address={address!r} is not a loopback address, so API keys and texts "
             "need TLS: set https.certificate_path and https.key_path"
@@ -84,11 +63,23 @@ def open_loopback_sockets(address: str) -> list[socket.socket]:
     return list(open_server_sockets(address))
 
 
-async def start_listeners(server: HttpServer, sockets: list[socket.socket]) -> list[asyncio.Server]:
-    loop, listeners = asyncio.get_running_loop(), []
-    for bound in sockets:
-        is_unix = bound.family == socket.AF_UNIX
-        create_server = loop.create_unix_server if is_unix else loop.create_server
-        for copy in [bound, *(bound.dup() for _ in range(_ACCEPTS_PER_ITERATION - 1))]:
-            listeners.append(await create_server(server, sock=copy, backlog=BACKLOG_SIZE))
-    return listeners
+async def serve_api(
+    backend: Backend,
+    sockets: list[socket.socket],
+    https: HttpsContext | None,
+    response_counts: memoryview,
+) -> None:
+    requests = RequestClient(backend)
+    routes = [
+        *InferenceRoutes(requests, response_counts).list_routes(),
+        *OpenInferenceRoutes(backend, requests).list_routes(),
+        *OpenAiRoutes(backend, requests).list_routes(),
+        *PublicRoutes(backend).list_routes(),
+        create_dashboard_route(),
+    ]
+    server = HttpServer(Router([*routes, create_openapi_route(routes)], backend, response_counts))
+    await backend.settings_event.wait()
+    if https:
+        await run_together(server.run(sockets, https.context), https.follow_files())
+    else:
+        await server.run(sockets, None)

@@ -3,15 +3,13 @@
 import math
 import struct
 from collections.abc import Sequence
-from typing import Annotated, Final, Literal, TypeAlias, get_args
+from typing import Annotated, Final, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
 
 from venire.gateway.frontend.calls import decode_body
 from venire.protocol.api import MAX_BULK_REQUEST_COUNT, InvalidRequestError
-
-OutputName: TypeAlias = Literal["label", "logits", "reply"]
 
 _Dimension: TypeAlias = Annotated[int, Meta(ge=1, le=MAX_BULK_REQUEST_COUNT)]
 
@@ -30,7 +28,7 @@ class InputTensor(Struct, frozen=True):
 
 
 class RequestedOutput(Struct, frozen=True):
-    name: OutputName
+    name: str
     parameters: TensorParameters = TensorParameters()
 
 
@@ -42,31 +40,36 @@ class InferenceParameters(Struct, frozen=True):
 class InferenceRequest(Struct, frozen=True):
     inputs: Annotated[list[InputTensor], Meta(max_length=2)]
     id: str = ""
-    outputs: Annotated[list[RequestedOutput], Meta(max_length=3)] = []
+    outputs: Annotated[list[RequestedOutput], Meta(max_length=8)] = []
     parameters: InferenceParameters = InferenceParameters()
 
-    def select_outputs(self) -> dict[str, bool]:
-        """Return whether each output that the client asks for is binary."""
-        default = self.parameters.binary_data_output
+    def select_outputs(self, outputs: "list[Tensor]") -> "list[tuple[Tensor, bool]]":
+        """Return those of `outputs` that the client asks for, and whether each is binary."""
+        default, names = self.parameters.binary_data_output, [tensor.name for tensor in outputs]
         choices = {output.name: output.parameters.binary_data for output in self.outputs}
-        return {
-            name: default if is_binary is None else is_binary
-            for name, is_binary in (choices or dict.fromkeys(get_args(OutputName))).items()
-        }
+        if unknown_names := choices.keys() - names:
+            raise InvalidRequestError(
+                f"unknown output {min(unknown_names)!r:.80}; the model has {names}"
+            )
+        return [
+            (tensor, default if (is_binary := choices.get(tensor.name)) is None else is_binary)
+            for tensor in outputs
+            if tensor.name in choices or not choices
+        ]
 
 
 class Tensor(Struct, omit_defaults=True):
     name: str
-    datatype: Literal["BYTES", "INT32"]
+    datatype: Literal["BYTES", "INT32", "FP32"]
     shape: list[int]
-    data: Sequence[str | int] | None = None
+    data: Sequence[str | float] | None = None
     parameters: TensorParameters | None = None
 
     def take_binary_data(self) -> bytes:
         """Replace `data` by the size of its binary encoding, and return that encoding."""
         elements, self.data = self.data or (), None
-        if self.datatype == "INT32":
-            data = struct.pack(f"<{len(elements)}i", *elements)
+        if format_code := {"INT32": "i", "FP32": "f"}.get(self.datatype):
+            data = struct.pack(f"<{len(elements)}{format_code}", *elements)
         else:
             strings = [str(element).encode() for element in elements]
             data = b"".join([len(string).to_bytes(4, "little") + string for string in strings])

@@ -1,14 +1,15 @@
 """Groups new requests into `Accept` entries."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Sequence
 from typing import Final
 
+from venire.gateway.executor.request import Request
 from venire.gateway.keyring import Keyring
-from venire.gateway.scheduling.queue import Request
 from venire.gateway.store.follower import Follower
 from venire.protocol.entries import Accept, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
+from venire.protocol.payloads import hash_items
 from venire.runtime import BackgroundTasks
 
 # The start of a batch normally flushes the group sooner.
@@ -17,24 +18,38 @@ _MAX_DELAY_S: Final = 0.1
 _ACKNOWLEDGEMENT_DELAY_S: Final = 0.005
 
 
+def build_accept(
+    requests: Sequence[Request], keyring: Keyring, *, gateway: str, rules_version: int
+) -> tuple[Accept, bytes]:
+    """Return the entry that binds `requests`, which have one model, and its payload."""
+    payload = keyring.encrypt_inputs(
+        [request.tenant_id for request in requests],
+        [request.text for request in requests],
+        rules_version=rules_version,
+    )
+    entry = Accept(
+        gateway=gateway,
+        model_id=requests[0].model_id,
+        request_keys=tuple([request.key for request in requests]),
+        input_commitments=tuple([request.input_commitment for request in requests]),
+        deadlines_ms=tuple([request.deadline_ms for request in requests]),
+        payload_hash=hash_payload(payload),
+        items_hash=hash_items(payload),
+    )
+    return entry, payload
+
+
 class Acceptor:
-    def __init__(
-        self,
-        follower: Follower,
-        keyring: Keyring,
-        tasks: BackgroundTasks,
-        handle_failure: Callable[[list[bytes]], None],
-    ) -> None:
-        """`handle_failure` receives the keys of an entry whose append was not confirmed."""
+    def __init__(self, follower: Follower, keyring: Keyring, tasks: BackgroundTasks) -> None:
         self._follower = follower
         self._keyring = keyring
         self._tasks = tasks
-        self._handle_failure = handle_failure
         self._group: dict[bytes, Request] = {}
         self._size_bytes = 0
         self._model_id = b""
         self._timer: asyncio.TimerHandle | None = None
-        self._appends: dict[bytes, asyncio.Task[None]] = {}
+        self._is_urgent = False
+        self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue()
 
     def add_request(self, request: Request) -> None:
         if (
@@ -45,40 +60,37 @@ class Acceptor:
             self.flush()
         if not self._group:
             self._model_id = request.model_id
-            self._timer = asyncio.get_running_loop().call_later(_MAX_DELAY_S, self.flush)
+            self._set_timer(_MAX_DELAY_S)
         self._group[request.key] = request
         self._size_bytes += len(request.text)
 
-    async def wait_for_append(self, request_key: bytes) -> None:
-        """Return once no `Accept` of `request_key` is waiting or in flight."""
-        if request_key in self._group:
-            await asyncio.sleep(_ACKNOWLEDGEMENT_DELAY_S)
-        if request_key in self._group:
-            self.flush()
-        if append := self._appends.get(request_key):
-            await asyncio.shield(append)
+    async def wait_for_append(self) -> tuple[Sequence[bytes], bool]:
+        """Return the keys of the next entry whose append ends, and whether it was confirmed."""
+        return await self._appends.get()
+
+    def flush_soon(self, request_key: bytes) -> None:
+        if request_key in self._group and not self._is_urgent:
+            self._is_urgent = True
+            self._set_timer(_ACKNOWLEDGEMENT_DELAY_S)
 
     def flush(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         if self._group:
-            append = self._tasks.start(self._append_requests(list(self._group.values())))
-            self._appends.update(dict.fromkeys(self._group, append))
-            self._group, self._size_bytes = {}, 0
+            self._tasks.start(self._append_requests(list(self._group.values())))
+            self._group, self._size_bytes, self._is_urgent = {}, 0, False
+
+    def _set_timer(self, delay_s: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self.flush)
 
     async def _append_requests(self, requests: list[Request]) -> None:
-        keys = [request.key for request in requests]
-        payload = self._keyring.encrypt_items([request.text for request in requests])
-        entry = Accept(
+        entry, payload = build_accept(
+            requests,
+            self._keyring,
             gateway=self._follower.name,
-            model_id=requests[0].model_id,
-            request_keys=tuple(keys),
-            input_commitments=tuple([request.input_commitment for request in requests]),
-            deadlines_ms=tuple([request.deadline_ms for request in requests]),
-            payload_hash=hash_payload(payload),
+            rules_version=self._follower.signed_header.rules_version,
         )
         is_durable = await self._follower.append_entry(entry, payload)
-        for key in keys:
-            self._appends.pop(key, None)
-        if not is_durable:
-            self._handle_failure(keys)
+        self._appends.put_nowait((entry.request_keys, is_durable))

@@ -1,34 +1,25 @@
-"""Reads texts from the ledger and assembles replies with their certificates. No I/O of its own."""
+"""Reads texts, outputs and the parts of their certificates from the ledger."""
 
 from functools import lru_cache
 from typing import Final, NamedTuple
 
-from venire.gateway.errors import PrunedError
+import msgspec
+
+from venire.gateway.errors import ConflictError, PrunedError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.messages import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
+from venire.gateway.payloads import PayloadReader
 from venire.ledger.ledger import Ledger, build_commitment_tree
 from venire.ledger.schema import Outcome, PendingRequest
-from venire.protocol.certificate import (
-    REFUSAL_REASON,
-    Certificate,
-    Inclusion,
-    Output,
-    RefusalReceipt,
-    Reply,
-)
-from venire.protocol.entries import Settle
-from venire.protocol.evidence import Evidence
+from venire.protocol.certificate import Inclusion
+from venire.protocol.entries import Accept, Settle
 from venire.protocol.header import Header
-from venire.protocol.manifest import LOGIT_SIZE_BYTES, ModelManifest, decode_logits
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.requests import (
-    build_activation_tree,
-    build_input_tree,
-    compute_input_commitment,
-)
+from venire.protocol.requests import build_input_tree, compute_input_commitment
 
-# About 30 KiB each. Texts reach 384 KiB per entry, so fewer of those are kept.
+# About 30 KiB each.
 _CACHED_BATCH_COUNT: Final = 512
-_CACHED_ACCEPT_COUNT: Final = 64
 
 
 class Input(NamedTuple):
@@ -38,12 +29,20 @@ class Input(NamedTuple):
 
 
 class _SettledBatch(NamedTuple):
-    evidence: Evidence
-    manifest: ModelManifest
-    draw: Inclusion
+    proof: BatchProof
     input_tree: MerkleTree
-    output_tree: MerkleTree
-    outputs: bytes
+
+
+class _OutcomeRound(NamedTuple):
+    header: Header
+    header_json: bytes
+    signature: bytes
+    tree: MerkleTree
+
+
+def commit_input(keyring: Keyring, request_key: bytes, text: bytes) -> Input:
+    salt = keyring.derive_salt(request_key=request_key, text=text)
+    return Input(text, salt, compute_input_commitment(salt=salt, text=text))
 
 
 class AnswerReader:
@@ -51,112 +50,96 @@ class AnswerReader:
         self._ledger = ledger
         self._keyring = keyring
         self._manifests: dict[bytes, ModelManifest] = {}
-        self._get_texts = lru_cache(_CACHED_ACCEPT_COUNT)(self._decrypt_payload)
+        self._payloads = PayloadReader(ledger, keyring)
+        self._get_model = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_id)
         self._get_batch = lru_cache(_CACHED_BATCH_COUNT)(self._load_batch)
         self._get_outcome_round = lru_cache(_CACHED_BATCH_COUNT)(self._load_outcome_round)
 
-    def commit_input(self, request_key: bytes, text: bytes) -> Input:
-        salt = self._keyring.derive_salt(request_key=request_key, text=text)
-        return Input(text, salt, compute_input_commitment(salt=salt, text=text))
-
     def read_input(self, request_key: bytes, state: PendingRequest | Outcome) -> Input:
-        self._require_unpruned(state)
-        texts = self._get_texts(state.accept_position)
-        if state.accept_index < len(texts):
-            stored = self.commit_input(request_key, texts[state.accept_index])
-            if stored.commitment == state.input_commitment:
-                return stored
+        if stored := self._open_commitment(request_key, self._payloads.read_text(state), state):
+            return stored
         raise UnreadablePayloadError("the stored text does not match the request's commitment")
 
-    def build_reply(
-        self, state: PendingRequest | Outcome, stored: Input, *, tenant_id: bytes, request_id: str
-    ) -> Reply:
-        text = stored.text.decode()
+    def check_submission(self, read: Read, state: PendingRequest | Outcome) -> Input | None:
+        """Raise an error unless `read` can be answered. Return its input, if it has a text."""
+        if self._payloads.is_erased(state):
+            raise PrunedError("this request's text and output have been erased")
+        if read.text is None:
+            return None
+        submitted = self._open_commitment(read.request_key, read.text, state)
+        if submitted is None:
+            raise ConflictError("the request ID is already bound to another text")
+        if read.model_id and read.model_id != (model_id := self._get_model(state.accept_position)):
+            raise ConflictError(f"the request ID is already bound to the model {model_id.hex()}")
+        return submitted
+
+    def build_answer(self, read: Read, state: PendingRequest | Outcome) -> Answer:
+        stored = self.check_submission(read, state) or self.read_input(read.request_key, state)
+        text = stored.text if read.text is None else None
         if isinstance(state, PendingRequest):
-            return Reply(request_id=request_id, status="pending", text=text)
-        self._require_unpruned(state)
-        header, signature, tree = self._get_outcome_round(state.round)
-        outcome = Inclusion(
-            header, signature, state.outcome_index, tree.get_path(state.outcome_index)
+            return Answer(read.call_id, text, None, state.deadline_ms - self._ledger.time_ms)
+        header, header_json, signature, tree = self._get_outcome_round(state.round)
+        proof = OutcomeProof(
+            version=header.rules_version,
+            salt=stored.salt,
+            header_json=header_json,
+            signature=signature,
+            index=state.outcome_index,
+            path=tree.get_path(state.outcome_index),
+            output=self._read_output(state),
         )
+        return Answer(read.call_id, text, proof)
+
+    def _open_commitment(
+        self, request_key: bytes, text: bytes, state: PendingRequest | Outcome
+    ) -> Input | None:
+        commitment = state.input_commitment
+        salt = self._keyring.find_salt(
+            request_key=request_key, text=text, input_commitment=commitment
+        )
+        return None if salt is None else Input(text, salt, commitment)
+
+    def _read_output(self, state: Outcome) -> CertifiedOutput | None:
         if state.settle_position is None:
-            receipt = RefusalReceipt(
-                version=1, tenant_id=tenant_id, salt=stored.salt, outcome=outcome
-            )
-            return Reply(
-                request_id=request_id,
-                status="refused",
-                text=text,
-                certificate=receipt,
-                reason=REFUSAL_REASON,
-            )
-        batch, leaf_index = self._get_batch(state.settle_position), state.leaf_index
-        size_bytes = LOGIT_SIZE_BYTES * len(batch.manifest.labels)
-        logits = decode_logits(
-            batch.outputs[leaf_index * size_bytes : (leaf_index + 1) * size_bytes]
-        )
-        return Reply(
-            request_id=request_id,
-            status="certified",
-            text=text,
-            output=Output(batch.manifest.select_label(logits), logits),
-            certificate=Certificate(
-                version=1,
-                tenant_id=tenant_id,
-                salt=stored.salt,
-                outcome=outcome,
-                draw=batch.draw,
-                evidence=batch.evidence,
-                leaf_index=leaf_index,
-                input_path=batch.input_tree.get_path(leaf_index),
-                output_path=batch.output_tree.get_path(leaf_index),
-            ),
-        )
+            return None
+        batch = self._get_batch(state.settle_position)
+        data, output_path = self._payloads.read_output(state)
+        input_path = batch.input_tree.get_path(state.leaf_index)
+        return CertifiedOutput(data, batch.proof, state.leaf_index, input_path, output_path)
 
-    def _require_unpruned(self, state: PendingRequest | Outcome) -> None:
-        pruned_round = self._ledger.membership.epoch.policy.pruned_round
-        if (
-            pruned_round
-            and state.accept_position <= self._get_outcome_round(pruned_round)[0].log_position
-        ):
-            raise PrunedError("the operator has pruned this request's text and output")
+    def _load_model_id(self, accept_position: int) -> bytes:
+        entry = self._ledger.tables.entries[accept_position].entry
+        assert isinstance(entry, Accept)
+        return entry.model_id
 
-    def _decrypt_payload(self, position: int) -> list[bytes]:
-        payload = self._ledger.tables.payloads.get(position)
-        if payload is None:
-            raise PrunedError(f"the operator has pruned the payload at log {position=}")
-        return self._keyring.decrypt_items(payload)
-
-    def _load_outcome_round(self, round_number: int) -> tuple[Header, bytes, MerkleTree]:
+    def _load_outcome_round(self, round_number: int) -> _OutcomeRound:
         tables = self._ledger.tables
-        stored = tables.rounds[round_number]
-        return stored.header, tables.signatures[round_number], MerkleTree(stored.outcome_leaves)
+        header, tree = (
+            tables.rounds[round_number].header,
+            self._ledger.get_outcome_tree(round_number),
+        )
+        return _OutcomeRound(
+            header, msgspec.json.encode(header), tables.signatures[round_number], tree
+        )
 
     def _load_batch(self, position: int) -> _SettledBatch:
         tables = self._ledger.tables
         entry, location = tables.entries[position].entry, tables.settled_commits[position]
         assert isinstance(entry, Settle)
-        outputs, *salts = self._decrypt_payload(position)
-        keyed_salts = [key + salt for key, salt in zip(entry.request_keys, salts, strict=True)]
-        output_tree = build_activation_tree(keyed_salts=keyed_salts, activations=outputs)
-        if output_tree.root != entry.evidence.roots[-1]:
-            raise UnreadablePayloadError("the stored outputs do not match the certified root")
         draw_round = tables.rounds[location.round]
         # A model ID is the hash of its manifest, so one old roster at most is rebuilt per model.
         if entry.evidence.model_id not in self._manifests:
             self._manifests |= self._ledger.epochs.get_epoch(draw_round.header.epoch).manifests
+        manifest = self._manifests[entry.evidence.model_id]
+        draw = Inclusion(
+            draw_round.header,
+            tables.signatures[location.round],
+            location.commitment_index,
+            build_commitment_tree(draw_round.commitments).get_path(location.commitment_index),
+        )
         return _SettledBatch(
-            evidence=entry.evidence,
-            manifest=self._manifests[entry.evidence.model_id],
-            draw=Inclusion(
-                draw_round.header,
-                tables.signatures[location.round],
-                location.commitment_index,
-                build_commitment_tree(draw_round.commitments).get_path(location.commitment_index),
-            ),
-            input_tree=build_input_tree(
+            BatchProof(*map(msgspec.json.encode, (manifest, draw, entry.evidence))),
+            build_input_tree(
                 request_keys=entry.request_keys, input_commitments=entry.input_commitments
             ),
-            output_tree=output_tree,
-            outputs=outputs,
         )

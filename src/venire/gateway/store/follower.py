@@ -4,9 +4,11 @@ import asyncio
 import logging
 import secrets
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator
 from contextlib import suppress
-from typing import Final
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
 
 from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
@@ -15,6 +17,7 @@ from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record
+from venire.protocol.epochs import Epoch
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import Proposal, Status
 from venire.replica.replica import Replica, VerifierPools
@@ -28,12 +31,18 @@ _BARRIER_TIMEOUT_S: Final = 3.0
 _MAX_BARRIER_GAP_S: Final = 0.1
 
 
+class RoundUpdate(NamedTuple):
+    completed: CompletedRound
+    signature: bytes
+    epoch: Epoch  # The one that the round's header pins.
+
+
 class Follower(Replica):
     def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
-        # Called in order with each signed round, once it is in the ledger.
-        self.round_listeners: list[Callable[[CompletedRound], None]] = []
-        self.extend_status: Callable[[Status], Status] = lambda status: status
+        # Reported to the other gateways, which take over this one's requests while it is false.
+        self.is_serving = False
+        self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._records: deque[LogRecord] = deque()
         self._barrier_event = asyncio.Event()
         self._barrier_waiters: list[asyncio.Future[None]] = []
@@ -41,7 +50,15 @@ class Follower(Replica):
         self._log_clock = RemoteClock()
 
     def get_status(self) -> Status:
-        return self.extend_status(super().get_status())
+        return replace(super().get_status(), is_serving=self.is_serving)
+
+    def get_epoch(self) -> Epoch:
+        return self.ledger.membership.epoch
+
+    async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
+        """Yield each signed round to one consumer. The ledger may already hold later rounds."""
+        while True:
+            yield await self._updates.get()
 
     def get_gateway_statuses(self) -> dict[str, Status]:
         """Return the status of each other gateway that answers polls."""
@@ -129,8 +146,8 @@ class Follower(Replica):
         while self._records and self._records[0].position <= self.ledger.position:
             self._records.popleft()
         self._log_clock.add_reading(self.ledger.time_ms)
-        for listener in self.round_listeners:
-            listener(completed)
+        signature = self.ledger.tables.signatures[completed.header.round]
+        self._updates.put_nowait(RoundUpdate(completed, signature, self.get_epoch()))
         for logged in completed.entries:
             if isinstance(logged.entry, Sync):
                 for waiter in self._waiters_by_nonce.pop(logged.entry.nonce, ()):

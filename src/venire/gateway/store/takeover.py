@@ -1,27 +1,39 @@
-"""Decides which pending requests this gateway executes. No I/O.
+"""Decides which pending requests of the log this gateway executes. No I/O.
 
-The gateway that bound a request executes it. If that gateway is not serving, the serving ones
-divide its requests. Two gateways may briefly execute the same request, which is harmless.
-While none is serving, none takes over: the likely cause is a slow pool, which duplicates would
-slow further.
+Each `Accept` has an order of succession: its origin, then the other gateways in rendezvous order.
+Every gateway advances through that order by its own observations, past each gateway that is
+unreachable, reports that it is not serving, or settles nothing. It is in every order itself, so
+disagreement or a false report can only cause a delay, or a harmless duplicate execution.
 """
 
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from hashlib import sha256
 from typing import Final
 
-from venire.gateway.errors import PrunedError
-from venire.gateway.keyring import UnreadablePayloadError
-from venire.gateway.scheduling.queue import Request
-from venire.gateway.scheduling.scheduler import Scheduler
+from venire.errors import VenireError
+from venire.gateway.executor.request import Request
 from venire.gateway.store.answers import AnswerReader, Input
-from venire.ledger.ledger import Ledger
+from venire.ledger.ledger import CompletedRound, Ledger
+from venire.ledger.schema import PendingRequest
+from venire.protocol.entries import Accept, Settle
 
 # A request with more time than this is bulk work, which yields to interactive requests.
 BULK_DEADLINE_MS: Final = 30_000
+# An honest gateway reports its own stall. One that claims to be serving may settle nothing for
+# this share of the time to an entry's earliest deadline, within these bounds.
+_PROGRESS_TIMEOUT_SHARE: Final = 0.25
+_MIN_PROGRESS_TIMEOUT_MS: Final = 3_000
+_MAX_PROGRESS_TIMEOUT_MS: Final = 60_000
+# Decrypting and queuing this many requests blocks the loop for about 10 ms.
+_MAX_ADOPTIONS_PER_CALL: Final = 1024
+_MAX_INSPECTIONS_PER_CALL: Final = 512
+_PROGRESS_SAMPLE_SIZE: Final = 4
 
 
 def build_request(
-    key: bytes, stored: Input, *, model_id: bytes, deadline_ms: int, time_ms: int
+    key: bytes, stored: Input, *, tenant_id: bytes, model_id: bytes, deadline_ms: int, is_bulk: bool
 ) -> Request:
     return Request(
         key=key,
@@ -30,65 +42,174 @@ def build_request(
         text=stored.text,
         model_id=model_id,
         deadline_ms=deadline_ms,
-        is_bulk=deadline_ms - time_ms > BULK_DEADLINE_MS,
+        tenant_id=tenant_id,
+        is_bulk=is_bulk,
     )
 
 
+@dataclass(slots=True, eq=False)
+class _OpenAccept:
+    position: int
+    origin: str
+    # The gateway that should be executing it, as far as this one knows.
+    owner: str
+    model_id: bytes
+    request_keys: Sequence[bytes]
+    deadline_ms: int
+    assignment_time_ms: int
+
+
 class Takeover:
-    def __init__(
-        self, gateway_name: str, ledger: Ledger, reader: AnswerReader, scheduler: Scheduler
-    ) -> None:
-        self._gateway_name = gateway_name
+    """All times are log time, which advances only while requests can be certified."""
+
+    def __init__(self, gateway_name: str, ledger: Ledger, reader: AnswerReader) -> None:
+        self._name = gateway_name
         self._ledger = ledger
         self._reader = reader
-        self._scheduler = scheduler
-        self._serving_names: list[str] | None = None
+        # The entries that this gateway has not adopted, by position and in order of inspection.
+        self._accepts: dict[int, _OpenAccept] = {}
+        self._rotation: deque[_OpenAccept] = deque()
+        # By origin and owner: when a request of such an entry was last certified.
+        self._progress_times_ms: dict[tuple[str, str], int] = {}
+        self._header = ledger.header
+        self._is_stale = True
 
-    def set_serving_gateways(self, names: list[str] | None) -> Iterator[Request]:
-        """Take the sorted serving gateways, or None while this one is behind the log.
+    def handle_round(
+        self, completed: CompletedRound, scheduled: Mapping[bytes, Request]
+    ) -> list[bytes]:
+        """Return the keys in `scheduled` that another gateway or another input bound first."""
+        self._is_stale |= completed.header.round != self._header.round + 1
+        self._header = header = completed.header
+        requests = self._ledger.requests
+        for logged in () if self._is_stale else completed.entries:
+            entry = logged.entry
+            if logged.is_valid and isinstance(entry, Accept):
+                self._add_accept(logged.position, entry)
+            elif logged.is_valid and isinstance(entry, Settle):
+                self._record_progress(entry, header.time_ms)
+        return [
+            key
+            for key in filter(scheduled.__contains__, completed.bound_keys)
+            if (state := requests.pending.get(key))
+            and (state.gateway != self._name or not _is_bound_as(scheduled[key], state))
+        ]
 
-        Return the requests to add to the scheduler.
+    def adopt_requests(
+        self,
+        scheduled: Mapping[bytes, Request],
+        *,
+        serving_peers: Collection[str],
+        served_model_ids: Collection[bytes],
+    ) -> list[Request]:
+        """Return requests to add to `scheduled`. Call it periodically while the ledger is current.
+
+        Another gateway's requests are adopted only for `served_model_ids`. If the whole pool is
+        slow, no gateway serves, and so none slows it further by duplicates.
         """
-        is_changed, self._serving_names = names != self._serving_names, names
-        request_keys = self._ledger.requests.pending if is_changed else ()
-        return self.reconcile_requests(request_keys, is_new_binding=False)
-
-    def reconcile_requests(
-        self, request_keys: Iterable[bytes], *, is_new_binding: bool = True
-    ) -> Iterator[Request]:
-        """Drop scheduled requests that lost their binding, and yield those to add.
-
-        A retry that arrives before its binding is admitted as a new request, and is dropped when
-        a serving gateway turns out to have bound it. A takeover continues if that gateway returns.
-        """
-        names, pending_requests = self._serving_names, self._ledger.requests.pending
-        for key in request_keys:
-            state = pending_requests.get(key)
-            if state is None:
-                continue
-            if scheduled := self._scheduler.requests.get(key):
-                binding = (state.input_commitment, state.model_id)
-                is_duplicate = is_new_binding and self._is_serving_peer(state.gateway)
-                if binding == (scheduled.input_commitment, scheduled.model_id) and not is_duplicate:
+        if self._is_stale:
+            if self._header.round < self._ledger.header.round:
+                return []
+            self._load_accepts()
+        adopted: list[Request] = []
+        pending_keys = self._ledger.requests.pending.keys()
+        for _ in range(min(len(self._rotation), _MAX_INSPECTIONS_PER_CALL)):
+            accept = self._rotation.popleft()
+            if not pending_keys.isdisjoint(accept.request_keys):
+                self._advance_owner(accept, serving_peers, served_model_ids)
+                if accept.owner != self._name:
+                    self._rotation.append(accept)
                     continue
-                self._scheduler.remove_requests([key])
-            if names is None:
-                continue
-            executor = state.gateway
-            if names and executor != self._gateway_name and executor not in names:
-                executor = names[state.accept_position % len(names)]
-            if executor == self._gateway_name:
-                try:
-                    stored = self._reader.read_input(key, state)
-                except (UnreadablePayloadError, PrunedError):
-                    continue  # The ledger refuses it at its deadline.
-                yield build_request(
-                    key,
-                    stored,
-                    model_id=state.model_id,
-                    deadline_ms=state.deadline_ms,
-                    time_ms=self._ledger.time_ms,
-                )
+                adopted += self._read_requests(accept, scheduled)
+            del self._accepts[accept.position]
+            if len(adopted) >= _MAX_ADOPTIONS_PER_CALL:
+                break
+        return adopted
 
-    def _is_serving_peer(self, gateway_name: str) -> bool:
-        return gateway_name != self._gateway_name and gateway_name in (self._serving_names or ())
+    def _load_accepts(self) -> None:
+        self._accepts.clear()
+        self._rotation.clear()
+        pending = self._ledger.requests.pending
+        for position in sorted({state.accept_position for state in pending.values()}):
+            entry = self._ledger.tables.entries[position].entry
+            assert isinstance(entry, Accept)
+            self._add_accept(position, entry)
+        self._is_stale = False
+
+    def _add_accept(self, position: int, entry: Accept) -> None:
+        self._accepts[position] = _OpenAccept(
+            position=position,
+            origin=entry.gateway,
+            owner=entry.gateway,
+            model_id=entry.model_id,
+            request_keys=entry.request_keys,
+            deadline_ms=min(entry.deadlines_ms),
+            assignment_time_ms=self._header.time_ms,
+        )
+        self._rotation.append(self._accepts[position])
+
+    def _record_progress(self, entry: Settle, time_ms: int) -> None:
+        """A sample of the batch suffices, so the work does not grow with its size."""
+        for key in entry.request_keys[:: 1 + len(entry.request_keys) // _PROGRESS_SAMPLE_SIZE]:
+            state = self._ledger.requests.get_state(key)
+            if state and (accept := self._accepts.get(state.accept_position)):
+                self._progress_times_ms[accept.origin, accept.owner] = time_ms
+
+    def _advance_owner(
+        self, accept: _OpenAccept, serving_peers: Collection[str], model_ids: Collection[bytes]
+    ) -> None:
+        time_ms = self._header.time_ms
+        if accept.model_id not in model_ids:
+            accept.assignment_time_ms = time_ms
+            return
+        if accept.owner == self._name or (
+            accept.owner in serving_peers and not self._is_overdue(accept)
+        ):
+            return
+        succession = self._list_succession(accept)
+        start_index = succession.index(accept.owner) + 1 if accept.owner in succession else 0
+        candidates = (
+            name for name in succession[start_index:] if name == self._name or name in serving_peers
+        )
+        accept.owner, accept.assignment_time_ms = next(candidates, self._name), time_ms
+
+    def _is_overdue(self, accept: _OpenAccept) -> bool:
+        progress_time_ms = self._progress_times_ms.get((accept.origin, accept.owner), 0)
+        start_time_ms = max(progress_time_ms, accept.assignment_time_ms)
+        timeout_ms = _PROGRESS_TIMEOUT_SHARE * (accept.deadline_ms - start_time_ms)
+        timeout_ms = min(max(timeout_ms, _MIN_PROGRESS_TIMEOUT_MS), _MAX_PROGRESS_TIMEOUT_MS)
+        return self._header.time_ms - start_time_ms > timeout_ms
+
+    def _list_succession(self, accept: _OpenAccept) -> list[str]:
+        names = {spec.name for spec in self._ledger.membership.epoch.policy.gateways}
+        seed = accept.position.to_bytes(8)
+        others = sorted(
+            names - {accept.origin}, key=lambda name: sha256(seed + name.encode()).digest()
+        )
+        return [accept.origin, *others]
+
+    def _read_requests(
+        self, accept: _OpenAccept, scheduled: Mapping[bytes, Request]
+    ) -> Iterator[Request]:
+        for key in accept.request_keys:
+            state = self._ledger.requests.pending.get(key)
+            if state is None or state.accept_position != accept.position:
+                continue
+            if key in scheduled and _is_bound_as(scheduled[key], state):
+                continue
+            try:
+                stored = self._reader.read_input(key, state)
+            except VenireError:
+                continue  # The text is erased or unreadable, so the ledger refuses the request.
+            yield build_request(
+                key,
+                stored,
+                # One fair share for each origin, however many requests it has bound.
+                tenant_id=accept.origin.encode(),
+                model_id=state.model_id,
+                deadline_ms=state.deadline_ms,
+                is_bulk=state.deadline_ms - self._header.time_ms > BULK_DEADLINE_MS,
+            )
+
+
+def _is_bound_as(request: Request, state: PendingRequest) -> bool:
+    return (request.input_commitment, request.model_id) == (state.input_commitment, state.model_id)

@@ -1,36 +1,45 @@
-"""Accumulates a gateway's measurements and assembles its status."""
+"""Assembles a gateway's status."""
 
 from bisect import bisect_left
-from collections import Counter
 from typing import Final
 
-from venire.gateway.gateway import Gateway
-from venire.gateway.scheduling.batch import STAGE_NAMES
-from venire.gateway.scheduling.effects import BatchReport
-from venire.protocol.api import BatchCounters, DurationHistogram, GatewayStatus
+from venire.gateway.config import GatewayConfig
+from venire.gateway.driver import Driver
+from venire.gateway.health import Health
+from venire.gateway.registrar import Registrar
+from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.store.follower import Follower
+from venire.protocol.api import GatewayStatus
 from venire.protocol.limits import SECURITY_BITS, SEGMENT_COUNT
 
 _YEARLY_RISK_BUDGET: Final = 1e-6
-_BOUNDS_MS: Final = (1, 2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 300, 500, 1000, 2000, 10_000)
 
 
-class Statistics:
-    def __init__(self, gateway: Gateway, shipped_model_id: bytes) -> None:
+class StatusReporter:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        *,
+        follower: Follower,
+        registrar: Registrar,
+        driver: Driver,
+        health: Health,
+        response_counts: ResponseCounts,
+        shipped_model_id: bytes,
+    ) -> None:
+        self._config = config
+        self._follower = follower
+        self._registrar = registrar
+        self._driver = driver
+        self._health = health
+        self._response_counts = response_counts
         self._shipped_model_id = shipped_model_id
-        self._gateway = gateway
-        self._counters = BatchCounters()
-        self._stage_durations = {
-            stage: DurationHistogram(bounds_ms=_BOUNDS_MS, counts=[0] * (len(_BOUNDS_MS) + 1))
-            for stage in (*STAGE_NAMES, "total")
-        }
-        self.response_counts: Counter[int] = Counter()
-        gateway.dispatcher.batch_listeners.append(self._record_batch)
 
     def build_status(self) -> GatewayStatus:
-        follower, registrar = self._gateway.follower, self._gateway.dispatcher.registrar
+        follower, registrar = self._follower, self._registrar
         ledger, header = follower.ledger, follower.signed_header
         membership, counters = ledger.membership, ledger.counters
-        readiness_error = self._gateway.requests.find_readiness_error()
+        readiness_error = self._health.find_admission_error()
         node_counts = {
             model_id.hex(): registrar.count_serving_nodes(model_id)
             for model_id in membership.epoch.manifests
@@ -66,13 +75,18 @@ class Statistics:
             serving_node_count=next(iter(node_counts.values())),
             model_node_counts=node_counts,
             installed_model_ids=self._list_installed_models(),
-            counters=self._counters,
-            stage_durations=self._stage_durations,
-            response_counts=dict(self.response_counts),
+            counters=self._driver.statistics.counters,
+            stage_durations=self._driver.statistics.stage_durations,
+            response_counts=self._response_counts.get_totals(),
+            model_errors={
+                model_id.hex(): error
+                for model_id in self._health.serving_errors
+                if (error := self._health.find_model_error(model_id))
+            },
         )
 
     def _find_prunable_round(self) -> int:
-        ledger, header = self._gateway.follower.ledger, self._gateway.follower.signed_header
+        ledger, header = self._follower.ledger, self._follower.signed_header
         pending_position = ledger.requests.get_oldest_pending_position()
         if pending_position is None:
             return header.round
@@ -83,20 +97,6 @@ class Statistics:
         )
 
     def _list_installed_models(self) -> list[str]:
-        directory = self._gateway.config.model_directory
+        directory = self._config.model_directory
         paths = directory.glob("*.model") if directory else ()
         return sorted({self._shipped_model_id.hex(), *(path.stem for path in paths)})
-
-    def _record_batch(self, report: BatchReport) -> None:
-        counters = self._counters
-        counters.batches += 1
-        counters.commits += report.commit_count
-        counters.requests += report.request_count
-        counters.segments += len(report.signer_counts)
-        counters.asked += sum(report.asked_counts)
-        counters.signers += sum(report.signer_counts)
-        durations_ms = report.stage_durations_ms
-        for stage, duration_ms in (*durations_ms.items(), ("total", sum(durations_ms.values()))):
-            histogram = self._stage_durations[stage]
-            histogram.counts[bisect_left(_BOUNDS_MS, duration_ms)] += report.request_count
-            histogram.sum_ms += duration_ms * report.request_count

@@ -1,0 +1,148 @@
+"""A frontend's connection to the gateway's main process."""
+
+import asyncio
+from collections import defaultdict
+from itertools import count
+from typing import Final, TypeAlias
+
+import msgspec
+
+from venire.gateway import messages
+from venire.gateway.children import Ping, ProcessConnection
+from venire.gateway.errors import UnavailableError
+from venire.gateway.frontend.authentication import Authenticator
+from venire.gateway.frontend.models import ModelCatalog
+
+# Each message wakes the main process, so the calls within this time after one share the next.
+_FLUSH_INTERVAL_S: Final = 0.002
+# Longer than an append and two barriers, so it ends only calls to a stalled main process.
+CALL_TIMEOUT_S: Final = 20.0
+TIMEOUT_DETAIL: Final = "the gateway's main process did not answer in time"
+
+_Incoming: TypeAlias = messages.Results | messages.Settings | Ping
+
+
+class Mailbox:
+    """Collects the results of any number of calls for one task."""
+
+    def __init__(self) -> None:
+        self._results: list[messages.Result] = []
+        self._future: asyncio.Future[None] | None = None
+
+    def add_result(self, result: messages.Result) -> None:
+        self._results.append(result)
+        self._wake_task()
+
+    async def take_results(self, end_time_s: float) -> list[messages.Result]:
+        """Wait for a result, and return none if the loop's time reaches `end_time_s` first."""
+        if not self._results:
+            loop = asyncio.get_running_loop()
+            self._future, timer = loop.create_future(), loop.call_at(end_time_s, self._wake_task)
+            try:
+                await self._future
+            finally:
+                timer.cancel()
+        results, self._results = self._results, []
+        return results
+
+    def _wake_task(self) -> None:
+        if self._future is not None and not self._future.done():
+            self._future.set_result(None)
+
+
+class _Lane:
+    """The operations of one type, of which the main process performs one at a time."""
+
+    def __init__(self) -> None:
+        self.lock = asyncio.Lock()
+        self.latest: tuple[messages.Perform, asyncio.Task[messages.Result]] | None = None
+
+
+class Backend(ProcessConnection[_Incoming]):
+    decoder = msgspec.msgpack.Decoder(_Incoming)
+    # Both exist once `settings_event` is set.
+    authenticator: Authenticator
+    models: ModelCatalog
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.settings_event = asyncio.Event()
+        self._call_ids = count()
+        self._mailboxes: dict[int, Mailbox] = {}
+        self._calls: list[messages.Call] = []
+        self._flush_time_s = 0.0
+        self._lanes: defaultdict[tuple[type, bytes], _Lane] = defaultdict(_Lane)
+
+    def create_call_id(self) -> int:
+        return next(self._call_ids)
+
+    def send_call(self, call_id: int, call: messages.Call, mailbox: Mailbox) -> None:
+        self._mailboxes[call_id] = mailbox
+        self._queue_call(call)
+
+    def cancel_read(self, read: messages.Read) -> None:
+        if self._mailboxes.pop(read.call_id, None):
+            self._queue_call(messages.Cancel(read.call_id, read.tenant_id, read.request_key))
+
+    async def perform_operation(self, operation: messages.Operation, tenant_id: bytes) -> bytes:
+        """Return the body that `operation` produces, or raise its error.
+
+        Callers that wait for an equal operation share its next execution, so the main process's
+        work does not grow with their number.
+        """
+        lane, arrival_id = self._lanes[type(operation), tenant_id], self.create_call_id()
+        async with lane.lock:
+            if lane.latest:
+                await asyncio.shield(lane.latest[1])
+            call = lane.latest and lane.latest[0]
+            if not call or call.operation != operation or call.call_id < arrival_id:
+                call = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
+                lane.latest = call, asyncio.create_task(self._fetch_result(call))
+            assert lane.latest
+            return _get_body(await asyncio.shield(lane.latest[1]))
+
+    def handle_message(self, message: _Incoming) -> None:
+        if isinstance(message, messages.Results):
+            for result in message.results:
+                if mailbox := self._mailboxes.pop(result.call_id, None):
+                    mailbox.add_result(result)
+        elif isinstance(message, messages.Settings):
+            self.authenticator = Authenticator(message.tenants)
+            self.models = ModelCatalog(message.policy)
+            self.settings_event.set()
+        else:
+            self.send_message([])
+
+    def handle_close(self) -> None:
+        mailboxes, self._mailboxes = self._mailboxes, {}
+        error = UnavailableError("the gateway is shutting down")
+        for call_id, mailbox in mailboxes.items():
+            mailbox.add_result(messages.Failure.from_error(call_id, error))
+
+    async def _fetch_result(self, call: messages.Perform) -> messages.Result:
+        mailbox = Mailbox()
+        self.send_call(call.call_id, call, mailbox)
+        if results := await mailbox.take_results(self._loop.time() + CALL_TIMEOUT_S):
+            return results[0]
+        self._mailboxes.pop(call.call_id, None)
+        return messages.Failure.from_error(call.call_id, UnavailableError(TIMEOUT_DETAIL))
+
+    def _queue_call(self, call: messages.Call) -> None:
+        if not self._calls:
+            self._loop.call_later(max(0, self._flush_time_s - self._loop.time()), self._flush_calls)
+        self._calls.append(call)
+
+    def _flush_calls(self) -> None:
+        self._flush_time_s = self._loop.time() + _FLUSH_INTERVAL_S
+        # If the main process is stalled and the buffer is full, the calls are dropped and time out.
+        self.send_message(self._calls)
+        self._calls.clear()
+        if not self.is_open:
+            self.handle_close()
+
+
+def _get_body(result: messages.Result) -> bytes:
+    if isinstance(result, messages.Failure):
+        raise result.to_error()
+    assert isinstance(result, messages.Document)
+    return result.body

@@ -1,0 +1,64 @@
+"""Whether a gateway can serve. That depends on its own state alone, never on a peer's report."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from venire.gateway.driver import Driver
+from venire.gateway.store.follower import Follower
+
+
+class Child(Protocol):
+    def is_responsive(self) -> bool: ...
+
+
+class Health:
+    """Holds the result of the latest `update`, so that admitting a request costs one lookup."""
+
+    def __init__(self, follower: Follower, driver: Driver) -> None:
+        self._follower = follower
+        self._driver = driver
+        self._is_draining = False
+        self.update(())
+
+    def update(self, children: Sequence[Child]) -> None:
+        self._has_stalled_child = not all(child.is_responsive() for child in children)
+        statuses = self._follower.get_gateway_statuses()
+        self.serving_peers = {name for name, status in statuses.items() if status.is_serving}
+        # By model ID, for each model of the policy: why its requests get no answer here.
+        self.serving_errors = {
+            model_id: self._find_serving_error(model_id)
+            for model_id in self._follower.get_epoch().manifests
+        }
+        is_stalled = self._driver.is_stalled()
+        self.served_model_ids = {
+            model_id for model_id, error in self.serving_errors.items() if not (error or is_stalled)
+        }
+        self._follower.is_serving = bool(self.served_model_ids)
+        # If no gateway can do better, requests are still bound, and end in provable refusals.
+        self._is_last_resort = self._follower.is_current() and not self.serving_peers
+
+    def start_draining(self) -> None:
+        """Let admitted requests finish, and send new ones to other gateways."""
+        self._is_draining = True
+
+    def find_admission_error(self, model_id: bytes | None = None) -> str | None:
+        """Return why no request for `model_id`, by default the policy's first, is admitted."""
+        if self._is_draining:
+            return "the gateway is shutting down"
+        model_id = model_id or next(iter(self.serving_errors))
+        if model_id not in self.serving_errors:
+            return f"the policy does not list the model {model_id.hex()}"
+        return None if self._is_last_resort else self.serving_errors[model_id]
+
+    def find_model_error(self, model_id: bytes) -> str | None:
+        """Return why a request for `model_id` would not be certified."""
+        return self.find_admission_error(model_id) or self.serving_errors[model_id]
+
+    def _find_serving_error(self, model_id: bytes) -> str | None:
+        if not self._follower.is_current():
+            return "the gateway is catching up, or cannot reach the log or enough signers"
+        if self._has_stalled_child:
+            return "a child process of the gateway is not responding"
+        if not self._driver.can_serve(model_id):
+            return "too few nodes that run the model respond to the gateway"
+        return None

@@ -1,0 +1,69 @@
+"""Reads the public log from the ledger."""
+
+import asyncio
+import time
+from typing import Final
+
+import msgspec
+
+from venire.gateway.errors import UnavailableError
+from venire.gateway.messages import LogKind, ReadLog
+from venire.gateway.store.follower import Follower
+from venire.protocol.api import EvictionProof, LogHead, Policies
+from venire.protocol.entries import Evict
+
+# A barrier costs the network a round, so anonymous callers share a few per second.
+_BARRIER_INTERVAL_S: Final = 0.2
+
+
+class PublicLog:
+    def __init__(self, follower: Follower) -> None:
+        self._follower = follower
+        self._ledger = follower.ledger
+        self._barrier_time_s = 0.0
+
+    async def fetch_head(self) -> LogHead:
+        if self._barrier_time_s <= (now_s := time.monotonic()):
+            self._barrier_time_s = max(now_s, self._barrier_time_s + _BARRIER_INTERVAL_S)
+        await asyncio.sleep(self._barrier_time_s - now_s)
+        is_current = True
+        try:
+            await self._follower.wait_for_barrier()
+        except UnavailableError:
+            is_current = False
+        header = self._follower.signed_header
+        return LogHead(
+            network_id=header.network_id,
+            round=header.round,
+            epoch=header.epoch,
+            is_current=is_current,
+        )
+
+    def get_policies(self) -> Policies:
+        membership = self._ledger.membership
+        return Policies(latest=membership.get_latest_policy(), in_force=membership.epoch.policy)
+
+    def read_lines(self, query: ReadLog, *, end_time_s: float) -> bytes:
+        lines = []
+        for number in range(query.first, min(query.stop, self._get_end(query.kind))):
+            lines.append(msgspec.json.encode(self._read_record(query, number)) + b"\n")
+            if time.monotonic() >= end_time_s:
+                break
+        return b"".join(lines)
+
+    def _get_end(self, kind: LogKind) -> int:
+        header = self._follower.signed_header
+        if kind == "evictions":
+            return self._ledger.counters.eviction_count
+        return 1 + (header.round if kind == "rounds" else header.epoch)
+
+    def _read_record(self, query: ReadLog, number: int) -> object:
+        tables = self._ledger.tables
+        if query.kind == "rounds":
+            return tables.read_public_round(number)
+        if query.kind == "epochs":
+            return tables.epochs[number]
+        eviction = tables.entries[tables.evictions[number]]
+        assert isinstance(eviction.entry, Evict)
+        settlement = tables.entries[eviction.entry.settle_position]
+        return EvictionProof(index=number, eviction=eviction, settlement=settlement)
