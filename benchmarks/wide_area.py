@@ -1,12 +1,15 @@
-"""Runs a command in a network namespace that delays and drops a local cluster's node traffic.
+"""Runs a command in a network namespace that spreads a local cluster's nodes over distant sites.
 
-    python -m benchmarks.wide_area -- venire bench --nodes 1500 --rate 9000
+    python -m benchmarks.wide_area --uplink-mbit-s 400 -- venire bench --caches 400
 
-It needs root, iproute2 and nftables, but no netem. TCP is the kernel's, with 1,500-byte packets.
-Only connections to the gateways' node ports pass through the emulated link, a TUN device.
+It needs root and iproute2, but no netem. TCP is the kernel's, with 1,500-byte packets. Every packet
+to or from a node passes through a TUN device, which delays, drops and limits it. The path between
+two nodes leads through the operator's location, but not through its uplink. The operator's egress
+to the nodes, with all headers from IP up, is printed to standard error every few seconds.
 """
 
 import fcntl
+import heapq
 import multiprocessing
 import os
 import random
@@ -14,8 +17,8 @@ import struct
 import subprocess
 import sys
 import time
-from collections import deque
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import click
@@ -26,28 +29,15 @@ DEVICE_NAME = "wan"
 MTU_BYTES = 1500
 POLL_INTERVAL_S = 0.001
 BUFFER_TIME_S = 0.2
+REPORT_INTERVAL_S = 5
 TUNSETIFF = 0x400454CA
 TUN_FLAGS = 0x0001 | 0x0100 | 0x1000  # IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI
-SYN_FLAG = 0x02
-# The ports and the flags, after an IPv4 header without options.
-TCP_FIELDS = struct.Struct(">20xHH9xB")
-# Node ports are offsets 101 to 125 of a cluster's block: see venire.cluster.ports.
-NAT_RULES = f"""
-table ip wide_area {{
-    chain output {{
-        type nat hook output priority -100
-        tcp dport < 32768 tcp dport & 127 >= 101 dnat to 192.0.2.2
-    }}
-    chain postrouting {{
-        type nat hook postrouting priority 100
-        oifname {DEVICE_NAME} snat to 192.0.2.1
-    }}
-    chain prerouting {{
-        type nat hook prerouting priority -100
-        iifname {DEVICE_NAME} dnat to 127.0.0.1
-    }}
-}}
-"""
+# The addresses of venire.cluster.ports.get_node_host, whose low 16 bits are the node's index.
+NODE_NETWORK = "127.1.0.0/16"
+ADDRESS_FIELDS = struct.Struct(">13xBHxBH")
+OPERATOR_INDEX = 2**16
+# The round trip to the operator and its jitter in ms, and the loss each way in percent.
+DEFAULT_SITES = [(15.0, 5.0, 0.0), (80.0, 15.0, 0.2), (200.0, 30.0, 0.5)]
 
 
 def open_device_queue():
@@ -56,75 +46,113 @@ def open_device_queue():
     return descriptor
 
 
-def is_partitioned(packet):
-    """Select a third of the connections, and all new ones, since a node redials from any port."""
-    source_port, destination_port, flags = TCP_FIELDS.unpack_from(packet)
-    return flags & SYN_FLAG or max(source_port, destination_port) % 3 == 0
-
-
-def reflect_packets(descriptor, *, delay_s, loss_share, bytes_per_s, partition_times_s):
-    """Return each packet after `delay_s` with its addresses swapped, which keeps its checksums."""
+def forward_packets(descriptor, egress_bytes, departure_times_s, sites, rates, partition_times_s):
+    """Write each packet back to the device, which then delivers it, once it is due."""
     # Otherwise the time spent waiting for a core would add to the delay.
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-    queue, departure_s = deque(), 0.0
+    locations = [*sites, (0.0, 0.0, 0.0)]
+    paths = [
+        [((a[0] + b[0]) / 2000, (a[1] + b[1]) / 2000, (a[2] + b[2]) / 100) for b in locations]
+        for a in locations
+    ]
+    queue, sequence, latest_times_s = [], count(), {}
     while True:
         time.sleep(POLL_INTERVAL_S)
         now_s = time.monotonic()
-        departure_s = max(departure_s, now_s)
-        has_partition = partition_times_s[0] <= now_s < partition_times_s[1]
+        cut_site = len(sites) - 1 if partition_times_s[0] <= now_s < partition_times_s[1] else None
         with suppress(BlockingIOError):
             while packet := os.read(descriptor, MTU_BYTES):
+                fields = is_from_node, source, is_to_node, destination = ADDRESS_FIELDS.unpack_from(
+                    packet
+                )
+                source_site = source % len(sites) if is_from_node else -1
+                destination_site = destination % len(sites) if is_to_node else -1
+                if not is_from_node:
+                    source = OPERATOR_INDEX
+                    egress_bytes[0] += len(packet)
+                departure_s = max(departure_times_s[source], now_s)
                 if departure_s > now_s + BUFFER_TIME_S:
                     continue
-                departure_s += len(packet) / bytes_per_s
-                if random.random() >= loss_share and not (has_partition and is_partitioned(packet)):
-                    swapped = packet[:12] + packet[16:20] + packet[12:16] + packet[20:]
-                    queue.append((departure_s + delay_s - POLL_INTERVAL_S, swapped))
+                departure_s += len(packet) / rates[is_from_node > 0]
+                departure_times_s[source] = departure_s
+                delay_s, jitter_s, loss_share = paths[source_site][destination_site]
+                if random.random() < loss_share or cut_site in (source_site, destination_site):
+                    continue
+                # Jitter reorders no packets between two hosts.
+                arrival_s = departure_s + delay_s + jitter_s * random.random() - POLL_INTERVAL_S
+                arrival_s = latest_times_s[fields] = max(arrival_s, latest_times_s.get(fields, 0))
+                heapq.heappush(queue, (arrival_s, next(sequence), packet))
         while queue and queue[0][0] <= now_s:
-            os.write(descriptor, queue.popleft()[1])
+            os.write(descriptor, heapq.heappop(queue)[2])
 
 
-def configure_device(namespaces):
+def configure_device():
     for arguments in (
-        f"address add 192.0.2.1/24 dev {DEVICE_NAME}",
+        f"link set {DEVICE_NAME} addrgenmode none",
         f"link set {DEVICE_NAME} mtu {MTU_BYTES} txqueuelen 20000 up",
+        f"route add 127.0.0.0/8 dev {DEVICE_NAME} src 127.0.0.1 table 100",
+        "rule add priority 20 lookup local",
+        "rule delete priority 0",
+        f"rule add priority 10 iif lo to {NODE_NETWORK} lookup 100",
+        f"rule add priority 11 iif lo from {NODE_NETWORK} lookup 100",
     ):
         subprocess.run(["ip", *arguments.split()], check=True)
-    settings_directory = Path("/proc/sys/net/ipv4")
-    (settings_directory / "conf" / DEVICE_NAME / "route_localnet").write_text("1")
-    # All nodes have one address here, and would otherwise inherit each other's TCP state.
-    (settings_directory / "tcp_no_metrics_save").write_text("1")
-    namespaces.load_rules(NAT_RULES)
+    for device_name in ("all", DEVICE_NAME):
+        for name, value in {"route_localnet": "1", "accept_local": "1", "rp_filter": "0"}.items():
+            Path("/proc/sys/net/ipv4/conf", device_name, name).write_text(value)
 
 
-@click.command(help=__doc__)
-@click.option("--round-trip-ms", default=80.0, show_default=True)
-@click.option("--loss-percent", default=0.5, show_default=True, help="In each direction.")
-@click.option("--mbit-per-s", default=10_000.0, show_default=True, help="For all traffic.")
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option(
+    "--site",
+    "sites",
+    type=(float, float, float),
+    multiple=True,
+    default=DEFAULT_SITES,
+    metavar="ROUND_TRIP_MS JITTER_MS LOSS_PERCENT",
+    help="Repeatable. The nodes are split equally.",
+)
+@click.option("--uplink-mbit-s", default=100_000.0, help="The operator's, for all gateways.")
+@click.option("--node-mbit-s", default=50.0, help="Each node's upload.")
 @click.option(
     "--partition",
     "partition_s",
     type=(float, float),
     default=(0.0, 0.0),
     metavar="START END",
-    help="Disconnect a third of the nodes between these seconds after the start.",
+    help="Disconnect the last site between these seconds after the start.",
 )
-@click.option("--processes", "process_count", default=2, show_default=True)
+@click.option("--processes", "process_count", default=6)
 @click.argument("command", nargs=-1, required=True)
-def main(round_trip_ms, loss_percent, mbit_per_s, partition_s, process_count, command):
-    namespaces = Namespaces()
-    options = {
-        "delay_s": round_trip_ms / 2000,
-        "loss_share": loss_percent / 100,
-        "bytes_per_s": mbit_per_s * 1e6 / 8 / process_count,
-        "partition_times_s": [time.monotonic() + offset_s for offset_s in partition_s],
-    }
-    for _ in range(process_count):
-        multiprocessing.get_context("fork").Process(
-            target=reflect_packets, args=[open_device_queue()], kwargs=options, daemon=True
+def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, command):
+    Namespaces()
+    context = multiprocessing.get_context("fork")
+
+    def create_shared_floats(length):
+        return memoryview(context.RawArray("d", length)).cast("B").cast("d")
+
+    counters = [create_shared_floats(1) for _ in range(process_count)]
+    arguments = (
+        create_shared_floats(OPERATOR_INDEX + 1),
+        sites,
+        (uplink_mbit_s * 125_000, node_mbit_s * 125_000),
+        [time.monotonic() + offset_s for offset_s in partition_s],
+    )
+    for counter in counters:
+        context.Process(
+            target=forward_packets, args=[open_device_queue(), counter, *arguments], daemon=True
         ).start()
-    configure_device(namespaces)
-    sys.exit(subprocess.call(command))
+    configure_device()
+    paths = [str(Path(__file__).with_name("wide_area_startup")), os.environ.get("PYTHONPATH")]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
+    process, previous_bytes = subprocess.Popen(command, env=environment), 0
+    for time_s in count(REPORT_INTERVAL_S, REPORT_INTERVAL_S):
+        with suppress(subprocess.TimeoutExpired):
+            sys.exit(process.wait(REPORT_INTERVAL_S))
+        total_bytes = sum(counter[0] for counter in counters)
+        mbit_s = (total_bytes - previous_bytes) / REPORT_INTERVAL_S / 125_000
+        click.echo(f"{time_s:4} s: egress {mbit_s:.0f} Mbit/s", err=True)
+        previous_bytes = total_bytes
 
 
 if __name__ == "__main__":

@@ -96,6 +96,20 @@ def _add_location_options(callback: CallbackT) -> CallbackT:
     metavar="INTERVALS",
     help="When to work, in local time: 22:00-07:00,12:00-13:00.",
 )
+@click.option(
+    "--cache-listen",
+    "cache_listen_address",
+    envvar="VENIRE_CACHE_LISTEN_ADDRESS",
+    metavar="HOST:PORT",
+    help="Also serve as an activation cache, at an address that other nodes can reach.",
+)
+@click.option(
+    "--allow-private-caches",
+    "allows_private_caches",
+    is_flag=True,
+    envvar="VENIRE_ALLOWS_PRIVATE_CACHES",
+    help="Also dial caches at loopback and private addresses.",
+)
 @_add_location_options
 @click.pass_context
 def command(context: click.Context, /, **options: Any) -> None:

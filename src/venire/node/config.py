@@ -14,6 +14,7 @@ from venire.protocol.authorization import sign_join
 from venire.protocol.encoding import Hash, Name, Record
 from venire.protocol.entries import Join
 from venire.protocol.invitation import decode_invitation
+from venire.transport.dialing import parse_address
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True):
@@ -28,11 +29,17 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     bandwidth_limit_mbit_s: Annotated[float, Meta(gt=0)] | None = None
     # When the node works, in local time: "22:00-07:00,12:00-13:00".
     hours: str | None = None
+    # Where to serve as an activation cache. It has an effect once the operator lists its URL.
+    cache_listen_address: str | None = None
+    # Whether to dial caches at loopback, link-local and private addresses.
+    allows_private_caches: bool = False
     niceness: Annotated[int, Meta(ge=0, le=19)] = 10
 
     def __post_init__(self) -> None:
         if self.hours is not None:
             parse_hours(self.hours)
+        if self.cache_listen_address is not None:
+            parse_address(self.cache_listen_address)
 
 
 class Identity(Record, frozen=True, kw_only=True):

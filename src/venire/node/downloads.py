@@ -1,63 +1,124 @@
-"""Downloads the models that gateways list and this node lacks, one at a time."""
+"""Loads the models that gateways list, one at a time, and downloads those that the disk lacks."""
 
+import asyncio
 import logging
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+import random
+from collections.abc import Callable, Mapping
+from typing import Final
 
-from venire.model.weights import MAX_MODEL_SIZE_BYTES, InvalidModelError
+from venire.model.weights import MAX_MODEL_SIZE_BYTES
 from venire.node.engines import EngineSet
+from venire.node.fetching import BlobFetch
+from venire.node.limits import UsageMeter
 from venire.node.session import Session
-from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, Directory, FetchModel
+from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, Directory, FetchModel, ModelChunk
+from venire.transport.blob_client import BlobClient
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
 
-
-@dataclass
-class _Download:
-    session: Session
-    model_id: bytes
-    data: bytearray = field(default_factory=bytearray)
+_PAUSE_POLL_INTERVAL_S: Final = 0.5
 
 
 class ModelDownloader:
-    def __init__(self, engine_set: EngineSet, directories: Mapping[Session, Directory]) -> None:
+    def __init__(
+        self,
+        engine_set: EngineSet,
+        directories: Mapping[Session, Directory],
+        client: BlobClient,
+        meter: UsageMeter,
+    ) -> None:
         """The caller keeps `directories` up to date with the open sessions."""
         self._engine_set = engine_set
         self._directories = directories
-        self._download: _Download | None = None
+        self._client = client
+        self._meter = meter
+        self.directory_event = asyncio.Event()  # The caller sets it after each change.
+        # The result is None if the caches fail or the session closes.
+        self._pending_chunks: dict[Session, asyncio.Future[bytes | None]] = {}
 
-    def start_download(self) -> None:
-        for session, directory in self._directories.items():
-            for model_id in directory.model_ids:
-                if self._download or model_id in session.unavailable_model_ids:
-                    continue
-                if not self._engine_set.load_cached_model(model_id):
-                    self._download = _Download(session, model_id)
-                    session.send_message(FetchModel(model_id, 0))
+    async def run(self, handle_new_model: Callable[[], None]) -> None:
+        """Raise KnownAnswerError if this CPU computes a model incorrectly."""
+        while True:
+            await self.directory_event.wait()
+            self.directory_event.clear()
+            while missing := self._find_missing_model():
+                session, model_id = missing
+                try:
+                    if not await self._engine_set.load_model(model_id):
+                        await self._download_model(session, model_id)
+                except OSError as error:
+                    logger.warning("cannot store a model", extra={"error": error})
+                    session.unavailable_model_ids.add(model_id)
+                if model_id in self._engine_set.engines:
+                    handle_new_model()
+
+    def handle_chunk(self, session: Session, chunk: ModelChunk) -> None:
+        future = self._pending_chunks.get(session)
+        if future is None:
+            raise PeerError("the gateway sent a model chunk that was not requested")
+
+        def set_data(data: bytes | None) -> None:
+            if not future.done():
+                future.set_result(data)
+
+        if chunk.reference:
+            BlobFetch(self._client, session, chunk.reference, set_data)
+        else:
+            set_data(chunk.data)
 
     def handle_close(self, session: Session) -> None:
-        if self._download and self._download.session is session:
-            self._download = None
-            self.start_download()
+        if (future := self._pending_chunks.get(session)) and not future.done():
+            future.set_result(None)
 
-    def handle_chunk(self, session: Session, data: bytes) -> bool:
-        """Return whether `data` ended a download. A new model may raise KnownAnswerError."""
-        download = self._download
-        if download is None or download.session is not session:
-            raise PeerError("the gateway sent a model chunk that was not requested")
-        download.data += data
-        if len(download.data) > MAX_MODEL_SIZE_BYTES:
-            raise PeerError(f"the model exceeds {MAX_MODEL_SIZE_BYTES} bytes")
-        if len(data) == MODEL_CHUNK_SIZE_BYTES:
-            session.send_message(FetchModel(download.model_id, len(download.data)))
-            return False
+    def _find_missing_model(self) -> tuple[Session, bytes] | None:
+        missing = [
+            (session, model_id)
+            for session, directory in self._directories.items()
+            for model_id in directory.model_ids
+            if model_id not in self._engine_set.engines
+            and model_id not in session.unavailable_model_ids
+            and session.is_open
+        ]
+        # The default model is listed first. A random gateway spreads a rollout over all of them.
+        choices = [item for item in missing if item[1] == missing[0][1]]
+        return random.choice(choices) if choices else None
+
+    async def _download_model(self, session: Session, model_id: bytes) -> None:
+        """Continue from what an earlier session or process has stored."""
+        path = self._engine_set.get_partial_path(model_id)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("ab") as file:
+            offset = start_offset = file.tell() - file.tell() % MODEL_CHUNK_SIZE_BYTES
+            file.truncate(offset)
+            while True:
+                data = await self._fetch_chunk(session, FetchModel(model_id, offset, True))
+                if data is None:
+                    data = await self._fetch_chunk(session, FetchModel(model_id, offset))
+                if data is None:
+                    return
+                offset += file.write(data)
+                file.flush()
+                if len(data) != MODEL_CHUNK_SIZE_BYTES or offset > MAX_MODEL_SIZE_BYTES:
+                    break
+        if await self._engine_set.load_model(model_id, is_partial=True):
+            return
+        logger.warning("no valid model", extra={"gateway": session.gateway_name, "size": offset})
+        # A gateway that lacks the file sends nothing, which says nothing about the stored part.
+        if offset > start_offset or offset == 0:
+            path.unlink(missing_ok=True)
+        # A stored part may have been corrupt, so a resumed download is repeated from its start.
+        if start_offset in (0, offset):
+            session.unavailable_model_ids.add(model_id)
+
+    async def _fetch_chunk(self, session: Session, query: FetchModel) -> bytes | None:
+        while self._meter.find_pause_reason():
+            await asyncio.sleep(_PAUSE_POLL_INTERVAL_S)
+        if not session.send_message(query):
+            session.abort()
+            return None
+        self._pending_chunks[session] = asyncio.get_running_loop().create_future()
         try:
-            self._engine_set.add_downloaded_model(download.model_id, bytes(download.data))
-        except InvalidModelError as error:
-            logger.warning(
-                "no valid model", extra={"gateway": session.gateway_name, "error": error}
-            )
-            session.unavailable_model_ids.add(download.model_id)
-        self._download = None
-        return True
+            return await self._pending_chunks[session]
+        finally:
+            del self._pending_chunks[session]

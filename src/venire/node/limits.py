@@ -6,10 +6,10 @@ from typing import Final
 
 from venire.errors import VenireError
 from venire.node.status import StatusReport
+from venire.transport.rates import BYTES_PER_MBIT
 
 # A node may use its allowance this far in advance. It then pauses until the debt is repaid.
 BURST_TIME_S: Final = 2.0
-BYTES_PER_MBIT: Final = 125_000
 _MINUTES_PER_DAY: Final = 24 * 60
 _TIME_PATTERN: Final = r"\s*([01]?\d|2[0-3]|24(?=:00)):([0-5]\d)\s*"
 

@@ -11,11 +11,11 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.errors import VenireError
-from venire.model.known_answers import KnownAnswerError
 from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
 from venire.node.execution import TaskResult, sign_result
+from venire.node.fetching import BlobFetch
 from venire.node.limits import UsageMeter
 from venire.node.runner import TaskRunner
 from venire.node.session import Session
@@ -23,6 +23,9 @@ from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave
+from venire.transport.blob_client import BlobClient
+from venire.transport.blob_server import BlobConnection, BlobServer
+from venire.transport.blobs import CacheDescription, format_blob_path
 from venire.transport.compression import decompress_task
 from venire.transport.dialing import maintain_connection
 from venire.transport.tls import create_anonymous_client_context, format_identity
@@ -34,6 +37,8 @@ _STATUS_INTERVAL_S: Final = 120.0
 # eligible set with this node in it. The pause is longer by what those tasks cost.
 _PAUSE_GRACE_S: Final = 2.0
 _LIMIT_CHECK_INTERVAL_S: Final = 0.5
+# What a cache without a bandwidth limit offers to gateways.
+_DEFAULT_CACHE_UPLOAD_MBIT_S: Final = 50.0
 
 
 class MembershipEndedError(VenireError):
@@ -68,7 +73,20 @@ class Node:
         self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._sessions: dict[Session, messages.Directory] = {}
-        self._downloader = ModelDownloader(self._engine_set, self._sessions)
+        self._blob_client = BlobClient(
+            allows_private_addresses=config.allows_private_caches,
+            count_received_bytes=self.meter.charge_received_bytes,
+        )
+        self._downloader = ModelDownloader(
+            self._engine_set, self._sessions, self._blob_client, self.meter
+        )
+        upload_mbit_s = config.bandwidth_limit_mbit_s or _DEFAULT_CACHE_UPLOAD_MBIT_S
+        self._cache = BlobServer(
+            CacheDescription(1, upload_mbit_s, self.identity.join.public_key),
+            count_sent_bytes=self.meter.charge_sent_bytes,
+            is_paused=self._is_refusing_work,
+            send_blob=self.send_blob,
+        )
         self._is_leaving = False
         self._pause_start_s = 0.0
 
@@ -85,15 +103,25 @@ class Node:
         self._update_dialers()
         if self.meter.has_limits:
             self._poll_limits()
+        services = [asyncio.create_task(self._downloader.run(self._handle_new_model))]
+        if address := self.config.cache_listen_address:
+            services.append(asyncio.create_task(self._cache.serve_address(address)))
         try:
             while not self._finished.done():
                 self._write_status()
                 timeout_s = _STATUS_INTERVAL_S * random.uniform(0.5, 1.5)
-                await asyncio.wait([self._finished], timeout=timeout_s)
+                finished, _ = await asyncio.wait(
+                    [self._finished, *services],
+                    timeout=timeout_s,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for future in finished:
+                    future.result()
             self._finished.result()
         finally:
-            for dialer in self._dialers.values():
-                dialer.cancel()
+            for task in (*self._dialers.values(), *services):
+                task.cancel()
+            self._blob_client.close()
             self._sessions.clear()
             self._write_status()
 
@@ -108,6 +136,15 @@ class Node:
         match message:
             case messages.CompressedTask():
                 self.handle_task(session, decompress_task(message))
+            case messages.CachedTask():
+                self.handle_cached_task(session, message)
+            case messages.StoreBlob() if self.config.cache_listen_address:
+                path = format_blob_path(session.gateway_name, message.digest)
+                self._cache.store_blob(path, message.data, ttl_s=message.ttl_ms / 1000)
+            case messages.Echo():
+                session.send_message(message)
+            case messages.CacheList():
+                session.cache_urls = message.urls
             case messages.Challenge():
                 session.record_send_time(message.sent_ms)
                 challenge = message.compute_message(self.identity.network_id, session.gateway_name)
@@ -118,7 +155,7 @@ class Node:
             case messages.Directory():
                 self._handle_directory(session, message)
             case messages.ModelChunk():
-                self._handle_model_chunk(session, message.data)
+                self._downloader.handle_chunk(session, message)
             case messages.MembershipUpdate():
                 self.handle_membership_update(message)
 
@@ -129,13 +166,36 @@ class Node:
 
     def handle_task(self, session: Session, task: messages.Task) -> None:
         session.record_send_time(task.sent_ms)
-        if self.report.pause_reason and time.monotonic() > self._pause_start_s + _PAUSE_GRACE_S:
+        if self._is_refusing_work():
             self.report.capped_task_count += 1
             session.send_message(messages.Decline(task.task_id))
         elif session.compute_remaining_ms(task) < 0 or task.model_id not in self.engines:
             self._decline_task(session, task)
         else:
             self._runner.submit_task(session, task, self.engines[task.model_id])
+
+    def handle_cached_task(self, session: Session, message: messages.CachedTask) -> None:
+        def handle_plaintext(data: bytes | None) -> None:
+            if data is None:
+                session.send_message(messages.FetchTask(message.task_id))
+                return
+            task = replace(
+                decompress_task(messages.CompressedTask(data)),
+                task_id=message.task_id,
+                sent_ms=message.sent_ms,
+                ttl_ms=message.ttl_ms,
+                draw=message.draw,
+            )
+            self.handle_task(session, task)
+
+        session.record_send_time(message.sent_ms)
+        if session.compute_remaining_ms(message) < 0:
+            self._decline_task(session, message)
+        else:
+            BlobFetch(self._blob_client, session, message.reference, handle_plaintext)
+
+    def send_blob(self, connection: BlobConnection, response: bytes) -> None:
+        connection.send_response(response)
 
     def sign_result(
         self, task: messages.Task, result: TaskResult
@@ -171,9 +231,13 @@ class Node:
         if self.meter.has_limits:
             self._apply_limits()
 
-    def _decline_task(self, session: Session, task: messages.Task) -> None:
+    def _decline_task(self, session: Session, task: messages.Task | messages.CachedTask) -> None:
         self.report.expired_task_count += 1
         session.send_message(messages.Decline(task.task_id))
+
+    def _is_refusing_work(self) -> bool:
+        is_paused = bool(self.report.pause_reason)
+        return is_paused and time.monotonic() > self._pause_start_s + _PAUSE_GRACE_S
 
     def _poll_limits(self) -> None:
         if not self._finished.done():
@@ -215,7 +279,7 @@ class Node:
             save_identity(self.config.identity_path, self.identity)
         self._update_dialers()
         self._remove_unlisted_models()
-        self._downloader.start_download()
+        self._downloader.directory_event.set()
         self._announce_models(session)
         if self._is_leaving:
             self.leave_network()
@@ -240,17 +304,10 @@ class Node:
         model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
         session.send_message(messages.Ready(() if self.report.pause_reason else tuple(model_ids)))
 
-    def _handle_model_chunk(self, session: Session, data: bytes) -> None:
-        try:
-            if not self._downloader.handle_chunk(session, data):
-                return
-        except KnownAnswerError as error:
-            self._finish(error)
-            return
+    def _handle_new_model(self) -> None:
         self._remove_unlisted_models()
-        self._downloader.start_download()
-        for other_session in self._sessions:
-            self._announce_models(other_session)
+        for session in self._sessions:
+            self._announce_models(session)
 
     def _update_dialers(self) -> None:
         targets = set(self.identity.gateways.items())

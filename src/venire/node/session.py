@@ -6,8 +6,9 @@ import msgspec
 
 from venire.clock import RemoteClock
 from venire.node.limits import UsageMeter
-from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, GatewayMessage, Task
+from venire.protocol.messages import MAX_TASK_SIZE_BYTES, CachedTask, Claim, GatewayMessage, Task
 from venire.transport.compression import compress_claim
+from venire.transport.dialing import read_round_trip_ms
 from venire.transport.messaging import MessageConnection
 
 
@@ -30,8 +31,13 @@ class Session(MessageConnection[GatewayMessage]):
         self.gateway_name = gateway_name
         # Models that this gateway failed to deliver. Its next Directory clears them.
         self.unavailable_model_ids: set[bytes] = set()
+        self.cache_urls: tuple[str, ...] = ()
+        self.round_trip_ms = 0.0
         self._handler = handler
         self._gateway_clock = RemoteClock()
+
+    def handle_open(self) -> None:
+        self.round_trip_ms = read_round_trip_ms(self.transport)
 
     def send_message(self, message: object) -> bool:
         if isinstance(message, Claim):
@@ -56,7 +62,7 @@ class Session(MessageConnection[GatewayMessage]):
         """Update the estimate of the gateway's clock with a message that has just arrived."""
         self._gateway_clock.add_reading(sent_ms)
 
-    def compute_remaining_ms(self, task: Task) -> float:
+    def compute_remaining_ms(self, task: Task | CachedTask) -> float:
         """Return what is left of the task's time to live.
 
         The age counts from when the fastest message so far would have arrived. This needs no

@@ -4,6 +4,9 @@
     gateway: Directory      node: FetchModel (answered by ModelChunk) for each missing model, Ready
     gateway: MembershipUpdate, whenever the node's membership changes
     gateway: Task           node: Claim as a worker, Vote as a checker, or Decline
+    gateway: CachedTask     node: as for a Task, or FetchTask (answered by the Task itself)
+    gateway: Echo           node: Echo
+    gateway: CacheList, whenever the policy's caches change; StoreBlob, to a node that is a cache
 
 A receiver ignores trailing fields that it does not know, so a later release can append some.
 """
@@ -19,6 +22,7 @@ from venire.protocol.evidence import Draw, SegmentIndex
 from venire.protocol.limits import (
     MAX_BATCH_SIZE,
     MAX_BATCH_TEXT_SIZE_BYTES,
+    MAX_CACHE_COUNT,
     MAX_GATEWAY_COUNT,
     MAX_MODEL_COUNT,
     SEGMENT_COUNT,
@@ -66,15 +70,48 @@ class Directory(Message, frozen=True):
     gateways: Annotated[dict[Name, str], Meta(max_length=MAX_GATEWAY_COUNT)]
 
 
+class CacheList(Message, frozen=True):
+    urls: Annotated[tuple[str, ...], Meta(max_length=MAX_CACHE_COUNT)]
+
+
+class BlobReference(Struct, frozen=True, array_like=True, kw_only=True, gc=False):
+    key: Hash  # For AES-256-GCM with a zero nonce.
+    digest: Hash  # The SHA-256 of the ciphertext.
+    size_bytes: Annotated[int, Meta(ge=1, le=2 * MAX_TASK_SIZE_BYTES)]
+    # Into the latest CacheList, in the order in which to ask.
+    cache_indices: Annotated[tuple[Uint, ...], Meta(min_length=1, max_length=8)]
+    # For the node's timeout: the caches' distance from the gateway, and their expected backlog.
+    round_trip_ms: Uint
+    queue_time_ms: Uint
+
+
+class StoreBlob(Message, frozen=True):
+    digest: Hash
+    data: bytes
+    ttl_ms: Uint
+
+
+class CacheMiss(Message, frozen=True):
+    """The first cache of a reference failed, or was late."""
+
+    digest: Hash
+
+
+class Echo(Message, frozen=True):
+    """A node returns it at once. The round trip measures the queue of the gateway's uplink."""
+
+
 class FetchModel(Message, frozen=True):
     model_id: Hash
     offset: Uint
+    allows_cache: bool = False
 
 
 class ModelChunk(Message, frozen=True):
     """A chunk shorter than MODEL_CHUNK_SIZE_BYTES is the last. A missing model is empty."""
 
     data: bytes
+    reference: BlobReference | None = None  # Replaces `data`.
 
 
 class Ready(Message, frozen=True):
@@ -117,6 +154,22 @@ class CompressedTask(Message, frozen=True):
     data: bytes  # One Zstandard frame of an encoded Task, with its content size.
 
 
+class CachedTask(Message, frozen=True):
+    """The blob holds a compressed Task. The other fields replace those of that Task."""
+
+    task_id: Uint
+    sent_ms: float
+    ttl_ms: Uint
+    draw: Draw | None
+    reference: BlobReference
+
+
+class FetchTask(Message, frozen=True):
+    """No cache delivered the blob of this CachedTask."""
+
+    task_id: Uint
+
+
 class Claim(Message, frozen=True):
     task_id: Uint
     outputs: bytes  # Concatenated in order of segment, and then of request.
@@ -145,5 +198,16 @@ class Decline(Message, frozen=True):
 
 
 TaskReply: TypeAlias = Claim | Vote | Decline
-GatewayMessage: TypeAlias = Challenge | Directory | ModelChunk | MembershipUpdate | CompressedTask
-NodeMessage: TypeAlias = Hello | FetchModel | Ready | Depart | TaskReply
+DeliveryMessage: TypeAlias = FetchModel | FetchTask | CacheMiss | Echo
+GatewayMessage: TypeAlias = (
+    Challenge
+    | Directory
+    | ModelChunk
+    | MembershipUpdate
+    | CompressedTask
+    | CachedTask
+    | CacheList
+    | StoreBlob
+    | Echo
+)
+NodeMessage: TypeAlias = Hello | DeliveryMessage | Ready | Depart | TaskReply

@@ -1,5 +1,9 @@
 """Rate limits."""
 
+from typing import Final
+
+BYTES_PER_MBIT: Final = 125_000
+
 
 class TokenBucket:
     """Starts full. The caller supplies the readings of one monotonic clock."""

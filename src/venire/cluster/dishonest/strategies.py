@@ -16,7 +16,8 @@ from venire.node.config import NodeConfig
 from venire.node.execution import TaskResult, build_reply
 from venire.node.node import Node
 from venire.node.session import Session
-from venire.protocol.messages import Task
+from venire.protocol.messages import CachedTask, Task
+from venire.transport.blob_server import BlobConnection
 
 # A gateway awaits a checker for twice the median reply time and a worker for three times, plus
 # 10 ms. The margin here leaves 2 ms for the timer and the reply.
@@ -30,6 +31,7 @@ _LATE_REPLY_TIME_MS: Final = 450
 _INTERMITTENT_PERIOD_MS: Final = 10_000
 _INTERMITTENT_SILENCE_MS: Final = 1_000
 _MALFORMED_SIGNATURE_PERIOD: Final = 8
+CACHE_BEHAVIORS: Final = ("stall", "corrupt", "selective")
 
 
 class Strategy:
@@ -38,7 +40,7 @@ class Strategy:
     def __init__(self, node: Node) -> None:
         self._node = node
 
-    def is_withheld(self, session: Session, task: Task) -> bool:
+    def is_withheld(self, task: Task | CachedTask) -> bool:
         return False
 
     def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
@@ -48,21 +50,21 @@ class Strategy:
 class Withhold(Strategy):
     """Stays connected and leaves its tasks unanswered."""
 
-    def is_withheld(self, session: Session, task: Task) -> bool:
+    def is_withheld(self, task: Task | CachedTask) -> bool:
         return True
 
 
 class AnswerProbesOnly(Strategy):
     """Withholds every task but the probes that readmit it."""
 
-    def is_withheld(self, session: Session, task: Task) -> bool:
+    def is_withheld(self, task: Task | CachedTask) -> bool:
         return task.task_id != _PROBE_TASK_ID
 
 
 class Intermittent(Strategy):
     """Earns a good record, and periodically goes silent together with all its colluders."""
 
-    def is_withheld(self, session: Session, task: Task) -> bool:
+    def is_withheld(self, task: Task | CachedTask) -> bool:
         return task.sent_ms % _INTERMITTENT_PERIOD_MS < _INTERMITTENT_SILENCE_MS
 
 
@@ -152,8 +154,21 @@ class DishonestNode(Node):
         self._switch_path = switch_path
 
     def handle_task(self, session: Session, task: Task) -> None:
-        if not (self._switch_path.exists() and self._strategy.is_withheld(session, task)):
+        if not (self._switch_path.exists() and self._strategy.is_withheld(task)):
             super().handle_task(session, task)
+
+    def handle_cached_task(self, session: Session, message: CachedTask) -> None:
+        if not (self._switch_path.exists() and self._strategy.is_withheld(message)):
+            super().handle_cached_task(session, message)
+
+    def send_blob(self, connection: BlobConnection, response: bytes) -> None:
+        """As a cache, stall, corrupt, or stall half of the connections. The key selects which."""
+        behavior = CACHE_BEHAVIORS[self.identity.join.public_key[-5] % len(CACHE_BEHAVIORS)]
+        _, peer_port, *_ = connection.transport.get_extra_info("peername") or (None, 0)
+        if not self._switch_path.exists() or (behavior == "selective" and peer_port & 2):
+            connection.send_response(response)
+        elif behavior == "corrupt":
+            connection.send_response(response[:-1] + bytes([response[-1] ^ 1]))
 
     def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
         if self._switch_path.exists():

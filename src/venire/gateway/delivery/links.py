@@ -45,6 +45,7 @@ def deliver_frame(frame: bytes, links: Iterable[Link], *, max_reply_size_bytes: 
     for link in links:
         link_ids.setdefault(link.relay, []).append(link.link_id)
     for relay, relay_link_ids in link_ids.items():
+        relay.sent_bytes += len(frame) * len(relay_link_ids)
         relay.send_message(Deliver(relay_link_ids, frame, max_reply_size_bytes))
 
 
@@ -53,6 +54,7 @@ class RelayConnection(ChildConnection[RelayEvents]):
 
     def __init__(self, listener: LinkListener) -> None:
         super().__init__("relay")
+        self.sent_bytes = 0  # To nodes, without the headers of TLS and TCP.
         self._listener = listener
         self._links: dict[int, Link] = {}
 

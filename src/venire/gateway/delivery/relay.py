@@ -12,6 +12,7 @@ from collections import deque
 from contextlib import ExitStack
 from functools import partial
 from itertools import count
+from pathlib import Path
 from typing import Final, TypeAlias
 
 import msgspec
@@ -20,20 +21,16 @@ from venire.clock import read_clock_ms
 from venire.gateway.children import Ping, ProcessConnection
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.batch_verifier import BatchVerifier
-from venire.model.weights import DEFAULT_MODEL_PATH, MAX_MODEL_SIZE_BYTES, get_model_path
 from venire.protocol import messages
 from venire.protocol.encoding import HASH_SIZE_BYTES
-from venire.protocol.limits import (
-    MAX_MODEL_COUNT,
-    SETTLE_WINDOW_MS,
-)
+from venire.protocol.limits import SETTLE_WINDOW_MS
 from venire.protocol.messages import MAX_MESSAGE_SIZE_BYTES, MODEL_CHUNK_SIZE_BYTES, NodeMessage
 from venire.replica.processes import fork_child
 from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import AnonymousConnection, Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive, read_round_trip_ms
-from venire.transport.messaging import MessageConnection, PeerError
+from venire.transport.messaging import MessageConnection, PeerError, encode_message
 
 logger = logging.getLogger(__name__)
 
@@ -50,10 +47,9 @@ _MAX_QUEUE_SIZE_BYTES: Final = 4 * 1024 * 1024
 _MAX_BACKLOG_SIZE_BYTES: Final = 32 * 1024 * 1024
 # Each message wakes the gateway, so the events within this time after one share the next.
 _FLUSH_INTERVAL_S: Final = 0.002
-# Per connection: a download of each model of a policy.
-_MAX_MODEL_CHUNK_COUNT: Final = MAX_MODEL_COUNT * (
-    MAX_MODEL_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1
-)
+_INITIAL_CREDIT_COUNT: Final = 16
+# A node without credit earns one message in this time, with which it can pause or resume.
+_CREDIT_INTERVAL_S: Final = 0.25
 
 
 class Deliver(messages.Message, frozen=True):
@@ -62,6 +58,12 @@ class Deliver(messages.Message, frozen=True):
     link_ids: list[int]
     frame: bytes
     max_reply_size_bytes: int = 0  # Has an effect only above MAX_MESSAGE_SIZE_BYTES.
+
+
+class SendModelChunk(messages.Message, frozen=True):
+    link_id: int
+    path: str | None  # None if the gateway lacks the model.
+    offset: int
 
 
 class CloseLink(messages.Message, frozen=True):
@@ -73,7 +75,7 @@ class LinkOpened(messages.Message, frozen=True):
     round_trip_ms: float
 
 
-RelayCommand: TypeAlias = Deliver | CloseLink | Ping
+RelayCommand: TypeAlias = Deliver | SendModelChunk | CloseLink | Ping
 # A link ID with its event or its node's message. None means that the link has closed.
 RelayEvents: TypeAlias = list[tuple[int, LinkOpened | NodeMessage | None]]
 
@@ -88,14 +90,14 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         )
         self._relay = relay
         self._link_id = link_id
-        self._chunk_count = 0
+        self._credit_time_s = self._loop.time()
         self._has_sent_hello = False
         self._queued_chunks: deque[memoryview] = deque()
         self._queue_size_bytes = 0
         self._limit_timer: asyncio.TimerHandle | None = None
         self.is_admitted = False
         # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
-        self.credit_count = 16
+        self.credit_count = _INITIAL_CREDIT_COUNT
 
     def deliver_frame(self, command: Deliver) -> None:
         if not self.is_admitted:
@@ -137,14 +139,8 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
                 raise PeerError("the gateway is too far behind to take this message")
         elif isinstance(message, messages.Hello):
             self._handle_hello(message)
-        elif not self.is_admitted or self.credit_count == 0:
+        elif not self.is_admitted or not (self.credit_count or self._refill_credit()):
             raise PeerError(f"the node sent an unsolicited {type(message).__name__}")
-        elif isinstance(message, messages.FetchModel):
-            self._chunk_count += 1
-            if self._chunk_count > _MAX_MODEL_CHUNK_COUNT:
-                raise PeerError(f"the node fetched over {_MAX_MODEL_CHUNK_COUNT} model chunks")
-            if not self.send_message(messages.ModelChunk(self._relay.read_model_chunk(message))):
-                raise PeerError("the node fetched a model chunk while its buffer was full")
         else:
             self.credit_count -= 1
             self._relay.add_event(self._link_id, message)
@@ -152,6 +148,12 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     def handle_close(self) -> None:
         if self._relay.links.pop(self._link_id, None):
             self._relay.add_event(self._link_id, None)
+
+    def _refill_credit(self) -> int:
+        previous_s, self._credit_time_s = self._credit_time_s, self._loop.time()
+        earned_count = int((self._credit_time_s - previous_s) / _CREDIT_INTERVAL_S)
+        self.credit_count = min(earned_count, _INITIAL_CREDIT_COUNT)
+        return self.credit_count
 
     def _write_chunk(self) -> None:
         if self._queued_chunks and self.is_writable:
@@ -199,13 +201,10 @@ class Relay(ProcessConnection[RelayCommand]):
 
     decoder = msgspec.msgpack.Decoder(RelayCommand)
 
-    def __init__(
-        self, config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes
-    ) -> None:
+    def __init__(self, config: GatewayConfig, *, network_id: bytes) -> None:
         super().__init__()
         self.config = config
         self.network_id = network_id
-        self._shipped_model_id = shipped_model_id
         self.links: dict[int, _NodeLink] = {}
         self.hello_verifier = BatchVerifier()
         self._events: RelayEvents = []
@@ -220,6 +219,9 @@ class Relay(ProcessConnection[RelayCommand]):
             if link := self.links.get(message.link_id):
                 link.close()
             return
+        if isinstance(message, SendModelChunk):
+            chunk = messages.ModelChunk(read_model_chunk(message.path, message.offset))
+            message = Deliver([message.link_id], encode_message(chunk))
         for link_id in message.link_ids:
             if link := self.links.get(link_id):
                 link.deliver_frame(message)
@@ -239,20 +241,6 @@ class Relay(ProcessConnection[RelayCommand]):
         elif len(self._events) == 1:
             self._loop.call_later(delay_s, self._flush_events)
 
-    def read_model_chunk(self, query: messages.FetchModel) -> bytes:
-        path = DEFAULT_MODEL_PATH
-        if query.model_id != self._shipped_model_id:
-            if self.config.model_directory is None:
-                return b""
-            path = get_model_path(self.config.model_directory, query.model_id)
-        try:
-            with path.open("rb") as file:
-                file.seek(query.offset)
-                return file.read(MODEL_CHUNK_SIZE_BYTES)
-        except OSError as error:
-            logger.warning("cannot serve a model", extra={"error": error})
-            return b""
-
     def _flush_events(self) -> None:
         if self._events:
             self._send_events()
@@ -265,31 +253,51 @@ class Relay(ProcessConnection[RelayCommand]):
         self._claim_size_bytes = 0
 
 
+def read_model_chunk(path: str | None, offset: int) -> bytes:
+    try:
+        if path is not None:
+            with Path(path).open("rb") as file:
+                file.seek(offset)
+                return file.read(MODEL_CHUNK_SIZE_BYTES)
+        logger.warning("a node asked for a model that is not in model_directory")
+    except OSError as error:
+        logger.warning("cannot serve a model", extra={"error": error})
+    return b""
+
+
+async def serve_relay(
+    config: GatewayConfig,
+    network_id: bytes,
+    server_sockets: list[socket.socket],
+    parent_socket: socket.socket,
+) -> None:
+    """Accept nodes on `server_sockets` until the gateway closes `parent_socket`."""
+    loop, link_ids = asyncio.get_running_loop(), count()
+    relay = Relay(config, network_id=network_id)
+    await loop.create_unix_connection(lambda: relay, sock=parent_socket)
+    context = tls.create_server_context(config.tls, require_client_certificate=False)
+    listener = Listener(
+        lambda: _NodeLink(relay, next(link_ids)),
+        ssl_context=context,
+        max_handshake_count=_MAX_HANDSHAKE_COUNT,
+        handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
+    )
+    async with asyncio.TaskGroup() as group:
+        server = group.create_task(listener.serve_sockets(server_sockets))
+        reloader = group.create_task(tls.reload_certificates(config.tls, context))
+        await relay.wait_closed()
+        server.cancel()
+        reloader.cancel()
+
+
 def fork_relays(
-    config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes
+    config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes = b""
 ) -> list[socket.socket]:
     """Return a socket to each relay. Call this before any thread or event loop exists."""
 
-    async def serve(parent_socket: socket.socket) -> None:
-        loop, link_ids = asyncio.get_running_loop(), count()
-        relay = Relay(config, network_id=network_id, shipped_model_id=shipped_model_id)
-        await loop.create_unix_connection(lambda: relay, sock=parent_socket)
-        context = tls.create_server_context(config.tls, require_client_certificate=False)
-        listener = Listener(
-            lambda: _NodeLink(relay, next(link_ids)),
-            ssl_context=context,
-            max_handshake_count=_MAX_HANDSHAKE_COUNT,
-            handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
-        )
-        async with asyncio.TaskGroup() as group:
-            server = group.create_task(listener.serve_sockets(server_sockets))
-            reloader = group.create_task(tls.reload_certificates(config.tls, context))
-            await relay.wait_closed()
-            server.cancel()
-            reloader.cancel()
-
     def run_relay(parent_socket: socket.socket) -> None:
-        run_service(serve(parent_socket), name=f"{config.name}/relay")
+        relay = serve_relay(config, network_id, server_sockets, parent_socket)
+        run_service(relay, name=f"{config.name}/relay")
 
     server_sockets = list(open_server_sockets(config.node_listen_address, is_unpaced=True))
     with ExitStack() as stack:

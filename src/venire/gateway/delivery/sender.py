@@ -1,61 +1,266 @@
-"""Sends the executor's tasks to nodes."""
+"""Sends the executor's tasks to nodes, directly or as references to caches: docs/caches.md."""
 
 import asyncio
+import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass, field
+from itertools import takewhile
+from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
 from venire.gateway.config import GatewayConfig
-from venire.gateway.delivery.links import Link, deliver_frame
+from venire.gateway.delivery.caches import Cache
+from venire.gateway.delivery.links import Link, deliver_frame, deliver_message
+from venire.gateway.delivery.models import ModelServer
+from venire.gateway.delivery.publisher import Publication, Publisher
+from venire.gateway.delivery.uplink import CONTROL_INTERVAL_S, Uplink
 from venire.protocol import messages
 from venire.protocol.epochs import Epoch
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.messages import Task
+from venire.runtime import run_together
 from venire.transport.compression import compress_task
 from venire.transport.messaging import encode_message
 
+# A node that one cache fails tries one more before the gateway.
+_MIN_CACHE_COUNT: Final = 2
+# Further caches are added until all recipients are served in this time, or each serves only few.
+_TARGET_SERVICE_TIME_S: Final = 0.1
+_MIN_RECIPIENTS_PER_CACHE: Final = 6
+# A cache that would need longer than this for its earlier tasks is saturated.
+_MAX_BACKLOG_S: Final = 0.25
+# A smaller task fits one packet, as its reference would.
+_MIN_BLOB_SIZE_BYTES: Final = 1024
+# New references to a blob are sent for this long. Caches hold it for a task's time to live more.
+_REFERENCE_TIME_S: Final = 3.0
+
 
 class Delivery(NamedTuple):
-    size_bytes: int  # What the call put on the uplink.
+    size_bytes: int  # What the task put on the uplink, including its copies for caches.
     cached_keys: Sequence[bytes]  # The nodes that must fetch the inputs from a cache.
+
+
+@dataclass(slots=True)
+class _TaskBlob:
+    """What the tasks that differ only in their ID, their times and their draw have in common."""
+
+    data: bytes
+    expiry_s: float
+    publication: Publication | None = None
+    unreported_size_bytes: int = 0
+
+
+@dataclass(slots=True)
+class _Fallback:
+    """The task that each node may still fetch from the gateway, once."""
+
+    expiry_s: float = 0.0
+    tasks: dict[Link, Task] = field(default_factory=dict)
 
 
 class TaskSender:
     def __init__(self, config: GatewayConfig, links: Mapping[bytes, Link], epoch: Epoch) -> None:
         """The caller keeps `links` up to date with the admitted links, by public key."""
+        self._gateway_name = config.name
         self._links = links
-        self.set_epoch(epoch)
+        self._uplink = Uplink(config.max_direct_mbit_s)
+        self._publisher = Publisher(config, links)
+        self._pool = self._publisher.pool
+        self._model_server = ModelServer(config.model_directory, self._publisher, self._uplink)
+        self._blobs: dict[Task, _TaskBlob] = {}
+        self._fallbacks: dict[int, _Fallback] = {}  # By task ID.
+        self._informed_links: set[Link] = set()  # Those that have the list of caches.
+        self._epoch = epoch
+        self._update_caches()
 
     def set_epoch(self, epoch: Epoch) -> None:
         """Adopt the models and the caches that the policy of `epoch` lists."""
-        self._epoch = epoch
+        previous, self._epoch = self._epoch.policy, epoch
+        if epoch.policy is not previous and (
+            (epoch.policy.caches, epoch.policy.gateways) != (previous.caches, previous.gateways)
+        ):
+            self._update_caches()
 
     async def run(self) -> None:
-        await asyncio.Event().wait()
+        await run_together(self._publisher.run(), self._model_server.run(), self._run_timers())
+
+    def count_usable_caches(self) -> int:
+        return sum(1 for _ in self._pool.iterate_usable_caches())
+
+    def count_origin_bytes(self) -> int:
+        """Return what caches have pulled. Each RelayConnection counts its part of the rest."""
+        return self._publisher.origin_bytes
 
     def prepare_inputs(self, task: Task, recipient_count: int) -> None:
         """Announce a task that will differ only in its ID, its times and its draw."""
+        if self._epoch.policy.caches and recipient_count:
+            self._plan_delivery(task, recipient_count)
 
     def send_task(
         self, task: Task, public_keys: Iterable[bytes], direct_keys: Collection[bytes] = ()
     ) -> Delivery:
         """Send `task` to the connected `public_keys`, bypassing the caches for `direct_keys`."""
         links = list(filter(None, map(self._links.get, public_keys)))
-        size_bytes = self._send_directly(task, [link for link in links if link.version > 1])
+        size_bytes, cached_links = 0, list[Link]()
+        if self._epoch.policy.caches and task.draw:
+            size_bytes, cached_links = self._send_through_caches(task, links, direct_keys)
+            cached_set = set(cached_links)
+            links = [link for link in links if link not in cached_set]
+        size_bytes += self._send_directly(task, [link for link in links if link.version > 1])
         old_links = [link for link in links if link.version <= 1]
         if old_links and (old_task := _convert_to_version_1(task)):
             size_bytes += self._send_directly(old_task, old_links)
-        return Delivery(size_bytes, ())
+        return Delivery(size_bytes, [link.join.public_key for link in cached_links])
 
     def handle_message(self, link: Link, message: messages.NodeMessage | None) -> bool:
         """Observe every event of a link, and return whether it concerns only this sender."""
-        return isinstance(message, messages.FetchModel)
+        match message:
+            case messages.Vote():
+                return False
+            case messages.Echo():
+                self._uplink.handle_echo(link)
+            case messages.CacheMiss():
+                self._publisher.handle_miss(link, message.digest)
+            case messages.FetchTask():
+                fallback = self._fallbacks.get(message.task_id)
+                if fallback and (task := fallback.tasks.pop(link, None)):
+                    self._send_directly(task, [link])
+            case messages.FetchModel():
+                self._send_cache_list([link])
+                self._model_server.handle_query(link, message)
+            case messages.Ready():
+                self._send_cache_list([link])
+                self._model_server.handle_ready(link)
+            case None:
+                self._informed_links.discard(link)
+                self._uplink.handle_close(link)
+                self._model_server.remove_link(link)
+        return isinstance(message, messages.DeliveryMessage)
+
+    async def _run_timers(self) -> None:
+        while True:
+            await asyncio.sleep(CONTROL_INTERVAL_S)
+            self._uplink.update_limit()
+            if self._epoch.policy.caches or self._model_server.has_downloads():
+                self._uplink.send_echoes(self._links.values())
+            _remove_expired_items(self._blobs)
+            _remove_expired_items(self._fallbacks)
+
+    def _update_caches(self) -> None:
+        policy = self._epoch.policy
+        names = [spec.name for spec in policy.gateways]
+        gateway_index = names.index(self._gateway_name) if self._gateway_name in names else -1
+        self._pool.set_urls(policy.caches, gateway_index=gateway_index, gateway_count=len(names))
+        self._informed_links.clear()
+        self._send_cache_list(self._links.values())
+
+    def _send_cache_list(self, links: Iterable[Link]) -> None:
+        links = [link for link in links if link.version > 1 and link not in self._informed_links]
+        if links and self._epoch.policy.caches:
+            self._informed_links.update(links)
+            deliver_message(messages.CacheList(self._epoch.policy.caches), links)
 
     def _send_directly(self, task: Task, links: Sequence[Link]) -> int:
+        if not links:
+            return 0
         frame = encode_message(compress_task(task))
-        max_reply_size_bytes = 0 if task.draw else messages.MAX_TASK_SIZE_BYTES
-        deliver_frame(frame, links, max_reply_size_bytes=max_reply_size_bytes)
+        deliver_frame(frame, links, max_reply_size_bytes=self._compute_max_reply_size(task))
+        self._uplink.charge_task(len(frame), recipient_count=len(links), direct_count=len(links))
         return len(frame) * len(links)
+
+    def _compute_max_reply_size(self, task: Task) -> int:
+        manifest = self._epoch.manifests.get(task.model_id)
+        if task.draw or manifest is None:
+            return 0
+        output_count = len(task.keyed_salts) * task.segment_count
+        size_bytes = output_count * max(
+            manifest.compute_max_activation_size(MAX_TEXT_SIZE_BYTES), manifest.output_size_bytes
+        )
+        return min(size_bytes + messages.MAX_METADATA_SIZE_BYTES, messages.MAX_TASK_SIZE_BYTES)
+
+    def _plan_delivery(
+        self, task: Task, recipient_count: int
+    ) -> tuple[_TaskBlob, list[Cache], int]:
+        """Return the blob, the usable caches that hold it, and how many get the task directly."""
+        template = replace(task, task_id=0, sent_ms=0, ttl_ms=0, draw=None)
+        if (blob := self._blobs.get(template)) is None:
+            expiry_s = time.monotonic() + _REFERENCE_TIME_S
+            blob = self._blobs[template] = _TaskBlob(compress_task(template).data, expiry_s)
+        direct_count = self._uplink.count_direct_copies(len(blob.data), recipient_count)
+        cached_count = recipient_count - direct_count
+        caches = self._publisher.list_holders(blob.publication)
+        if (
+            not caches
+            and cached_count > 2 * _MIN_CACHE_COUNT
+            and len(blob.data) >= _MIN_BLOB_SIZE_BYTES
+            and (caches := self._reserve_caches(len(blob.data), cached_count, task.ttl_ms / 1000))
+        ):
+            ttl_s = _REFERENCE_TIME_S + task.ttl_ms / 1000
+            blob.publication = self._publisher.publish_blob(blob.data, caches, ttl_s=ttl_s)
+            blob.unreported_size_bytes += len(caches) * len(blob.data)
+        return blob, caches, direct_count if caches else recipient_count
+
+    def _reserve_caches(self, size_bytes: int, recipient_count: int, ttl_s: float) -> list[Cache]:
+        """Prefer the first idle caches, and then those with the shortest backlog."""
+        now_s, total_size_bytes = time.monotonic(), size_bytes * recipient_count
+        max_count = max(_MIN_CACHE_COUNT, recipient_count // _MIN_RECIPIENTS_PER_CACHE)
+        caches: list[Cache] = []
+        for cache in self._pool.iterate_available_caches(max_backlog_s=_MAX_BACKLOG_S):
+            if total_size_bytes / max_count / cache.bytes_per_s > ttl_s / 2:
+                continue
+            caches.append(cache)
+            rate = len(caches) * min(cache.bytes_per_s for cache in caches)
+            if len(caches) == max_count or (
+                len(caches) >= _MIN_CACHE_COUNT and total_size_bytes < rate * _TARGET_SERVICE_TIME_S
+            ):
+                break
+        for cache in caches:
+            service_time_s = total_size_bytes / len(caches) / cache.bytes_per_s
+            cache.task_end_time_s = max(cache.task_end_time_s, now_s) + service_time_s
+        return caches
+
+    def _send_through_caches(
+        self, task: Task, links: list[Link], direct_keys: Collection[bytes]
+    ) -> tuple[int, list[Link]]:
+        """Send references to some of `links`. Return the bytes sent, and those links."""
+        links = [
+            link
+            for link in links
+            if link in self._informed_links and link.join.public_key not in direct_keys
+        ]
+        if not links:
+            return 0, []
+        blob, caches, direct_count = self._plan_delivery(task, len(links))
+        # A cache costs a further round trip, so the most distant nodes are served directly.
+        links.sort(key=lambda link: link.round_trip_ms)
+        del links[len(links) - direct_count :]
+        size_bytes, blob.unreported_size_bytes = blob.unreported_size_bytes, 0
+        if not links or blob.publication is None:
+            return size_bytes, []
+        for index in range(len(caches)):
+            # A node keeps its position, so it needs connections to only a part of the caches.
+            group = [link for link in links if link.join.public_key[-1] % len(caches) == index]
+            order = [*caches[index:], *caches[:index]][:_MIN_CACHE_COUNT]
+            reference = self._publisher.build_reference(blob.publication, order, group)
+            frame = encode_message(
+                messages.CachedTask(task.task_id, task.sent_ms, task.ttl_ms, task.draw, reference)
+            )
+            deliver_frame(frame, group)
+            size_bytes += len(frame) * len(group)
+        fallback = self._fallbacks.pop(task.task_id, None) or _Fallback()
+        fallback.tasks.update(dict.fromkeys(links, task))
+        fallback.expiry_s = time.monotonic() + task.ttl_ms / 1000
+        self._fallbacks[task.task_id] = fallback
+        self._uplink.charge_task(len(blob.data), recipient_count=len(links), direct_count=0)
+        return size_bytes, links
+
+
+def _remove_expired_items(items: dict[Any, _TaskBlob] | dict[Any, _Fallback]) -> None:
+    """`items` is in approximate order of expiry."""
+    now_s = time.monotonic()
+    for key in list(takewhile(lambda key: items[key].expiry_s < now_s, items)):
+        del items[key]
 
 
 def _convert_to_version_1(task: Task) -> Task | None:

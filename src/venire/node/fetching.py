@@ -1,0 +1,93 @@
+"""Fetches one blob from the caches that a gateway names."""
+
+import asyncio
+import math
+from functools import partial
+from typing import Final
+
+from venire.errors import VenireError
+from venire.node.session import Session
+from venire.protocol.messages import BlobReference, CacheMiss
+from venire.transport.blob_client import BlobClient, BodyHandler, CacheConnection
+from venire.transport.blobs import decrypt_blob, format_blob_path, parse_cache_url
+from venire.transport.messaging import PeerError
+
+# TCP sends this much in its first round trip, and doubles that in each further one.
+_INITIAL_WINDOW_SIZE_BYTES: Final = 14_000
+# A fetch may take this much longer than its round trips, plus its size at 10 Mbit/s.
+_TIMEOUT_FACTOR: Final = 1.25
+_TIMEOUT_MARGIN_MS: Final = 60
+_MIN_BYTES_PER_MS: Final = 1_250
+
+
+class BlobFetch:
+    """Asks the next cache when one fails or is late, and passes on the first valid plaintext.
+
+    If the last cache also fails or is late, `handle_plaintext` receives None.
+    """
+
+    def __init__(
+        self,
+        client: BlobClient,
+        session: Session,
+        reference: BlobReference,
+        handle_plaintext: BodyHandler,
+    ) -> None:
+        if max(reference.cache_indices) >= len(session.cache_urls):
+            raise PeerError(f"cache_indices={reference.cache_indices} exceed the list of caches")
+        self._urls = [
+            parse_cache_url(session.cache_urls[index]) for index in reference.cache_indices
+        ]
+        self._client = client
+        self._session = session
+        self._reference = reference
+        self._handle_plaintext = handle_plaintext
+        self._attempt_count = 0
+        self._pending_connections: dict[int, CacheConnection] = {}  # By attempt index.
+        self._start_attempt()
+
+    def _start_attempt(self) -> None:
+        session, reference, attempt_index = self._session, self._reference, self._attempt_count
+        self._attempt_count += 1
+        connection = self._pending_connections[attempt_index] = self._client.start_request(
+            self._urls[attempt_index],
+            format_blob_path(session.gateway_name, reference.digest),
+            partial(self._handle_body, attempt_index),
+            max_size_bytes=reference.size_bytes,
+        )
+        round_trip_count = math.ceil(
+            math.log2(1 + reference.size_bytes / _INITIAL_WINDOW_SIZE_BYTES)
+        )
+        if not connection.is_connected():
+            round_trip_count += 1 + self._urls[attempt_index].is_https
+        # The path through the gateway bounds the distance to the cache.
+        round_trip_ms = session.round_trip_ms + reference.round_trip_ms
+        timeout_ms = _TIMEOUT_FACTOR * (round_trip_count * round_trip_ms + reference.queue_time_ms)
+        timeout_ms += _TIMEOUT_MARGIN_MS + reference.size_bytes / _MIN_BYTES_PER_MS
+        self._timer = asyncio.get_running_loop().call_later(timeout_ms / 1000, self._fail_attempt)
+
+    def _handle_body(self, attempt_index: int, body: bytes | None) -> None:
+        del self._pending_connections[attempt_index]
+        if body and (plaintext := decrypt_blob(self._reference, body)) is not None:
+            self._finish(plaintext)
+        elif attempt_index == self._attempt_count - 1:
+            self._fail_attempt()
+
+    def _fail_attempt(self) -> None:
+        self._timer.cancel()
+        if self._attempt_count == 1:
+            self._session.send_message(CacheMiss(self._reference.digest))
+        if self._attempt_count < len(self._urls):
+            self._start_attempt()
+        else:
+            self._finish(None)
+
+    def _finish(self, plaintext: bytes | None) -> None:
+        self._timer.cancel()
+        for connection in self._pending_connections.values():
+            connection.abort()
+        if self._session.is_open:
+            try:
+                self._handle_plaintext(plaintext)
+            except VenireError as error:
+                self._session.reject_peer(error)

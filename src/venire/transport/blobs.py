@@ -1,0 +1,70 @@
+"""Blobs: data that is encrypted once, named by its hash, and served by untrusted HTTP caches."""
+
+import re
+from hashlib import sha256
+from typing import Annotated, Final, Literal, NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec import Meta, Struct
+
+from venire.errors import VenireError
+from venire.protocol import bls
+from venire.protocol.messages import BlobReference
+
+DESCRIPTION_PATH: Final = "/v1/cache"
+# Each key encrypts one plaintext.
+_NONCE: Final = bytes(12)
+_URL_PATTERN: Final = re.compile(
+    r"(https?)://((?:([\w.-]{1,253})|\[([0-9a-fA-F:.]+)\])(?::(\d{1,5}))?)((?:/[\w.~-]+)*)/?",
+    re.ASCII,
+)
+
+
+class CacheUrlError(VenireError, ValueError):
+    """A cache's URL is not of the form http[s]://host[:port][/path]."""
+
+
+class CacheUrl(NamedTuple):
+    is_https: bool
+    host: str
+    port: int
+    authority: str
+    path_prefix: str
+
+
+class CacheDescription(Struct, frozen=True):
+    """The JSON at DESCRIPTION_PATH."""
+
+    version: Literal[1]
+    upload_mbit_s: Annotated[float, Meta(ge=0.001)]
+    # The node to which gateways push blobs. Without one, the cache pulls them from their origins.
+    public_key: bls.PublicKey | None = None
+
+
+def parse_cache_url(url: str) -> CacheUrl:
+    match = _URL_PATTERN.fullmatch(url)
+    if match is None or int(match[5] or 0) > 65535:
+        raise CacheUrlError(f"{url=} must have the form http[s]://host[:port][/path]")
+    is_https = match[1] == "https"
+    port = int(match[5] or (443 if is_https else 80))
+    return CacheUrl(is_https, match[3] or match[4], port, match[2], match[6])
+
+
+def format_blob_path(gateway_name: str, digest: bytes) -> str:
+    return f"/v1/blobs/{gateway_name}/{digest.hex()}"
+
+
+def encrypt_blob(key: bytes, plaintext: bytes) -> bytes:
+    return AESGCM(key).encrypt(_NONCE, plaintext, None)
+
+
+def decrypt_blob(reference: BlobReference, ciphertext: bytes) -> bytes | None:
+    """Return None unless `ciphertext` is the blob that `reference` names."""
+    # The tag alone proves nothing: a dishonest checker can give the key to a cache.
+    if sha256(ciphertext).digest() != reference.digest:
+        return None
+    try:
+        return AESGCM(reference.key).decrypt(_NONCE, ciphertext, None)
+    except InvalidTag:
+        return None

@@ -1,0 +1,23 @@
+import asyncio
+
+import pytest
+
+from tests.delivery.harness import Network
+from tests.support.fakes import FakeEngine
+from venire.node import engines, fetching
+from venire.runtime import cancel_tasks
+
+
+@pytest.fixture
+async def network(tmp_path, monkeypatch):
+    """No cache is late unless a test lowers the timeout, so a loaded machine changes no count."""
+    engine, errors = FakeEngine(), []
+    monkeypatch.setattr(engines, "load_shipped_engine", lambda: (engine.model.model_id, engine))
+    monkeypatch.setattr(fetching, "_TIMEOUT_MARGIN_MS", 30_000)
+    asyncio.get_running_loop().set_exception_handler(lambda loop, context: errors.append(context))
+    network = Network(tmp_path)
+    yield network
+    tasks = network.tasks.values()
+    errors += [task.exception() for task in tasks if task.done() and not task.cancelled()]
+    await cancel_tasks(*tasks)
+    assert errors == []
