@@ -16,7 +16,7 @@ from venire.gateway.delivery.relay import serve_relay
 from venire.gateway.delivery.sender import TaskSender
 from venire.node.config import Identity, NodeConfig, save_identity
 from venire.node.node import Node
-from venire.protocol import messages
+from venire.protocol import bls, messages
 from venire.protocol.evidence import Draw
 from venire.transport.accepting import open_server_sockets
 from venire.transport.authority import create_authority, issue_tls_files
@@ -40,34 +40,39 @@ class ScriptedNode(Node):
 
 
 class Network:
-    def __init__(self, directory):
+    def __init__(self, directory, manifest=FAKE_MANIFEST):
+        self._manifest = manifest
         self.directory = directory
-        self.keys = NetworkKeys(FAKE_MANIFEST, planned_size=64)
+        self.keys = NetworkKeys(manifest, planned_size=4096)
         self.model_ids = (self.keys.model_id,)
         self.links, self.replies, self.tasks = {}, {}, {}
         self.message_counts = Counter()
         self._authority = create_authority()
         self._task_ids = count(1)
-
-    def start_gateway(self, *, max_direct_mbit_s=0, origin_listen_address=None):
         self.config = SimpleNamespace(
             name=GATEWAY_NAME,
             node_listen_address=allocate_address(),
-            origin_listen_address=origin_listen_address,
-            max_direct_mbit_s=max_direct_mbit_s,
-            model_directory=self.directory,
-            tls=issue_tls_files(self._authority, self.directory, role="gateway", name=GATEWAY_NAME),
+            origin_listen_address=None,
+            max_direct_mbit_s=0,
+            model_directory=directory,
+            relay_count=1,
+            tls=issue_tls_files(self._authority, directory, role="gateway", name=GATEWAY_NAME),
         )
-        self.sender = TaskSender(self.config, self.links, self._build_epoch(()))
-        self.relay = RelayConnection(self)
+
+    def start_gateway(self, **config_fields):
+        vars(self.config).update(config_fields)
         gateway_end, relay_end = socket.socketpair()
         server_sockets = list(open_server_sockets(self.config.node_listen_address))
-        for coroutine in (
-            self.sender.run(),
-            self.relay.run(gateway_end),
-            serve_relay(self.config, self.keys.network_id, server_sockets, relay_end),
-        ):
-            self.tasks[coroutine] = asyncio.create_task(coroutine)
+        self.start_sender(gateway_end)
+        self.tasks["relay"] = asyncio.create_task(
+            serve_relay(self.config, self.keys.network_id, server_sockets, relay_end)
+        )
+
+    def start_sender(self, relay_socket):
+        self.sender = TaskSender(self.config, self.links, self._build_epoch(()))
+        self.relay = RelayConnection(self)
+        self.tasks[self.sender] = asyncio.create_task(self.sender.run())
+        self.tasks[self.relay] = asyncio.create_task(self.relay.run(relay_socket))
 
     def handle_events(self, events):
         for link, message in events:
@@ -90,28 +95,28 @@ class Network:
         self.tasks[node] = asyncio.create_task(node.run())
         return node
 
-    async def add_nodes(self, node_count, *, is_cache=False, allows_private_caches=True):
-        nodes = []
-        for _ in range(node_count):
-            node_keys = self.keys.create_node()
-            directory = self.directory / f"node-{len(self.keys.nodes)}"
-            config = NodeConfig(
-                identity_path=directory / "identity.json",
-                data_directory=directory,
-                niceness=0,
-                cache_listen_address=allocate_address() if is_cache else None,
-                allows_private_caches=allows_private_caches,
-            )
-            identity = Identity(
-                version=1,
-                network_id=self.keys.network_id,
-                ca_pem=self._authority.certificate_pem,
-                secret_key=node_keys.secret_key.to_bytes(32),
-                join=node_keys.join,
-                gateways={GATEWAY_NAME: self.config.node_listen_address},
-            )
-            save_identity(config.identity_path, identity)
-            nodes.append(self.start_node(config))
+    def create_node_config(self, *, is_cache=False, allows_private_caches=True):
+        node_keys = self.keys.create_node(secret_key=bls.generate_secret_key())
+        directory = self.directory / f"node-{len(self.keys.nodes)}"
+        identity = Identity(
+            version=1,
+            network_id=self.keys.network_id,
+            ca_pem=self._authority.certificate_pem,
+            secret_key=node_keys.secret_key.to_bytes(32),
+            join=node_keys.join,
+            gateways={GATEWAY_NAME: self.config.node_listen_address},
+        )
+        save_identity(directory / "identity.json", identity)
+        return NodeConfig(
+            identity_path=directory / "identity.json",
+            data_directory=directory,
+            niceness=0,
+            cache_listen_address=allocate_address() if is_cache else None,
+            allows_private_caches=allows_private_caches,
+        )
+
+    async def add_nodes(self, node_count, **options):
+        nodes = [self.start_node(self.create_node_config(**options)) for _ in range(node_count)]
         await self.wait_for_model(nodes, self.keys.model_id)
         return nodes
 
@@ -156,7 +161,7 @@ class Network:
 
     def _build_epoch(self, cache_urls):
         policy = SimpleNamespace(caches=cache_urls, gateways=(SimpleNamespace(name=GATEWAY_NAME),))
-        return SimpleNamespace(policy=policy, manifests={self.keys.model_id: FAKE_MANIFEST})
+        return SimpleNamespace(policy=policy, manifests={self.keys.model_id: self._manifest})
 
 
 def list_keys(nodes):
