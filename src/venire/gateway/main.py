@@ -19,7 +19,7 @@ def run_gateway(config: GatewayConfig) -> None:
     response_counts = ResponseCounts(config.frontend_count)
     frontend_sockets = fork_frontends(config, response_counts)
     pools = VerifierPools(config)
-    relay_sockets = fork_relays(config, network_id=network_id, shipped_model_id=shipped_model_id)
+    relay_sockets = fork_relays(config, network_id=network_id)
 
     async def serve() -> None:
         children = ChildProcesses(frontend_sockets, response_counts, pools, relay_sockets)

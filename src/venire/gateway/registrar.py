@@ -6,11 +6,13 @@ from collections import Counter
 from itertools import islice
 from typing import Final
 
+from msgspec.structs import asdict, replace
+
 from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.store.follower import Follower
+from venire.ledger.validation import build_signature_check
 from venire.protocol import messages
-from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import Join, Leave
 from venire.protocol.epochs import CHECKPOINT_INTERVAL
 from venire.protocol.messages import MembershipUpdate
@@ -24,8 +26,8 @@ _POLL_INTERVAL_S: Final = 0.5
 # Evicting or revoking a suspended node changes no roster, so such nodes are polled in rotation.
 _SUSPENDED_LINKS_PER_POLL: Final = 64
 _DEPARTURE_UPDATES: Final = {
-    "left": MembershipUpdate("left", "it left the network; a new identity needs a new invite"),
-    "revoked": MembershipUpdate("left", "the operator revoked its invite"),
+    "left": MembershipUpdate("left", "it left the network"),
+    "revoked": MembershipUpdate("left", "its invite was revoked, reissued or ended by an eviction"),
     "evicted": MembershipUpdate("evicted", "it signed an output that a settled quorum contradicts"),
 }
 
@@ -59,7 +61,9 @@ class Registrar:
         return self._sorted_round_trips_ms[len(self.links) // 2]
 
     def handle_message(
-        self, link: Link, message: messages.Hello | messages.Ready | messages.Depart | None
+        self,
+        link: Link,
+        message: messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None,
     ) -> None:
         public_key = link.join.public_key
         if isinstance(message, messages.Hello):
@@ -82,7 +86,10 @@ class Registrar:
             model_ids = self._epoch.manifests.keys() & message.model_ids
             self._set_link_models(link, tuple(sorted(model_ids)))
             self._schedule_append(link)
-        elif link.leave is None and message.leave.public_key == public_key:
+        elif isinstance(message, messages.Rejoin):
+            link.join = replace(link.join, **asdict(message))
+            self._schedule_append(link)
+        elif message.leave.public_key == public_key:
             link.leave = message.leave
             self._schedule_append(link)
 
@@ -100,11 +107,9 @@ class Registrar:
         link.model_ids = model_ids
 
     async def _verify_entry(self, entry: Join | Leave) -> bool:
-        ledger = self._ledger
         async with self._verification_lock:
-            return await self._follower.pools.general.submit(
-                verify_entry_signatures, entry, ledger.network_id, ledger.genesis.operator_key
-            )
+            check = build_signature_check(self._ledger, entry)
+            return await self._follower.pools.general.submit(check.function, *check.arguments)
 
     async def _admit_node(self, link: Link) -> None:
         public_key, invite_key = link.join.public_key, link.join.invite.invite_key
@@ -115,6 +120,12 @@ class Registrar:
             )
             link.close()
         elif link.is_open:
+            if is_member:
+                invite_key = self._ledger.membership.get_invite_key(public_key) or invite_key
+                # A member's join is not verified again, so it could name another node's invite.
+                link.join = replace(
+                    link.join, invite=replace(link.join.invite, invite_key=invite_key)
+                )
             self._drop_link(self.links.get(public_key))
             if not is_member:
                 previous = self._joining_links.get(invite_key)
@@ -156,7 +167,7 @@ class Registrar:
         if number != previous_number + 1 or number % CHECKPOINT_INTERVAL == 0:
             return self._roster_keys.symmetric_difference(self._epoch.roster)
         record = self._ledger.tables.epochs[number]
-        return {*record.added_keys, *record.removed_keys}
+        return set(record.added_keys).difference(self._roster_keys).union(record.removed_keys)
 
     def _schedule_append(self, link: Link) -> None:
         gateways = self._epoch.policy.gateways
@@ -166,7 +177,7 @@ class Registrar:
         self._update_link(link)
 
     def _update_link(self, link: Link) -> None:
-        public_key, membership = link.join.public_key, self._compute_membership(link.join)
+        public_key, membership = link.join.public_key, self._compute_membership(link)
         if membership != link.membership:
             link.membership = membership
             deliver_message(membership, [link])
@@ -189,7 +200,7 @@ class Registrar:
         if not link.is_open or not self._follower.is_current():
             return None
         if link.join.public_key in membership.members:
-            return link.leave
+            return link.leave if link.leave and membership.can_leave(link.leave) else None
         has_model = next(iter(self._epoch.manifests)) in link.model_ids
         return (
             link.join
@@ -206,20 +217,27 @@ class Registrar:
                 await self._follower.append_entry(entry)
         link.append_time_ms = read_clock_ms() + _APPEND_RETRY_MS
 
-    def _compute_membership(self, join: Join) -> MembershipUpdate:
-        ledger = self._ledger
+    def _compute_membership(self, link: Link) -> MembershipUpdate:
+        ledger, join = self._ledger, link.join
+        use_count = ledger.membership.get_use_count(join.invite.invite_key)
+        member = ledger.membership.members.get(join.public_key)
         if join.public_key in self._roster_keys:
-            return MembershipUpdate("active")
-        if member := ledger.membership.members.get(join.public_key):
-            if member.return_time_ms == 0:
-                return MembershipUpdate("joining")
+            return MembershipUpdate("active", use_count=use_count)
+        if member and member.return_time_ms:
             reason = (
                 "it sent an invalid signature"
                 if member.is_banned
                 else "gateways found it disconnected, late or declining its tasks"
             )
             return MembershipUpdate("suspended", reason, member.return_time_ms)
-        if departure := ledger.tables.departures.get(join.public_key):
-            return _DEPARTURE_UPDATES[departure.reason]
-        error = ledger.membership.find_invite_error(join, ledger.time_ms)
-        return MembershipUpdate("rejected", error) if error else MembershipUpdate("joining")
+        if not member:
+            error = ledger.membership.find_invite_error(join, ledger.time_ms)
+            departure = ledger.tables.departures.get(join.public_key)
+            # A node of version 1 cannot sign a use count.
+            if departure and (error or link.leave or link.version == 1):
+                update = _DEPARTURE_UPDATES[departure.reason]
+                can_explain = departure.reason == "left" and error and not link.leave
+                return replace(update, reason=error) if can_explain else update
+            if error:
+                return MembershipUpdate("rejected", error)
+        return MembershipUpdate("joining", use_count=use_count)

@@ -22,7 +22,7 @@ from venire.node.session import Session
 from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
-from venire.protocol.authorization import sign_leave
+from venire.protocol.authorization import sign_leave, sign_rejoin
 from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobConnection, BlobServer
 from venire.transport.blobs import CacheDescription, format_blob_path
@@ -88,6 +88,7 @@ class Node:
             send_blob=self.send_blob,
         )
         self._is_leaving = False
+        self._use_counts: dict[str, int] = {}  # By the gateway that reported it.
         self._pause_start_s = 0.0
 
     async def run(self) -> None:
@@ -128,9 +129,27 @@ class Node:
     def leave_network(self) -> None:
         """Ask to leave. The node keeps serving until the roster no longer lists it."""
         self._is_leaving = True
-        leave = sign_leave(self.secret_key, network_id=self.identity.network_id)
         for session in self._sessions:
-            session.send_message(messages.Depart(leave))
+            self._send_departure(session)
+
+    def _send_departure(self, session: Session) -> None:
+        leave = sign_leave(
+            self.secret_key,
+            network_id=self.identity.network_id,
+            use_count=self._use_counts.get(session.gateway_name, 0),
+        )
+        session.send_message(messages.Depart(leave))
+
+    def _sign_use_count(self, session: Session, update: messages.MembershipUpdate) -> None:
+        self._use_counts[session.gateway_name] = use_count = update.use_count
+        if self._is_leaving:
+            self._send_departure(session)
+        elif update.status == "joining" and use_count:
+            identity = self.identity
+            join = sign_rejoin(
+                self.secret_key, identity.join, network_id=identity.network_id, use_count=use_count
+            )
+            session.send_message(messages.Rejoin(use_count, join.use_signature or b""))
 
     def handle_message(self, session: Session, message: messages.GatewayMessage) -> None:
         match message:
@@ -157,6 +176,7 @@ class Node:
             case messages.ModelChunk():
                 self._downloader.handle_chunk(session, message)
             case messages.MembershipUpdate():
+                self._sign_use_count(session, message)
                 self.handle_membership_update(message)
 
     def handle_close(self, session: Session) -> None:

@@ -124,6 +124,14 @@ class MembershipUpdate(Message, frozen=True):
     status: NodeStatus
     reason: str = ""
     return_time_ms: Uint = 0  # When a suspension ends, in log time.
+    use_count: Uint = 0  # What a `Rejoin` or a `Depart` must sign.
+
+
+class Rejoin(Message, frozen=True):
+    """Answers the status "joining" if a member has left with the node's invite before."""
+
+    use_count: Uint
+    use_signature: bls.Signature
 
 
 class Depart(Message, frozen=True):
@@ -210,4 +218,4 @@ GatewayMessage: TypeAlias = (
     | StoreBlob
     | Echo
 )
-NodeMessage: TypeAlias = Hello | DeliveryMessage | Ready | Depart | TaskReply
+NodeMessage: TypeAlias = Hello | DeliveryMessage | Ready | Rejoin | Depart | TaskReply

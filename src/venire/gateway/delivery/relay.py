@@ -290,9 +290,7 @@ async def serve_relay(
         reloader.cancel()
 
 
-def fork_relays(
-    config: GatewayConfig, *, network_id: bytes, shipped_model_id: bytes = b""
-) -> list[socket.socket]:
+def fork_relays(config: GatewayConfig, *, network_id: bytes) -> list[socket.socket]:
     """Return a socket to each relay. Call this before any thread or event loop exists."""
 
     def run_relay(parent_socket: socket.socket) -> None:
