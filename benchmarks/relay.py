@@ -196,7 +196,7 @@ def main(**arguments):
                 create_authority(), Path(directory), role="gateway", name=GATEWAY_NAME
             ),
         )
-        [relay_socket] = fork_relays(config, network_id=keys.network_id, shipped_model_id=b"")
+        [relay_socket] = fork_relays(config, network_id=keys.network_id)
         [relay] = psutil.Process().children()
         node_counts = [
             len(range(index, options.nodes, options.processes))

@@ -12,4 +12,4 @@ def test_node_port_is_not_shared_with_another_gateway(monkeypatch):
         config = SimpleNamespace(node_listen_address=address, relay_count=2)
         monkeypatch.setattr(relay, "fork_child", lambda *_, **__: pytest.fail("forked a relay"))
         with pytest.raises(OSError, match="Address already in use"):
-            relay.fork_relays(config, network_id=b"", shipped_model_id=b"")
+            relay.fork_relays(config, network_id=b"")
