@@ -79,17 +79,26 @@ def run_scenarios(
     """Run and check each scenario on a new local cluster with etcd. The default is all of them.
 
     \b
-    single-failure    Kill and pause one operator process at a time.
-    mass-failure      Kill 49% of nodes and a minority of each role at once.
-    mass-withholding  The same, while the dishonest nodes stop replying.
-    gateway-steps     Kill a gateway after each step of a request.
-    no-quorum         Pause, then kill, 92% of nodes for longer than the deadline.
-    outages           Stop a majority of signers or log members, then everything.
-    lost-disks        Restart each role from an old and from an empty disk.
-    full-disks        Fill the disks of each role. Needs root.
-    clock-jumps       Shift wall clocks. Needs libfaketime.
-    partitions        Drop packets between roles. Needs root.
-    random-faults     Random kills, pauses, lost disks and partitions. Needs root.
+    single-failure      Kill and pause one operator process at a time.
+    mass-failure        Kill 49% of nodes and a minority of each role at once.
+    mass-withholding    The same, while the dishonest nodes stop replying.
+    rolling-outages     Kill two disjoint minorities of the nodes in turn.
+    distant-nodes       Fail a minority of each role, with round trips of up to 200 ms.
+    gateway-steps       Kill a gateway after each step of a request.
+    no-quorum           Pause, then kill, 92% of nodes for longer than the deadline.
+    no-nodes            Kill, then pause, every node.
+    outages             Stop a majority of signers or log members, then everything.
+    lost-disks          Restart each role from an old and from an empty disk.
+    dead-learner        Kill a log member while it rejoins, then wipe another.
+    noisy-tenant        Overload with large texts, then with short deadlines.
+    stalled-uploads     Hold anonymous uploads open.
+    clock-jumps         Shift wall clocks. Needs libfaketime.
+    wrong-start-clocks  Start each signer 100 days ahead. Needs libfaketime.
+    full-disks          Fill the disks of each role. Needs root.
+    partitions          Drop packets between roles. Needs root.
+    isolated-gateways   Cut 2 of 5 gateways off from the nodes. Needs root.
+    split-takeover      Kill a gateway while two others are partitioned. Needs root.
+    random-faults       Random kills, pauses, lost disks and partitions. Needs root.
     """
     from venire.cluster.chaos.check import check_history
     from venire.cluster.chaos.run import RunOptions, prepare_environment, record_scenario

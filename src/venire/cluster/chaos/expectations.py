@@ -6,7 +6,13 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Final, NamedTuple
 
-from venire.cluster.chaos.history import Expectation, ExpectationKind, Operation, Probe
+from venire.cluster.chaos.history import (
+    MODEL_READINESS_PATH,
+    Expectation,
+    ExpectationKind,
+    Operation,
+    Probe,
+)
 from venire.cluster.chaos.promises import RequestHistory
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
@@ -120,4 +126,7 @@ EXPECTATION_CHECKERS: Final[
     "ready": partial(check_probes, path="/readyz", is_success_expected=True),
     "unready": partial(check_probes, path="/readyz", is_success_expected=False),
     "live": partial(check_probes, path="/healthz", is_success_expected=True),
+    "model ready": partial(check_probes, path=MODEL_READINESS_PATH, is_success_expected=True),
+    "model unready": partial(check_probes, path=MODEL_READINESS_PATH, is_success_expected=False),
+    "monitoring": partial(check_probes, path="/metrics", is_success_expected=True),
 }

@@ -8,6 +8,7 @@ from typing import Final
 import aiohttp
 import psutil
 
+from venire.client.config import load_client_config
 from venire.client.endpoint import create_session
 from venire.cluster.bench.crashes import open_member_channel
 from venire.cluster.launcher import LocalCluster
@@ -15,14 +16,15 @@ from venire.cluster.ports import format_address
 from venire.log.etcd.channel import CALL_ERRORS, messages
 
 _TIMEOUT_S: Final = 2.0
-_HTTP_PORTS: Final = {"gateway": "gateway-api", "signer": "signer-monitoring"}
 
 
 def get_probe_url(cluster: LocalCluster, name: str) -> str:
     assert cluster.settings.network is not None
     role, _, index = name.partition("-")
+    if role == "gateway":
+        return cluster.gateway_urls[int(index)]
     first_port = cluster.settings.network.first_port
-    return f"http://{format_address(first_port, _HTTP_PORTS[role], int(index))}"
+    return f"http://{format_address(first_port, 'signer-monitoring', int(index))}"
 
 
 async def probe_readiness(cluster: LocalCluster, name: str) -> bool:
@@ -45,5 +47,9 @@ async def fetch_wall_time_s(cluster: LocalCluster, name: str) -> float:
 
 async def _fetch_route(cluster: LocalCluster, name: str, path: str) -> aiohttp.ClientResponse:
     url = get_probe_url(cluster, name) + path
-    async with create_session(read_timeout_s=_TIMEOUT_S) as session, session.get(url) as response:
+    ca_path = load_client_config(cluster.config_path).ca_path
+    async with (
+        create_session(ca_path=ca_path, read_timeout_s=_TIMEOUT_S) as session,
+        session.get(url) as response,
+    ):
         return response

@@ -16,12 +16,24 @@ from venire.errors import VenireError
 
 # The status of a call that failed, timed out or was cancelled. It may still take effect.
 NO_RESPONSE: Final = 0
+MODEL_READINESS_PATH: Final = "/v2/models/venire/ready"
 GENESIS_NAME: Final = "genesis.json"
 # The replies of one interval share batches, whose evidence one process then verifies once.
 CHUNK_INTERVAL_S: Final = 2
 
 ExpectationKind: TypeAlias = Literal[
-    "delay", "resumption", "service", "refusal", "outage", "takeover", "ready", "unready", "live"
+    "delay",
+    "resumption",
+    "service",
+    "refusal",
+    "outage",
+    "takeover",
+    "ready",
+    "unready",
+    "live",
+    "model ready",
+    "model unready",
+    "monitoring",
 ]
 
 

@@ -42,6 +42,7 @@ class Injector:
         self._cluster = cluster
         self._layout = cluster.layout
         self._firewall = firewall
+        self._blocked_links: list[tuple[str, str]] = []
         self.clock = Clock(time.time())
         self.faults: list[Fault] = []
 
@@ -119,11 +120,13 @@ class Injector:
         assert self._firewall is not None
         links = [*product(senders, receivers), *(() if is_one_way else product(receivers, senders))]
         with self._record_fault("partition", [*senders, "->" if is_one_way else "<->", *receivers]):
-            self._firewall.block_links(links)
+            outer_links, self._blocked_links = self._blocked_links, self._blocked_links + links
+            self._firewall.block_links(self._blocked_links)
             try:
                 yield
             finally:
-                self._firewall.block_links(())
+                self._blocked_links = outer_links
+                self._firewall.block_links(outer_links)
 
     @contextmanager
     def fill_disks(self, *names: str) -> Iterator[None]:

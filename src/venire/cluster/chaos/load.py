@@ -16,7 +16,7 @@ import uvloop
 
 from venire.client.config import ClientConfig
 from venire.cluster.bench.concurrency import PROCESS_CONTEXT, run_process, run_threads
-from venire.cluster.chaos.history import GENESIS_NAME, Clock
+from venire.cluster.chaos.history import GENESIS_NAME, MODEL_READINESS_PATH, Clock
 from venire.cluster.chaos.recorder import Recorder
 from venire.cluster.chaos.traffic import Traffic
 from venire.runtime import cancel_tasks, tune_garbage_collector
@@ -93,7 +93,8 @@ async def _offer_load(config: LoadConfig, recorder: Recorder, rate_per_s: float)
 
 
 async def _probe_process(recorder: Recorder, name: str, url: str) -> None:
+    gateway_paths = (MODEL_READINESS_PATH, "/metrics") if name.startswith("gateway") else ()
     while True:
-        for path in ("/healthz", "/readyz"):
+        for path in ("/healthz", "/readyz", *gateway_paths):
             await recorder.probe_route(name, url, path)
         await asyncio.sleep(_PROBE_INTERVAL_S)

@@ -17,6 +17,7 @@ from venire.cluster.bench.faults import FaultConfig, FaultMix
 from venire.cluster.bench.node_activity import ActivityCollector
 from venire.cluster.bench.results import Result, save_result
 from venire.cluster.bench.schedule import Phase, Schedule
+from venire.cluster.chaos.delay import delay_node_connections
 from venire.cluster.chaos.health import get_probe_url
 from venire.cluster.chaos.history import Clock
 from venire.cluster.chaos.injector import Injector, find_faketime_library
@@ -66,11 +67,16 @@ def record_scenario(
         strategy=requirements.strategy or "mixed",
         starts_honest=True,
         gateway_overrides=options.gateway_overrides,
+        gateway_count=requirements.gateway_count,
+        log_member_count=requirements.log_member_count,
+        is_https=requirements.is_https,
     )
     with ExitStack() as mounts, ExitStack() as stack:
         stack.callback(cluster.down)
         other_api_key = create_api_key(cluster.layout.tenants_path, "other")
         injector = _prepare_injector(cluster, requirements, namespaces, mounts)
+        if requirements.has_distant_nodes:
+            mounts.enter_context(delay_node_connections(cluster))
         cluster.up()
         activity_collector = ActivityCollector(cluster)
         replica_names = list_names(cluster, "gateway", "signer")

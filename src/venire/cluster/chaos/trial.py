@@ -86,17 +86,18 @@ class Trial:
         time.sleep(_DRAIN_DURATION_S)
         return start_s
 
-    def wait_until_ready(self) -> None:
+    def wait_until_ready(self, *, dead_names: Sequence[str] = ()) -> None:
+        names = [name for name in self.operators if name not in dead_names]
         deadline_s = time.monotonic() + _RECOVERY_TIMEOUT_S
         while True:
-            for name in self.operators:
+            for name in names:
                 if self.cluster.processes.get_pid(name) is None:
                     self.timeline.failures.append(
                         f"{name} exited by itself before {self.clock.measure_offset():.1f} s; "
                         + self.cluster.layout.format_log_tail(name)
                     )
                     self.cluster.start(name)
-            if not (unready_name := asyncio.run(self._find_unready_name())):
+            if not (unready_name := asyncio.run(self._find_unready_name(names))):
                 return
             if time.monotonic() > deadline_s:
                 raise RecoveryError(
@@ -112,8 +113,8 @@ class Trial:
         description = f"all ready after {self.clock.measure_offset() - start_s:.1f} s"
         self.observe_service(description, _SERVICE_WINDOW_S)
 
-    async def _find_unready_name(self) -> str | None:
-        for name in self.operators:
+    async def _find_unready_name(self, names: Sequence[str]) -> str | None:
+        for name in names:
             if not await probe_readiness(self.cluster, name):
                 return name
         return None

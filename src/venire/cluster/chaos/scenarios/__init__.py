@@ -16,10 +16,14 @@ class Requirements:
     # The load submits nothing to the first gateway.
     reserves_gateway: bool = False
     measures_resources: bool = False
+    is_https: bool = False
+    has_distant_nodes: bool = False
+    gateway_count: int = 3
+    log_member_count: int = 3
 
 
 SCENARIOS: Final = {
-    "single-failure": Requirements(),
+    "single-failure": Requirements(is_https=True),
     "mass-failure": Requirements(strategy=None, has_fault_mix=False),
     "mass-withholding": Requirements(strategy="withhold", has_fault_mix=False),
     "gateway-steps": Requirements(reserves_gateway=True),
@@ -31,4 +35,15 @@ SCENARIOS: Final = {
     "clock-jumps": Requirements(has_fake_clocks=True),
     "partitions": Requirements(has_firewall=True),
     "random-faults": Requirements(has_firewall=True, measures_resources=True),
+    "rolling-outages": Requirements(strategy=None, has_fault_mix=False),
+    "isolated-gateways": Requirements(
+        strategy=None, has_fault_mix=False, has_firewall=True, is_https=True, gateway_count=5
+    ),
+    "split-takeover": Requirements(has_firewall=True, gateway_count=4),
+    "dead-learner": Requirements(log_member_count=5),
+    "noisy-tenant": Requirements(strategy=None, has_fault_mix=False),
+    "no-nodes": Requirements(strategy=None, has_fault_mix=False),
+    "stalled-uploads": Requirements(is_https=True),
+    "wrong-start-clocks": Requirements(has_fake_clocks=True),
+    "distant-nodes": Requirements(is_https=True, has_distant_nodes=True, gateway_count=5),
 }

@@ -1,0 +1,86 @@
+"""Upgrades a network of the previous release one process at a time, under recorded load."""
+
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+
+import pytest
+
+from tests.system.helpers import certify_clause, run_command
+from venire.client.config import load_client_config
+from venire.cluster.chaos.check import check_history
+from venire.cluster.chaos.history import Clock
+from venire.cluster.chaos.injector import Injector
+from venire.cluster.chaos.load import START_DELAY_S, LoadConfig, record_load
+from venire.cluster.chaos.public_log import export_logs
+from venire.cluster.chaos.report import render_report
+from venire.cluster.chaos.trial import Trial
+from venire.cluster.fork_client import SERVER_NAME
+from venire.cluster.launcher import LocalCluster
+from venire.runtime import split_chunks
+
+RELEASE_COMMIT = "747e526"
+
+
+def install_release(directory):
+    directory.mkdir()
+    archive = subprocess.check_output(
+        ["git", "archive", RELEASE_COMMIT], cwd=Path(__file__).parents[2]
+    )
+    subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
+    subprocess.run(["make", "install", f"PYTHON={sys.executable}"], cwd=directory, check=True)
+    return directory / ".venv/bin/venire"
+
+
+def upgrade_processes(trial):
+    cluster = trial.cluster
+    cluster.processes.stop_processes([SERVER_NAME])
+    for name in (*trial.log_members, *trial.signers, *trial.gateways):
+        cluster.stop(name)
+        cluster.start(name)
+        trial.wait_for_recovery()
+    for names in split_chunks(trial.sample_nodes(1.0), 5):
+        cluster.stop(*names)
+        cluster.start(*names)
+        trial.wait_for_recovery()
+    assert certify_clause(cluster.config_path).certificate.version == 1
+    run_command(
+        f"admin policy upgrade --config {cluster.config_path} "
+        f"--operator {cluster.layout.operator_directory}"
+    )
+    assert certify_clause(cluster.config_path).certificate.version == 2
+    cluster.remove(*trial.sample_nodes(0.1))
+    cluster.wait_until_serving([node.name for node in cluster.add_nodes(5)])
+    trial.observe_service("rules version 2", 5)
+
+
+@pytest.mark.timeout(1200)
+def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
+    release, cluster = install_release(tmp_path / "release"), LocalCluster(tmp_path / "cluster")
+    options = "--nodes 40 --log etcd --dishonest 0.2 --strategy delay --detach --dir"
+    subprocess.run([release, "cluster", "up", *options.split(), cluster.directory], check=True)
+    request.addfinalizer(cluster.down)
+    load = LoadConfig(
+        client=load_client_config(cluster.config_path),
+        other_api_keys=(),
+        directory=tmp_path / "history",
+        clock=Clock(time.time() + START_DELAY_S),
+        rate_per_minute=1200,
+    )
+    trial = Trial(cluster, Injector(cluster, None), load, seed=0, duration_s=0)
+    with ThreadPoolExecutor(1) as executor:
+        recording = executor.submit(record_load, load, Event())
+        try:
+            time.sleep(2 * START_DELAY_S)
+            upgrade_processes(trial)
+        finally:
+            load.end_event.set()
+        recording.result()
+    export_logs(load.client, load.directory)
+    report = check_history(load.directory)
+    print(render_report(report))
+    assert trial.timeline.failures == []
+    assert report.count_violations() == report.counts["timed requests not certified"] == 0
