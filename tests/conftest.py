@@ -5,6 +5,9 @@ import pytest
 from venire.cluster.launcher import LocalCluster
 from venire.runtime import tune_garbage_collector
 
+# `make chaos` names this directory explicitly.
+collect_ignore = ["faults"]
+
 
 def pytest_collection_modifyitems(items):
     """Run the users of `shared_cluster` last, so that its processes do not slow the other tests."""
