@@ -1,11 +1,12 @@
 PYTHON ?= python3
-TEST_WORKERS ?= 2
+CORE_COUNT := $(shell nproc)
+# A test worker also runs a cluster, and a fault scenario must have the cores to meet its deadlines.
+TEST_WORKERS ?= $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
+CHAOS_WORKERS ?= $(shell echo $$(( ($(CORE_COUNT) + 11) / 12 )))
 BIN := .venv/bin
 UV_VERSION := 0.14.1
-# These need two cores to meet their request deadlines, so no other test runs beside them.
-EXCLUSIVE_TESTS := tests/chaos/test_gateway_steps.py
 
-.PHONY: install demo verifier test lock
+.PHONY: install demo verifier test chaos lock
 
 install: .venv/installed
 
@@ -28,9 +29,10 @@ test: install verifier
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder \
-		$(addprefix --ignore=,$(EXCLUSIVE_TESTS))
-	$(BIN)/pytest $(EXCLUSIVE_TESTS)
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
+
+chaos: install
+	$(BIN)/pytest --numprocesses $(CHAOS_WORKERS) --dist worksteal tests/faults
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes --no-header \
