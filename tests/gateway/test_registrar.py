@@ -12,7 +12,7 @@ from venire.protocol.entries import encode_record
 def wait_for_roster_size(cluster, roster_size):
     def check_registrars():
         for gateway in cluster.gateways.values():
-            registrar = gateway.dispatcher.registrar
+            registrar = gateway.registrar
             links = map(registrar.links.get, gateway.follower.ledger.membership.epoch.roster)
             expected_count = sum(bool(link and link.model_ids) for link in links)
             assert registrar.count_serving_nodes(cluster.keys.model_id) == expected_count
@@ -45,7 +45,7 @@ def test_registrar_follows_a_join_a_suspension_and_revocations(cluster):
 
 def test_reuse_of_an_invite_does_not_disconnect_its_member(cluster, monkeypatch):
     def list_member_links():
-        registrars = [gateway.dispatcher.registrar for gateway in cluster.gateways.values()]
+        registrars = [gateway.registrar for gateway in cluster.gateways.values()]
         return [registrar.links[member.public_key] for registrar in registrars]
 
     member, other = cluster.machines["node-0"].node_keys, cluster.keys.create_node()

@@ -30,7 +30,7 @@ def live_engines(cluster, monkeypatch):
 
 
 def send_directory(cluster, gateway_name, *extra_model_ids):
-    registrar = cluster.gateways[cluster.machines[gateway_name].process].dispatcher.registrar
+    registrar = cluster.gateways[cluster.machines[gateway_name].process].registrar
     addresses = {spec.name: spec.node_address for spec in cluster.keys.genesis.policy.gateways}
     link = registrar.links[cluster.machines["node-0"].node_keys.public_key]
     deliver_message(Directory((cluster.keys.model_id, *extra_model_ids), addresses), [link])

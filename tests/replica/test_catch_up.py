@@ -110,7 +110,7 @@ def test_paused_gateway_installs_rounds_and_answers_its_clients(cluster, clients
     machine.process.resume()
     assert_recovered(cluster, clients)
     assert install_rounds.called and operation.get_status() == "certified"
-    assert not cluster.gateways[machine.process].dispatcher.scheduler.requests
+    assert not cluster.gateways[machine.process].driver.requests
 
 
 @pytest.mark.parametrize("lie_name", LIES)

@@ -14,7 +14,7 @@ from tests.support.network import TENANT_ID
 from tests.support.signed_log import is_valid_entry
 from tests.support.store import MemoryStore
 from venire.gateway.errors import ConflictError, UnknownRequestError
-from venire.gateway.scheduling.queue import Request
+from venire.gateway.executor.request import Request
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Tables
 from venire.protocol import bls
@@ -198,10 +198,10 @@ def list_reachable_objects(root):
 
 
 def check_memory(cluster, history):
-    """An idle scheduler retains no request, task or reply."""
+    """An idle executor retains no request, task or reply."""
     for process, gateway in cluster.gateways.items():
         if process.is_alive:
-            objects = list_reachable_objects(gateway.dispatcher.scheduler)
+            objects = list_reachable_objects(gateway.driver.executor)
             if retained := [value for value in objects if isinstance(value, Request | Message)]:
                 type_name = type(retained[0]).__name__
                 yield f"{process.name} retains {len(retained)} objects such as a {type_name}"

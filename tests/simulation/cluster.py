@@ -20,7 +20,6 @@ from tests.support.keys import NetworkKeys, NodeKeys
 from venire.cluster.dishonest import create_dishonest_node
 from venire.gateway.config import GatewayConfig
 from venire.gateway.main import run_gateway
-from venire.gateway.scheduling.config import SchedulingConfig
 from venire.ledger.schema import Tables
 from venire.log.config import LogClientConfig
 from venire.node.config import Identity, NodeConfig
@@ -56,7 +55,7 @@ def _run_node(config, strategy, switch_path):
 class SimulatedCluster:
     """A context manager. Nothing runs except inside `loop.run_for` and `loop.run_until`."""
 
-    def __init__(self, seed=0, *, is_real=False, mean_latency_s=0.002, scheduling=None, **policy):
+    def __init__(self, seed=0, *, is_real=False, mean_latency_s=0.002, **policy):
         self.loop = NetworkLoop(seed, mean_latency_s=mean_latency_s)
         self.log = LogService(self.loop)
         self.machines = {}
@@ -64,7 +63,6 @@ class SimulatedCluster:
         self.gateways = {}
         self.cpu_time_s = 0.0
         self._is_real = is_real
-        self._scheduling = scheduling or SchedulingConfig()
         self._policy_fields = {"planned_size": 10, "epoch_duration_ms": 400, **policy}
         self._processes = []
 
@@ -195,7 +193,6 @@ class SimulatedCluster:
                 api_listen_address="127.0.0.1:0",
                 tenants_path=unused_path,
                 secret_path=self._write_file("secret", keys.gateway_secret),
-                scheduling=self._scheduling,
                 **common,
             )
             self._add_machine(spec.name, "gateway", partial(run_gateway, config), store=DiskStore())

@@ -176,6 +176,11 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
     def call_at(self, when, callback, *arguments, context=None):
         return self.call_later(when - self.time(), callback, *arguments, context=context)
 
+    def run_in_executor(self, executor, function, *arguments):
+        future = self.create_future()
+        self.call_soon(lambda: future.done() or future.set_result(function(*arguments)))
+        return future
+
     def create_future(self):
         return asyncio.Future(loop=self)
 

@@ -3,13 +3,15 @@
 from collections import Counter
 from dataclasses import dataclass
 from random import Random
+from unittest.mock import patch
 
 from tests.simulation.checks import CHECKERS, ShareMonitor, check_memory
 from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.faults import FAULT_NAMES, FaultInjector
+from tests.simulation.loop import CURRENT_PROCESS
 from venire.cluster.dishonest import STRATEGY_NAMES
-from venire.gateway.scheduling.config import SchedulingConfig
+from venire.protocol.epochs import Epoch
 
 # In virtual time. It exceeds the longest deadline of the workload.
 RECOVERY_TIMEOUT_S = 45.0
@@ -27,7 +29,8 @@ class Scenario:
     mean_latency_s: float = 0.002
     epoch_duration_ms: int = 400
     max_commits_per_second: int = 5_000
-    worker_count: int = 2
+    # If so, gateway-0 excludes every honest node from its draws.
+    has_hostile_gateway: bool = False
     requests_per_second: float = 5.0
     duration_s: float = 4.0
     # Without a warm-up, faults also hit the first rounds and the joins.
@@ -61,7 +64,7 @@ def generate_scenario(seed, *, is_real=False):
         mean_latency_s=random.choice((0.0003, 0.002, 0.002, 0.01, 0.03)),
         epoch_duration_ms=random.choice((200, 400, 2_000)),
         max_commits_per_second=random.choice((6, 5_000, 5_000, 5_000)),
-        worker_count=random.choice((1, 2, 2, 3)),
+        has_hostile_gateway=random.choice((True, False, False, False)),
         requests_per_second=2.0 if is_long else random.choice((3.0, 8.0, 15.0)),
         duration_s=random.uniform(15, 50) if is_long else random.uniform(2, 7),
         has_warm_up=random.random() < 0.85,
@@ -71,17 +74,31 @@ def generate_scenario(seed, *, is_real=False):
     )
 
 
+def _select_eligible_sets(cluster, scenario):
+    encode_excluded = Epoch.encode_excluded
+
+    def exclude_honest_nodes(epoch, public_keys):
+        if scenario.has_hostile_gateway and CURRENT_PROCESS.get().name == "gateway-0":
+            nodes = cluster.list_machines("node")
+            public_keys = [node.node_keys.public_key for node in nodes if not node.strategy]
+        return encode_excluded(epoch, public_keys)
+
+    return patch.object(Epoch, "encode_excluded", exclude_honest_nodes)
+
+
 def run_scenario(scenario):
-    with SimulatedCluster(
-        scenario.seed,
-        is_real=scenario.is_real,
-        mean_latency_s=scenario.mean_latency_s,
-        scheduling=SchedulingConfig(worker_count=scenario.worker_count),
-        planned_size=scenario.node_count,
-        gateway_count=scenario.gateway_count,
-        epoch_duration_ms=scenario.epoch_duration_ms,
-        max_commits_per_second=scenario.max_commits_per_second,
-    ) as cluster:
+    with (
+        SimulatedCluster(
+            scenario.seed,
+            is_real=scenario.is_real,
+            mean_latency_s=scenario.mean_latency_s,
+            planned_size=scenario.node_count,
+            gateway_count=scenario.gateway_count,
+            epoch_duration_ms=scenario.epoch_duration_ms,
+            max_commits_per_second=scenario.max_commits_per_second,
+        ) as cluster,
+        _select_eligible_sets(cluster, scenario),
+    ):
         loop, clients, monitor = cluster.loop, Clients(cluster), ShareMonitor(cluster)
         for index in range(scenario.node_count):
             cluster.add_node(scenario.strategy if index % 5 == 4 else None)

@@ -1,16 +1,16 @@
 """Each checker reports a bug that is planted in the production code."""
 
+import math
 from itertools import count
 
 import pytest
-from msgspec.structs import replace
 
 from tests.simulation import scenario
 from tests.simulation.scenario import Scenario, run_scenario
 from tests.simulation.storage import DiskStore
+from venire.gateway.executor.executor import Executor
+from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.requests import RequestService
-from venire.gateway.scheduling.sanctions import Sanctions
-from venire.gateway.scheduling.scheduler import Scheduler
 from venire.gateway.store.answers import AnswerReader
 from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import Ledger
@@ -115,35 +115,26 @@ def test_share_monitor_detects_a_header_that_depends_on_a_restart(wrap_method):
 
 
 def test_sanctions_detect_the_eviction_of_honest_nodes(wrap_method):
-    def audit_other_roots(original, sanctions, fanouts, evidence, position):
-        original(sanctions, fanouts[:1], replace(evidence, roots=evidence.roots[::-1]), position)
-
-    wrap_method(Sanctions, "audit_fanouts", audit_other_roots)
     wrap_method(Evidence, "contradicts", lambda *arguments: True)
     assert_detected("sanctions", "Evict", duration_s=0.5)
 
 
-def test_liveness_detects_a_scheduler_that_ignores_reconnections(wrap_method):
-    disconnected = set()
+def test_liveness_detects_a_detector_that_ignores_reconnections(wrap_method):
+    def quarantine_node(original, detector, public_key):
+        detector.quarantine_node(detector.get_record(public_key), math.inf)
 
-    def ignore_reconnection(original, scheduler, public_key, model_ids, **options):
-        if (scheduler, public_key) not in disconnected:
-            original(scheduler, public_key, model_ids, **options)
-        if not model_ids:
-            disconnected.add((scheduler, public_key))
-
-    wrap_method(Scheduler, "set_node_models", ignore_reconnection)
+    wrap_method(FailureDetector, "remove_connection", quarantine_node)
     assert_detected("liveness", "after the last fault", "crash_nodes", faults_per_second=5.0)
 
 
 def test_memory_detects_retained_replies(wrap_method):
     sequence = count()
 
-    def retain_reply(original, scheduler, public_key, reply, **options):
-        setattr(scheduler, f"reply_{next(sequence)}", reply)
-        original(scheduler, public_key, reply, **options)
+    def retain_reply(original, executor, public_key, reply, **options):
+        setattr(executor, f"reply_{next(sequence)}", reply)
+        return original(executor, public_key, reply, **options)
 
-    wrap_method(Scheduler, "handle_reply", retain_reply)
+    wrap_method(Executor, "handle_reply", retain_reply)
     assert_detected("memory", "retains", duration_s=0.5)
 
 

@@ -1,4 +1,4 @@
-"""A synchronous network without sockets: real keys, ledger, scheduler and engine.
+"""A synchronous network without sockets: real keys, ledger, executor and engine.
 
     network = InMemoryNetwork()
     reply = network.infer("This Agreement is governed by the laws of Delaware.")
@@ -13,17 +13,19 @@ from random import Random
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.cluster.dishonest.forgeries import forge_result
+from venire.gateway.executor import effects
+from venire.gateway.executor.batch import GatewayIdentity
+from venire.gateway.executor.executor import Executor, RoundSummary
+from venire.gateway.executor.failure_detector import NodeConnection
+from venire.gateway.executor.request import Request
 from venire.gateway.keyring import Keyring
-from venire.gateway.scheduling import effects
-from venire.gateway.scheduling.config import SchedulingConfig
-from venire.gateway.scheduling.scheduler import Scheduler
 from venire.gateway.store.answers import AnswerReader
-from venire.gateway.store.takeover import build_request
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
 from venire.protocol.entries import Accept, hash_payload
+from venire.protocol.header import SignedHeader
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
-from venire.protocol.requests import compute_request_key
+from venire.protocol.requests import compute_input_commitment, compute_request_key
 from venire.protocol.verifier import Verifier
 
 TENANT_ID = bytes(range(16))
@@ -46,9 +48,7 @@ def build_accept(requests, keyring, *, gateway="gateway-0"):
 
 
 class InMemoryNetwork:
-    def __init__(
-        self, *, node_count=20, seed=0, engine=None, scheduling=None, store=None, **policy_fields
-    ):
+    def __init__(self, *, node_count=20, seed=0, engine=None, store=None, **policy_fields):
         self.engine = engine or load_shipped_engine()[1]
         policy_fields.setdefault("planned_size", node_count)
         self.keys = NetworkKeys(self.engine.model.manifest, seed=seed, **policy_fields)
@@ -58,19 +58,17 @@ class InMemoryNetwork:
         self.keyring = Keyring(self.keys.gateway_secret, Random(seed).randbytes)
         self.reader = AnswerReader(self.ledger, self.keyring)
         self.now_ms = 1_000
-        self.scheduler = Scheduler(
-            scheduling or SchedulingConfig(),
-            gateway_name="gateway-0",
-            network_id=self.keys.network_id,
-            epoch=self.ledger.membership.epoch,
-            keyring=self.keyring,
+        self.executor = Executor(
+            GatewayIdentity("gateway-0", self.keys.network_id, self.keyring),
+            self.ledger.membership.epoch,
             random=Random(seed),
             now_ms=self.now_ms,
         )
         # By public key: `behavior(node, task)` returns the replies of a node that is not honest.
         self.behaviors = {}
-        # Every effect of the scheduler so far. `filter_effect` returns False to lose one.
+        # Every effect of the executor so far. `filter_effect` returns False to lose one.
         self.effects = []
+        self.pending_effects = deque()
         self.filter_effect = lambda effect: True
         self._request_count = 0
         self.log.round_listeners.append(self._handle_round)
@@ -85,8 +83,10 @@ class InMemoryNetwork:
         self.nodes += nodes
         return nodes
 
-    def connect_node(self, node):
-        self.scheduler.set_node_models(node.public_key, (self.keys.model_id,), now_ms=self.now_ms)
+    def connect_node(self, node, **fields):
+        fields.setdefault("model_ids", (self.keys.model_id,))
+        connection = NodeConnection(invite_key=node.join.invite.invite_key, **fields)
+        self.executor.detector.set_connection(node.public_key, connection, self.now_ms)
 
     def remove_nodes(self, nodes):
         """Make `nodes` leave, which starts an epoch."""
@@ -114,17 +114,22 @@ class InMemoryNetwork:
     def forge_reply(self, node, task):
         return self.compute_reply(node, task, forge_result)
 
-    def create_request(self, text, request_id, *, tenant_id=TENANT_ID, deadline_ms=None):
-        key, time_ms = compute_request_key(tenant_id, request_id), self.ledger.time_ms
-        request = build_request(
-            key,
-            self.reader.commit_input(key, text.encode()),
-            model_id=self.keys.model_id,
-            deadline_ms=time_ms + (deadline_ms or DEFAULT_DEADLINE_MS),
-            time_ms=time_ms,
+    def create_request(self, text, request_id, *, tenant_id=TENANT_ID, deadline_ms=None, **fields):
+        key, deadline_ms = (
+            compute_request_key(tenant_id, request_id),
+            deadline_ms or DEFAULT_DEADLINE_MS,
         )
-        request.tenant_id = tenant_id
-        return request
+        salt = self.keyring.derive_salt(request_key=key, text=text.encode())
+        return Request(
+            key=key,
+            salt=salt,
+            input_commitment=compute_input_commitment(salt=salt, text=text.encode()),
+            text=text.encode(),
+            model_id=self.keys.model_id,
+            deadline_ms=self.ledger.time_ms + deadline_ms,
+            tenant_id=tenant_id,
+            **fields,
+        )
 
     def submit(self, text, request_id=None, *, is_scheduled=True, **options):
         """Bind a request without running anything, and return its ID."""
@@ -133,7 +138,7 @@ class InMemoryNetwork:
         request = self.create_request(text, request_id, **options)
         assert self.log.append_entry(*build_accept([request], self.keyring))
         if is_scheduled:
-            self.scheduler.add_request(request, now_ms=self.now_ms)
+            self.executor.admission.add_request(request, self.now_ms)
         return request_id
 
     def get_reply(self, request_id, *, tenant_id=TENANT_ID):
@@ -183,7 +188,7 @@ class InMemoryNetwork:
 
     def run_until_idle(self):
         """Run until every scheduled request has an outcome, at its deadline at the latest."""
-        while self.scheduler.requests.keys() & self.ledger.requests.pending.keys():
+        while self.executor.admission.requests.keys() & self.ledger.requests.pending.keys():
             self.run_for(_TIMER_INTERVAL_MS)
         if self.ledger.requests.outcome_leaves:
             self.log.advance_time(_TICK_INTERVAL_MS)
@@ -193,15 +198,22 @@ class InMemoryNetwork:
             self.now_ms += _TIMER_INTERVAL_MS
             if self.now_ms % _TICK_INTERVAL_MS == 0:
                 self.log.advance_time(_TICK_INTERVAL_MS)
-            self.scheduler.handle_timer(now_ms=self.now_ms)
-            queue = deque(self.scheduler.take_effects())
-            while queue:
-                self._perform_effect(queue.popleft())
-                queue += self.scheduler.take_effects()
+            self.pending_effects += self.executor.handle_timer(now_ms=self.now_ms)
+            while self.pending_effects:
+                self._perform_effect(self.pending_effects.popleft())
+
+    def send_reply(self, public_key, reply):
+        self.pending_effects += self.executor.handle_reply(public_key, reply, now_ms=self.now_ms)
 
     def _handle_round(self, completed, signature):
-        epoch = self.ledger.membership.epoch
-        self.scheduler.handle_round(completed, signature, epoch, now_ms=self.now_ms)
+        summary = RoundSummary(
+            SignedHeader(completed.header, signature),
+            self.ledger.membership.epoch,
+            completed.entries,
+            completed.commitments,
+            completed.finished_keys,
+        )
+        self.pending_effects += self.executor.handle_round(summary, now_ms=self.now_ms)
 
     def _perform_effect(self, effect):
         self.effects.append(effect)
@@ -212,9 +224,11 @@ class InMemoryNetwork:
                 for public_key in effect.public_keys:
                     behavior = self.behaviors.get(public_key, self.compute_reply)
                     for reply in behavior(self.keys.nodes[public_key], effect.task):
-                        self.scheduler.handle_reply(public_key, reply, now_ms=self.now_ms)
+                        self.send_reply(public_key, reply)
             case effects.RunJob():
                 result = effect.function(*effect.arguments)
-                self.scheduler.handle_job_result(effect, result, now_ms=self.now_ms)
+                self.pending_effects += self.executor.handle_job_result(
+                    effect.job_id, result, now_ms=self.now_ms
+                )
             case effects.AppendEntry():
                 self.log.append_entry(effect.entry, effect.payload)

@@ -17,13 +17,12 @@ from venire.protocol.quorum import get_quorum_rule
 
 # A timeout adds up to 1 to a node's penalty, and this many timely votes take 1 off.
 VOTES_PER_PENALTY: Final = 12
-# A penalty of up to 1 has no back-off. At 2 it is MIN_TTL_MS, and each further 1 multiplies it.
-_BACKOFF_FACTOR: Final = 4
-_MAX_PENALTY: Final = 6
+# A penalty of up to 1 has no back-off. At 2 it is MIN_TTL_MS, and each further 1 doubles it.
+_MAX_PENALTY: Final = 11
 # One node in back-off returns per this many timely votes, which bounds the share of tasks that
 # repeat offenders can miss.
 _VOTES_PER_READMISSION: Final = 64
-_MAX_PROBE_INTERVAL_MS: Final = _BACKOFF_FACTOR * MIN_TTL_MS
+_MAX_PROBE_INTERVAL_MS: Final = 4 * MIN_TTL_MS
 # How long an invalid or forged signature excludes its sender, and a former member is remembered.
 _QUARANTINE_MS: Final = 3_600_000
 
@@ -184,7 +183,7 @@ class FailureDetector:
 
     def record_cached_timeout(self, record: NodeRecord) -> None:
         """A cache may be the cause, and must not be able to exclude a node."""
-        record.direct_task_count = _BACKOFF_FACTOR
+        record.direct_task_count = VOTES_PER_PENALTY // 3
 
     def record_refusal(self, record: NodeRecord, now_ms: float) -> None:
         """The node declined a task, or sent an unusable reply."""
@@ -244,7 +243,7 @@ class FailureDetector:
     def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:
         record.penalty = min(record.penalty + increase, _MAX_PENALTY)
         if record.penalty > 1:
-            backoff_ms = MIN_TTL_MS * _BACKOFF_FACTOR ** (record.penalty - 2)
+            backoff_ms = MIN_TTL_MS * 2 ** (record.penalty - 2)
             record.release_time_ms = max(record.release_time_ms, failure_time_ms + backoff_ms)
 
     def _expire_records(self, now_ms: float) -> None:

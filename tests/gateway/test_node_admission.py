@@ -61,8 +61,12 @@ def test_ready_messages_do_not_protect_an_idle_node(cluster, clients, response):
 
     for message_type in (messages.Claim, messages.Vote):
         cluster.loop.intercept_messages(message_type, replace_reply)
-    for _ in range(60):
+    public_key = cluster.machines["node-0"].node_keys.public_key
+    detectors = [gateway.driver.executor.detector for gateway in cluster.gateways.values()]
+    excluded_count = 0
+    for _ in range(40):
         assert clients.wait_for_service(timeout_s=1)
-        if cluster.loop.run_until(lambda: cluster.read_header().roster_size == 9, timeout_s=0.5):
-            return
-    pytest.fail("node-0 was not suspended")
+        cluster.loop.run_for(0.1)
+        for detector in detectors:
+            excluded_count += public_key in detector.get_excluded_keys(cluster.keys.model_id)
+    assert excluded_count > 20 * len(detectors)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
-from venire.gateway.scheduling.config import SchedulingConfig
 from venire.node.node import Node
 
 # A signature and a wake-up cost a node about as much as a segment of this many requests.
@@ -17,8 +16,7 @@ _TASK_OVERHEAD_WEIGHT = 16
 
 class LoadedCluster(SimulatedCluster):
     def __init__(self, *, node_count, seed=0):
-        scheduling = SchedulingConfig(batches_per_second=6)
-        super().__init__(seed, planned_size=node_count, scheduling=scheduling)
+        super().__init__(seed, planned_size=node_count)
         self._node_count = node_count
 
     def __enter__(self):
@@ -36,12 +34,12 @@ class LoadedCluster(SimulatedCluster):
         for index in range(start_index, start_index + round(duration_s * requests_per_second)):
             self.clients.start_operation(gateways[index % len(gateways)], str(index), "text")
             self.loop.run_for(1 / requests_per_second)
-        assert self.loop.errors == []
+        assert self.loop.errors == [], self.loop.errors[0]
         return history[start_index:]
 
-    def count_suspensions(self):
-        members = self.read_tables("gateway-0").members.rows.values()
-        return sum(member.suspension_count for member in members)
+    def list_eligible_counts(self):
+        drivers = [gateway.driver for gateway in self.gateways.values()]
+        return [driver.count_eligible_nodes(self.keys.model_id) for driver in drivers]
 
     @contextmanager
     def starve_nodes(self, *, task_time_s):

@@ -4,8 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.checks import list_reachable_objects
-from venire.gateway.scheduling.config import SchedulingConfig
-from venire.gateway.scheduling.effects import BatchReport, SendTask
+from venire.gateway.executor.effects import BatchReport, SendTask
 from venire.protocol.messages import Claim, Decline, Vote
 
 
@@ -16,14 +15,14 @@ def apply_load(network, *, duration_s):
 
 
 def list_excluded_nodes(network):
-    roster = network.ledger.membership.epoch.roster
-    return [node for node in network.nodes if node.public_key not in roster]
+    excluded_keys = network.executor.detector.get_excluded_keys(network.keys.model_id)
+    eligible_keys = set(network.ledger.membership.epoch.roster) - excluded_keys
+    return [node for node in network.nodes if node.public_key not in eligible_keys]
 
 
-@pytest.mark.parametrize("worker_count", [1, 2, 3])
 @pytest.mark.parametrize("order", ["forged", "forged honest", "honest forged"])
-def test_forgers_are_evicted_and_change_no_answer(create_network, worker_count, order):
-    network = create_network(scheduling=SchedulingConfig(worker_count=worker_count))
+def test_forgers_are_evicted_and_change_no_answer(create_network, order):
+    network = create_network()
     behaviors = {"forged": network.forge_reply, "honest": network.compute_reply}
     network.set_behavior(
         network.nodes[:4],
@@ -36,7 +35,7 @@ def test_forgers_are_evicted_and_change_no_answer(create_network, worker_count, 
 
 def test_committee_overrules_unanimous_workers(create_network):
     def forge_first_claims(node, task):
-        if task.draw is None and task.segment_index == 3 and not counters.commit_count:
+        if task.draw is None and not counters.commit_count:
             forgers.append(node)
             return network.forge_reply(node, task)
         return network.compute_reply(node, task)
@@ -50,37 +49,37 @@ def test_committee_overrules_unanimous_workers(create_network):
     assert set(list_excluded_nodes(network)) == set(forgers)
 
 
-def test_forged_claim_of_a_discarded_stage_is_evicted(create_network):
-    """The pipeline leaves segment 0's correct root and returns to it, which restarts segment 1."""
+@pytest.mark.parametrize("forger_index", [0, 1])
+def test_third_worker_settles_a_dispute_before_any_check(create_network, forger_index):
+    def forge_one_claim(node, task):
+        if task.draw is None:
+            workers.append(node)
+        is_forger = task.draw is None and len(workers) == forger_index + 1
+        return (network.forge_reply if is_forger else network.compute_reply)(node, task)
 
-    def take_tasks():
-        return [effect for effect in scheduler.take_effects() if isinstance(effect, SendTask)]
-
-    def send_claim(effect, worker_index, behavior):
-        node = network.keys.nodes[effect.public_keys[worker_index]]
-        scheduler.handle_reply(node.public_key, *behavior(node, effect.task), now_ms=network.now_ms)
-        return node
-
-    network = create_network(1000, scheduling=SchedulingConfig(worker_count=3))
-    scheduler, request_id = network.scheduler, network.submit("text")
-    scheduler.handle_timer(now_ms=network.now_ms)
-    (first_stage,) = take_tasks()
-    send_claim(first_stage, 0, network.compute_reply)
-    (discarded_stage,) = take_tasks()
-    forgers = {
-        send_claim(discarded_stage, 0, network.forge_reply),
-        send_claim(first_stage, 1, network.forge_reply),
-        send_claim(first_stage, 2, network.forge_reply),
-    }
+    network, workers = create_network(), []
+    network.set_behavior(network.nodes, forge_one_claim)
+    network.assert_certified([network.infer("text")])
     network.run_for(3_000)
-    network.assert_certified([network.get_reply(request_id)])
-    assert set(list_excluded_nodes(network)) == forgers
-    assert network.ledger.counters.eviction_count == 3
+    assert len({effect.task.draw for effect in network.list_effects(SendTask)} - {None}) == 1
+    assert (len(workers), list_excluded_nodes(network)) == (3, [workers[forger_index]])
+    assert network.ledger.counters.eviction_count == 1
+
+
+@pytest.mark.parametrize("is_vote", [False, True])
+def test_forgery_that_arrives_after_settlement_is_evicted(create_network, is_vote):
+    network = create_network()
+    network.infer("text")
+    effect = network.list_effects(SendTask)[is_vote]
+    node = network.keys.nodes[effect.public_keys[0]]
+    network.send_reply(node.public_key, *network.forge_reply(node, effect.task))
+    network.run_for(200)
+    assert (network.ledger.counters.eviction_count, list_excluded_nodes(network)) == (1, [node])
 
 
 @pytest.mark.parametrize("fill_byte", [b"\x00", b"\xff"], ids=["wrong_point", "malformed"])
 @pytest.mark.parametrize("behavior_name", ["compute_reply", "forge_reply"])
-def test_invalid_signatures_ban_without_evicting(create_network, fill_byte, behavior_name):
+def test_invalid_signatures_quarantine_without_evicting(create_network, fill_byte, behavior_name):
     def corrupt_signature(node, task):
         (reply,) = getattr(network, behavior_name)(node, task)
         return [replace(reply, signature=fill_byte * len(reply.signature))]
@@ -101,7 +100,7 @@ def test_invalid_signatures_ban_without_evicting(create_network, fill_byte, beha
     ],
     ids=["silent", "declining", "unusable"],
 )
-def test_absent_nodes_are_suspended_and_serve_again_after_they_recover(create_network, behavior):
+def test_absent_nodes_are_excluded_and_serve_again_after_they_recover(create_network, behavior):
     network = create_network(gateway_count=1)
     network.set_behavior(network.nodes[:4], behavior)
     apply_load(network, duration_s=35)
@@ -114,7 +113,7 @@ def test_absent_nodes_are_suspended_and_serve_again_after_they_recover(create_ne
 def test_reply_from_a_node_that_was_not_asked_is_ignored(create_network):
     def inject_reply(node, task):
         vote = Vote(task.task_id, bytes(32), bytes(96))
-        network.scheduler.handle_reply(bytes(96), vote, now_ms=network.now_ms)
+        network.executor.handle_reply(bytes(96), vote, now_ms=network.now_ms)
         return network.compute_reply(node, task)
 
     network = create_network()
@@ -146,11 +145,11 @@ def test_memory_does_not_grow_with_requests_and_churn(create_network):
         for _ in range(10):
             network.remove_nodes(leavers := network.nodes[:5])
             for node in leavers:
-                network.scheduler.set_node_models(node.public_key, (), now_ms=network.now_ms)
+                network.executor.detector.remove_connection(node.public_key)
             network.add_nodes(5)
             apply_load(network, duration_s=1)
-        network.run_for(70_000)
-        return len(list_reachable_objects(network.scheduler))
+        network.run_for(10_000)
+        return len(list_reachable_objects(network.executor))
 
     network = create_network()
     object_counts = [count_objects_after_churn() for _ in range(3)]

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.scheduling.stalls import LoadedCluster, count_certified
-from venire.gateway.scheduling.effects import AppendEntry
+from tests.executor.stalls import LoadedCluster, count_certified
+from venire.gateway.executor.effects import AppendEntry
 from venire.protocol.entries import Commit
 
 
@@ -14,7 +14,8 @@ def test_starved_pool_keeps_certifying_a_share_of_its_load():
             operations = cluster.apply_load(duration_s=8, requests_per_second=25)
             cluster.apply_load(duration_s=10, requests_per_second=25)
         assert count_certified(operations) > len(operations) / 4
-        assert cluster.count_suspensions() == 0
+        cluster.apply_load(duration_s=5)
+        assert cluster.list_eligible_counts() == [10] * 3
 
 
 @pytest.mark.parametrize("paused_count", [12, 20])
@@ -27,7 +28,7 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
             process.resume()
         cluster.apply_load(duration_s=1)
         assert count_certified(operations) == len(operations)
-        assert cluster.count_suspensions() == 0
+        assert cluster.list_eligible_counts() == [20] * 3
 
 
 def settle_with_delays(network, *, claim_delay_ms, vote_delay_ms):
@@ -39,11 +40,11 @@ def settle_with_delays(network, *, claim_delay_ms, vote_delay_ms):
     tasks = {}
     network.set_behavior(network.nodes, delay_reply)
     request_id = network.submit("text")
-    while network.scheduler.requests:
+    while network.executor.admission.requests:
         network.run_for(5)
         for node, task in tasks.pop(network.now_ms, ()):
             [reply] = network.compute_reply(node, task)
-            network.scheduler.handle_reply(node.public_key, reply, now_ms=network.now_ms)
+            network.send_reply(node.public_key, reply)
     network.assert_certified([network.get_reply(request_id)])
 
 
@@ -53,9 +54,7 @@ def test_slow_batch_is_not_abandoned_while_replies_arrive(create_network):
     assert sum(isinstance(item.entry, Commit) for item in network.list_effects(AppendEntry)) == 1
 
 
-@pytest.mark.parametrize(
-    ("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (200, 4_300), (800, 6_000)]
-)
+@pytest.mark.parametrize(("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (800, 4_800)])
 def test_stall_timeout_follows_the_batch_duration(
     create_network, reply_delay_ms, expected_timeout_ms
 ):
@@ -63,13 +62,13 @@ def test_stall_timeout_follows_the_batch_duration(
     settle_with_delays(network, claim_delay_ms=reply_delay_ms, vote_delay_ms=reply_delay_ms)
     network.submit("text")
     stall_time_ms = network.now_ms + expected_timeout_ms
-    assert not network.scheduler.is_stalled(now_ms=stall_time_ms - 200)
-    assert network.scheduler.is_stalled(now_ms=stall_time_ms + 200)
+    assert not network.executor.is_stalled(now_ms=stall_time_ms - 200)
+    assert network.executor.is_stalled(now_ms=stall_time_ms + 200)
 
 
 def test_idle_lane_runs_a_request_with_less_time_than_the_last_batch_took(create_network):
     network = create_network()
-    settle_with_delays(network, claim_delay_ms=200, vote_delay_ms=200)
+    settle_with_delays(network, claim_delay_ms=400, vote_delay_ms=400)
     network.behaviors.clear()
     request_id = network.submit("text", deadline_ms=500)
     network.run_until_idle()
