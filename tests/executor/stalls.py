@@ -50,7 +50,7 @@ class LoadedCluster(SimulatedCluster):
         def queue_task(node, session, task):
             delay_s = max(idle_times_s[node] - loop.now_s, 0)
             if 1000 * delay_s <= task.ttl_ms:
-                weight = 1 + len(task.keyed_salts) / _TASK_OVERHEAD_WEIGHT
+                weight = 1 + task.segment_count * len(task.keyed_salts) / _TASK_OVERHEAD_WEIGHT
                 delay_s += task_time_s * weight * random.uniform(0.3, 1.7)
                 idle_times_s[node] = loop.now_s + delay_s
                 task = replace(task, ttl_ms=60_000)  # It started within its time to live.

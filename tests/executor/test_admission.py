@@ -34,7 +34,7 @@ def test_noisy_tenant_gets_no_refusal_and_takes_nothing_from_a_quiet_one(network
     network.run_until_idle()
     assert (quiet.rejected_count, quiet.refused_count, noisy.refused_count) == (0, 0, 0)
     assert bool(noisy.rejected_count) != noisy.is_bulk
-    assert max(quiet.latencies_ms) < 1_200
+    assert max(quiet.latencies_ms) < 1_500
     assert len(noisy.latencies_ms) > noisy.requests_per_second / 4
 
 

@@ -39,7 +39,7 @@ class TimedNetwork(InMemoryNetwork):
         self._sequence = count()
         self._last_result = (None, None)
         self._open_requests = {}
-        super().__init__(node_count=node_count, engine=FakeEngine(), **options)
+        super().__init__(node_count=node_count, engine=FakeEngine(), rules_version=2, **options)
         self.log.round_listeners.append(self._record_outcomes)
 
     def set_round_trip(self, nodes, round_trip_ms):
@@ -80,7 +80,7 @@ class TimedNetwork(InMemoryNetwork):
                     load.credit -= 1
                     requests += self._offer_request(load)
             if requests:
-                assert self.log.append_entry(*build_accept(requests, self.keyring))
+                self.bind_requests(requests)
             self.run_for(STEP_MS)
 
     def _offer_request(self, load):

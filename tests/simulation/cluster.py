@@ -59,8 +59,9 @@ class SimulatedCluster:
         self.loop = NetworkLoop(seed, mean_latency_s=mean_latency_s)
         self.log = LogService(self.loop)
         self.machines = {}
-        # The `Gateway` object of each gateway process, which clients call instead of HTTP.
+        # By process: its `Gateway`, and a `RequestClient` that clients call instead of HTTP.
         self.gateways = {}
+        self.frontends = {}
         self.cpu_time_s = 0.0
         self._is_real = is_real
         self._policy_fields = {"planned_size": 10, "epoch_duration_ms": 400, **policy}
@@ -191,6 +192,7 @@ class SimulatedCluster:
                 peer_listen_address=spec.peer_address,
                 node_listen_address=spec.node_address,
                 api_listen_address="127.0.0.1:0",
+                frontend_count=1,
                 tenants_path=unused_path,
                 secret_path=self._write_file("secret", keys.gateway_secret),
                 **common,

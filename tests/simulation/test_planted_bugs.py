@@ -10,6 +10,7 @@ from tests.simulation.scenario import Scenario, run_scenario
 from tests.simulation.storage import DiskStore
 from venire.gateway.executor.executor import Executor
 from venire.gateway.executor.failure_detector import FailureDetector
+from venire.gateway.messages import Answer
 from venire.gateway.requests import RequestService
 from venire.gateway.store.answers import AnswerReader
 from venire.gateway.store.follower import Follower
@@ -17,7 +18,6 @@ from venire.ledger.ledger import Ledger
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.store import Table
 from venire.protocol import quorum
-from venire.protocol.certificate import Reply
 from venire.protocol.evidence import Evidence
 from venire.protocol.merkle import MerkleTree
 
@@ -56,13 +56,13 @@ def test_p2_detects_a_ledger_that_binds_a_finished_key_again(wrap_method):
 
 
 def test_p3_detects_an_acknowledgment_before_the_append(wrap_method):
-    async def acknowledge_early(original, service, query, *, wait_ms):
-        if query.submitted and wait_ms == 0:
-            text = query.submitted.text.decode()
-            return Reply(request_id=query.request_id, status="pending", text=text)
-        return await original(service, query, wait_ms=wait_ms)
+    def acknowledge_early(original, service, caller, read):
+        if read.text is not None and not read.is_waiting:
+            caller.send_result(Answer(read.call_id, None, None))
+        else:
+            original(service, caller, read)
 
-    wrap_method(RequestService, "wait_for_reply", acknowledge_early)
+    wrap_method(RequestService, "_start_read", acknowledge_early)
     assert_detected("P3", "UnknownRequestError", "disturb_log", requests_per_second=30.0)
 
 

@@ -10,6 +10,11 @@ Equal arguments give equal bytes. Another `seed` gives another network.
 from collections import deque
 from random import Random
 
+import msgspec
+from venire.protocol.certificate import Reply
+from venire.gateway.messages import Read
+from venire.gateway.frontend.replies import build_reply
+from venire.gateway.store import acceptor
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.cluster.dishonest.forgeries import forge_result
@@ -33,18 +38,9 @@ _TIMER_INTERVAL_MS = 5
 _TICK_INTERVAL_MS = 200
 
 
-def build_accept(requests, keyring, *, gateway="gateway-0"):
+def build_accept(requests, keyring, *, gateway="gateway-0", rules_version=1):
     """Return the `Accept` entry of `requests` and its payload."""
-    payload = keyring.encrypt_items([request.text for request in requests])
-    entry = Accept(
-        gateway=gateway,
-        model_id=requests[0].model_id,
-        request_keys=tuple(request.key for request in requests),
-        input_commitments=tuple(request.input_commitment for request in requests),
-        deadlines_ms=tuple(request.deadline_ms for request in requests),
-        payload_hash=hash_payload(payload),
-    )
-    return entry, payload
+    return acceptor.build_accept(requests, keyring, gateway=gateway, rules_version=rules_version)
 
 
 class InMemoryNetwork:
@@ -131,12 +127,16 @@ class InMemoryNetwork:
             **fields,
         )
 
+    def bind_requests(self, requests):
+        version = self.ledger.header.rules_version
+        assert self.log.append_entry(*build_accept(requests, self.keyring, rules_version=version))
+
     def submit(self, text, request_id=None, *, is_scheduled=True, **options):
         """Bind a request without running anything, and return its ID."""
         self._request_count += 1
         request_id = f"request-{self._request_count}" if request_id is None else request_id
         request = self.create_request(text, request_id, **options)
-        assert self.log.append_entry(*build_accept([request], self.keyring))
+        self.bind_requests([request])
         if is_scheduled:
             self.executor.admission.add_request(request, self.now_ms)
         return request_id
@@ -144,8 +144,9 @@ class InMemoryNetwork:
     def get_reply(self, request_id, *, tenant_id=TENANT_ID):
         key = compute_request_key(tenant_id, request_id)
         state = self.ledger.requests.get_state(key)
-        stored = self.reader.read_input(key, state)
-        return self.reader.build_reply(state, stored, tenant_id=tenant_id, request_id=request_id)
+        answer = self.reader.build_answer(Read(0, tenant_id, key, False), state)
+        reply = build_reply(answer, tenant_id=tenant_id, request_id=request_id, text=None)
+        return msgspec.json.decode(msgspec.json.encode(reply), type=Reply)
 
     def infer_many(self, texts, request_ids=None, *, tenant_id=TENANT_ID):
         request_ids = [

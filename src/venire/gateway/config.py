@@ -5,7 +5,6 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from venire.gateway.scheduling.config import SchedulingConfig
 from venire.replica.config import ReplicaConfig
 from venire.transport.dialing import parse_address
 
@@ -36,7 +35,8 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     frontend_count: Annotated[int, Meta(ge=1, le=64)] = 3
     # Child processes that share the node connections and their TLS work.
     relay_count: Annotated[int, Meta(ge=1, le=64)] = 3
-    scheduling: SchedulingConfig = SchedulingConfig()
+    # Ignored. Configuration files of version 1 may have this table.
+    scheduling: dict[str, float | bool] | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()

@@ -16,13 +16,10 @@ from venire.protocol.policy import Policy
 MAX_BULK_REQUEST_COUNT: Final = 1_000
 # Decoding a body of this size blocks a gateway's loop for several milliseconds.
 MAX_BULK_BODY_SIZE_BYTES: Final = 1024 * 1024
-# Long enough to put a request in the scheduler's bulk lane.
+# Long enough to put a request in a background lane.
 DEFAULT_BULK_DEADLINE_MS: Final = 600_000
 # Records per response of the public log.
 MAX_LOG_PAGE_SIZE: Final = 1_024
-BATCH_HINT_HEADER: Final = "Venire-Next-Batch"
-
-_BATCH_HINT_PATTERN: Final = re.compile(r"delay_ms=(\d{1,6}\.\d), interval_ms=([1-9]\d{0,5}\.\d)")
 
 
 class InvalidRequestError(VenireError):
@@ -48,21 +45,6 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
 
 class BulkSubmission(Struct, frozen=True, forbid_unknown_fields=True):
     requests: Annotated[list[Submission], Meta(min_length=1, max_length=MAX_BULK_REQUEST_COUNT)]
-
-
-class BatchHint(NamedTuple):
-    """Batches start `delay_ms` after a request arrived, and then every `interval_ms`."""
-
-    delay_ms: float
-    interval_ms: float
-
-    def format_header(self) -> str:
-        return f"delay_ms={self.delay_ms:.1f}, interval_ms={self.interval_ms:.1f}"
-
-
-def parse_batch_hint(header: str) -> BatchHint | None:
-    match = _BATCH_HINT_PATTERN.fullmatch(header)
-    return BatchHint(float(match[1]), float(match[2])) if match else None
 
 
 class Problem(Struct, frozen=True, kw_only=True, omit_defaults=True):
