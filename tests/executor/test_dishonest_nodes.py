@@ -151,6 +151,6 @@ def test_memory_does_not_grow_with_requests_and_churn(create_network):
         network.run_for(10_000)
         return len(list_reachable_objects(network.executor))
 
-    network = create_network()
+    network = create_network(rules_version=1)
     object_counts = [count_objects_after_churn() for _ in range(3)]
     assert object_counts[-1] < 1.2 * object_counts[0]

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from tests.support.fakes import FakeEngine
-from tests.support.network import TENANT_ID, InMemoryNetwork, build_accept
+from tests.support.network import TENANT_ID, InMemoryNetwork
 from venire.gateway.executor.request import TASK_OVERHEAD_MS, estimate_cost_ms
 from venire.node.execution import run_task, sign_result
 

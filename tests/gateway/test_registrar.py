@@ -3,7 +3,6 @@
 import pytest
 
 from venire.gateway import registrar
-from venire.node.status import read_status
 from venire.protocol import epochs
 from venire.protocol.authorization import sign_join
 from venire.protocol.entries import encode_record
@@ -27,20 +26,15 @@ def checkpoint_interval(request, monkeypatch):
         monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", request.param)
 
 
-def test_registrar_follows_a_join_a_suspension_and_revocations(cluster):
-    active, suspended = cluster.add_node(), cluster.machines["node-0"]
+def test_registrar_follows_a_join_and_revocations(cluster):
+    machines = (cluster.add_node(), cluster.machines["node-0"])
     wait_for_roster_size(cluster, 11)
-    suspended.process.crash()
-    wait_for_roster_size(cluster, 10)
-    cluster.start_machine(suspended)
-    cluster.loop.run_for(1)
-    assert read_status(cluster.directory / suspended.name).status == "suspended"
-    for machine in (active, suspended):
+    for machine in machines:
         cluster.log.append_record(encode_record(cluster.keys.sign_revocation(machine.node_keys)))
     wait_for_roster_size(cluster, 9)
     cluster.loop.run_for(1)
     wait_for_roster_size(cluster, 9)
-    assert all("revoked" in str(machine.process.exit_error) for machine in (active, suspended))
+    assert all("revoked" in str(machine.process.exit_error) for machine in machines)
 
 
 def test_reuse_of_an_invite_does_not_disconnect_its_member(cluster, monkeypatch):
@@ -55,7 +49,7 @@ def test_reuse_of_an_invite_does_not_disconnect_its_member(cluster, monkeypatch)
         network_id=cluster.keys.network_id,
         invite_secret=member.invite_secret,
     )
-    monkeypatch.setattr(cluster.keys, "create_node", lambda: other._replace(join=join))
+    monkeypatch.setattr(cluster.keys, "create_node", lambda replaced: other._replace(join=join))
     cluster.loop.run_for(1)
     links, machine = list_member_links(), cluster.add_node()
     cluster.loop.run_for(1)

@@ -64,7 +64,12 @@ class SimulatedCluster:
         self.frontends = {}
         self.cpu_time_s = 0.0
         self._is_real = is_real
-        self._policy_fields = {"planned_size": 10, "epoch_duration_ms": 400, **policy}
+        self._policy_fields = {
+            "rules_version": 2,
+            "planned_size": 10,
+            "epoch_duration_ms": 400,
+            **policy,
+        }
         self._processes = []
 
     def __enter__(self):
@@ -107,8 +112,8 @@ class SimulatedCluster:
         process.exit_listeners.append(check_exit)
         process.call_soon(machine.run_program)
 
-    def add_node(self, strategy=None, **config_fields):
-        name, node_keys = f"node-{len(self.keys.nodes)}", self.keys.create_node()
+    def add_node(self, strategy=None, *, replaced=None, **config_fields):
+        name, node_keys = f"node-{len(self.keys.nodes)}", self.keys.create_node(replaced=replaced)
         identity = Identity(
             version=1,
             network_id=self.keys.network_id,
@@ -169,7 +174,6 @@ class SimulatedCluster:
         keys, unused_path = self.keys, self.directory / "unused"
         common = {
             "genesis_path": self._write_file("genesis.json", msgspec.json.encode(keys.genesis)),
-            "data_directory": unused_path,
             "tls": TlsFiles(unused_path, unused_path, unused_path),
             "log": LogClientConfig(("log.invalid:1",)),
         }
@@ -183,6 +187,7 @@ class SimulatedCluster:
                 name=spec.name,
                 peer_listen_address=spec.peer_address,
                 keys_path=self._write_file(spec.name, msgspec.json.encode(signer_keys)),
+                data_directory=self.directory / f"{spec.name}-data",
                 **common,
             )
             self._add_machine(spec.name, "signer", partial(run_signer, config), store=DiskStore())
@@ -193,8 +198,9 @@ class SimulatedCluster:
                 node_listen_address=spec.node_address,
                 api_listen_address="127.0.0.1:0",
                 frontend_count=1,
-                tenants_path=unused_path,
+                tenants_path=self.directory / f"{spec.name}-tenants.json",
                 secret_path=self._write_file("secret", keys.gateway_secret),
+                data_directory=self.directory / f"{spec.name}-data",
                 **common,
             )
             self._add_machine(spec.name, "gateway", partial(run_gateway, config), store=DiskStore())

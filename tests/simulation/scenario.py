@@ -23,6 +23,7 @@ _STEP_S = 0.5
 class Scenario:
     seed: int
     is_real: bool = False
+    rules_version: int = 2
     node_count: int = 10
     gateway_count: int = 3
     strategy: str | None = None
@@ -71,6 +72,7 @@ def generate_scenario(seed, *, is_real=False):
         fault_names=tuple(random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES)))),
         faults_per_second=random.choice((0.2, 1.0) if is_long else (1.0, 2.0, 5.0)),
         mean_fault_duration_s=random.choice((1.0, 12.0) if is_long else (0.05, 0.3, 1.5)),
+        rules_version=random.choice((1, 2, 2, 2)),
     )
 
 
@@ -93,6 +95,7 @@ def run_scenario(scenario):
             is_real=scenario.is_real,
             mean_latency_s=scenario.mean_latency_s,
             planned_size=scenario.node_count,
+            rules_version=scenario.rules_version,
             gateway_count=scenario.gateway_count,
             epoch_duration_ms=scenario.epoch_duration_ms,
             max_commits_per_second=scenario.max_commits_per_second,

@@ -11,10 +11,7 @@ from collections import deque
 from random import Random
 
 import msgspec
-from venire.protocol.certificate import Reply
-from venire.gateway.messages import Read
-from venire.gateway.frontend.replies import build_reply
-from venire.gateway.store import acceptor
+
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.cluster.dishonest.forgeries import forge_result
@@ -23,11 +20,14 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.request import Request
+from venire.gateway.frontend.replies import build_reply
 from venire.gateway.keyring import Keyring
+from venire.gateway.messages import Read
+from venire.gateway.store import acceptor
 from venire.gateway.store.answers import AnswerReader
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
-from venire.protocol.entries import Accept, hash_payload
+from venire.protocol.certificate import Reply
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.requests import compute_input_commitment, compute_request_key
