@@ -1,6 +1,7 @@
 """A network set up with `venire admin` alone, with one directory per machine."""
 
 import contextlib
+import shutil
 import socket
 
 import psutil
@@ -131,11 +132,13 @@ class Deployment:
             api_listen_address = "{self.get_address("gateway-api", index)}"
             node_listen_address = "{self.get_address("gateway-node", index)}"
             tenants_path = "{self.tenants_path}"
-            secret_path = "../operator/gateway.secret"
+            secret_path = "gateway.secret"
             model_directory = "models"
             relay_count = 1
             https = {{ certificate_path = "tls/certificate.pem", key_path = "tls/key.pem" }}
         """
+        (directory := self.directory / f"gateway-{index}").mkdir(exist_ok=True)
+        shutil.copy(self.directory / "operator/gateway.secret", directory)
         self._deploy_replica("gateway", index, fields)
 
     def renew_certificate(self, name):

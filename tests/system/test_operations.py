@@ -18,9 +18,12 @@ from tests.system.helpers import (
 )
 from venire.client.errors import AuthenticationError, ConflictError, GatewayError, PrunedError
 from venire.cluster.layout import ClusterError
+from venire.deploy.operator import OperatorDirectory
+from venire.gateway.keyring import Keyring
 from venire.model.weights import build_model, encode_model, load_model
 from venire.node.signals import STATUS_SIGNAL
 from venire.node.status import read_status
+from venire.protocol.requests import compute_request_key
 from venire.transport.dialing import parse_address
 
 
@@ -118,6 +121,45 @@ def test_gateway_is_added_and_retired(network):
     network.wait_for_access(network.directory / "gateway-2/tls", is_expected=False)
     network.stop_process("gateway-2")
     assert fetch_reply(network.config_path, reply.request_id) == reply
+
+
+def test_gateway_secret_is_rotated_while_a_gateway_is_down(network):
+    def read_secret_files():
+        return {path.read_bytes() for path in network.directory.glob("gateway-[01]/gateway.secret")}
+
+    old_reply, [old_content] = certify_clause(network.config_path), read_secret_files()
+    network.stop_process("gateway-1")
+    network.run_admin("rotate gateway-secret")
+    new_reply = certify_clause(network.config_path)
+    network.start_process("gateway-1")
+    for reply in (old_reply, new_reply):
+        with open_client(network.config_path, url=network.get_url(1)) as client:
+            assert client.infer(reply.text, request_id=reply.request_id) == reply
+    [new_content] = read_secret_files()
+    assert new_content[:-32] == old_content
+    for reply, content in ((old_reply, old_content), (new_reply, new_content)):
+        request_key = compute_request_key(tenant_id=client.tenant_id, request_id=reply.request_id)
+        salt = Keyring(content[-32:]).derive_salt(request_key=request_key, text=reply.text.encode())
+        assert reply.certificate.salt == salt
+
+
+def test_operator_key_is_rotated(network, tmp_path):
+    old_directory = shutil.copytree(network.directory / "operator", tmp_path / "operator")
+    network.run_admin("rotate operator-key")
+    network.run_admin(
+        f"policy set-planned-size 7 --operator {old_directory}", expected_error="not signed by"
+    )
+    # This state remains if the command is interrupted after the policy change.
+    secret = OperatorDirectory(network.directory / "operator").read_keys().operator_secret
+    OperatorDirectory(old_directory).next_secret_path.write_bytes(secret)
+    network.run_admin(f"rotate operator-key --operator {old_directory}")
+    assert OperatorDirectory(old_directory).read_keys().operator_secret == secret
+    network.run_admin("rotate operator-key")
+    # Nodes connect again with invites that the first key signed.
+    network.stop_process("gateway-1")
+    network.start_process("gateway-1")
+    reply = certify_clause(network.config_path, url=network.get_url(1))
+    export_verifier(network.config_path, tmp_path / "log").verify_reply(reply)
 
 
 def test_signer_is_replaced_under_the_same_beacon_key(network, tmp_path):

@@ -22,6 +22,7 @@ COMMAND_SUMMARIES: Final = {
     "gateway": "Run a gateway.",
     "signer": "Run a beacon signer.",
     "log": "Run a member of the ordered log.",
+    "deploy": "Deploy or change a network from an inventory file.",
     "admin": "Set up and change a deployed network.",
     "cluster": "Manage a network on this machine.",
     "bench": "Measure rate and latency under open-loop load.",

@@ -174,7 +174,9 @@ class AsyncClient:
     # aiohttp needs a running loop, which the constructor's caller may not have.
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
-        return create_session(api_key=self._api_key, ca_path=self._ca_path)
+        return create_session(
+            api_key=self._api_key, ca_path=self._ca_path, gateway_urls=self.gateway_urls
+        )
 
     @cached_property
     def _pool(self) -> GatewayPool:

@@ -1,6 +1,6 @@
 """HTTP calls to one gateway, with bounded responses and typed errors."""
 
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Final, TypeVar
@@ -12,6 +12,7 @@ from yarl import URL
 from venire.client.config import create_https_context, parse_gateway_url
 from venire.client.connector import ShieldedConnector
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
+from venire.client.revocations import RevocationCheckingConnector
 from venire.protocol.api import Problem
 
 Value = TypeVar("Value")
@@ -21,13 +22,27 @@ _MAX_DOCUMENT_SIZE_BYTES: Final = 64 * 1024 * 1024
 
 
 def create_session(
-    *, api_key: str | None = None, ca_path: Path | None = None, read_timeout_s: float | None = None
+    *,
+    api_key: str | None = None,
+    ca_path: Path | None = None,
+    read_timeout_s: float | None = None,
+    gateway_urls: Sequence[str] = (),
 ) -> aiohttp.ClientSession:
-    """`ca_path` replaces the system's trusted certificate authorities."""
-    context = create_https_context(ca_path) if ca_path else True
+    """`ca_path` replaces the system's trusted certificate authorities.
+
+    The session then learns from `gateway_urls` which certificates that authority has revoked.
+    """
+    https_urls = [url for url in gateway_urls if url.startswith("https:")]
+    connector: ShieldedConnector
+    if ca_path and https_urls:
+        connector = RevocationCheckingConnector(
+            create_https_context(ca_path), Path(ca_path), https_urls
+        )
+    else:
+        connector = ShieldedConnector(create_https_context(ca_path) if ca_path else True)
     headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
     return aiohttp.ClientSession(
-        connector=ShieldedConnector(context),
+        connector=connector,
         headers=headers | ({"Authorization": f"Bearer {api_key}"} if api_key else {}),
         timeout=aiohttp.ClientTimeout(sock_connect=5.0, sock_read=read_timeout_s),
         cookie_jar=aiohttp.DummyCookieJar(),

@@ -1,7 +1,7 @@
 """The steps of a key ceremony, which exchange public files through a directory."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Final, Literal
 
 from msgspec.structs import replace
 
@@ -14,6 +14,12 @@ from venire.protocol.limits import MAX_SIGNER_COUNT
 from venire.protocol.policy import SignerSpec
 from venire.signer.config import SignerKeys, load_signer_keys
 
+PLAN_FILE_NAME: Final = "plan.json"
+
+
+def format_file_name(kind: str, signer_name: str) -> str:
+    return f"{kind}-{signer_name}.json"
+
 
 class _DecryptionKeyFile(Record, frozen=True):
     version: Literal[1]
@@ -24,8 +30,8 @@ class Ceremony:
     """Every step can be repeated after an interruption. Secrets stay beside `keys_path`."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._plan_path = directory / "plan.json"
+        self.directory = directory
+        self._plan_path = directory / PLAN_FILE_NAME
 
     def announce_signer(self, keys_path: Path, *, name: str, peer_address: str) -> dkg.Participant:
         """Create the signer's keys if they are absent, and publish their public halves."""
@@ -56,10 +62,10 @@ class Ceremony:
         return participant
 
     def read_announcements(self) -> tuple[dkg.Announcement, ...]:
-        paths = sorted(self._directory.glob("announcement-*.json"))
+        paths = sorted(self.directory.glob("announcement-*.json"))
         if not 1 <= len(paths) <= MAX_SIGNER_COUNT:
             raise DeploymentError(
-                f"{self._directory} holds {len(paths)} announcements, "
+                f"{self.directory} holds {len(paths)} announcements, "
                 f"expected 1 to {MAX_SIGNER_COUNT}"
             )
         return tuple(read_json(path, dkg.Announcement) for path in paths)
@@ -72,6 +78,16 @@ class Ceremony:
             raise DeploymentError(f"{self._plan_path} already holds a different plan")
         write_json(self._plan_path, plan, is_public=True)
         return plan
+
+    def write_resharing_plan(
+        self, beacon_key: bytes, signers: tuple[SignerSpec, ...], dealer_names: tuple[str, ...] = ()
+    ) -> dkg.Plan:
+        """By default, each of the present `signers` that has announced deals its share."""
+        clock_keys = {message.participant.clock_key for message in self.read_announcements()}
+        names = dealer_names or tuple(spec.name for spec in signers if spec.clock_key in clock_keys)
+        return self.write_plan(
+            dkg.Resharing(beacon_key=beacon_key, signers=signers, dealer_names=names)
+        )
 
     def read_plan(self) -> dkg.Plan:
         plan = read_json(self._plan_path, dkg.Plan)
@@ -164,7 +180,7 @@ class Ceremony:
         return [read_json(path, dkg.Dealing) for path in paths]
 
     def _get_message_path(self, kind: str, name: str) -> Path:
-        return self._directory / f"{kind}-{name}.json"
+        return self.directory / format_file_name(kind, name)
 
 
 def _get_decryption_key_path(keys_path: Path, participant: dkg.Participant) -> Path:

@@ -13,6 +13,7 @@ from venire.deploy.errors import DeploymentError
 from venire.deploy.invites import issue_invites
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
+from venire.deploy.rotation import rotate_gateway_secret
 from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
 from venire.protocol.entries import MAX_ISSUED_INVITE_COUNT
@@ -127,7 +128,7 @@ class Administrator:
             raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
         policy = self.change_policy(policy, gateways=tuple(gateways.values()))
         self.revoke_certificates(role="gateway", name=name)
-        return policy
+        return rotate_gateway_secret(self) if policy.rules_version > 1 else policy
 
     def replace_signers(self, ceremony: Ceremony, *, is_forced: bool = False) -> Policy:
         policy, transcript = self.network.fetch_policy(), ceremony.read_confirmed_transcript()

@@ -27,6 +27,8 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis, Policy
 from venire.runtime import run_together
+from venire.transport.revocation import REVOCATIONS_PATH, RevocationSet
+from venire.transport.tls import TlsError
 
 Result = TypeVar("Result")
 
@@ -102,16 +104,29 @@ class RemoteNetwork:
     def submit_revocations(self, crl_pem: str) -> set[str]:
         """Send CRLs to every gateway, and return the names of those that stored them."""
         path, body = "/v1/operator/revocations", msgspec.json.encode({"pem": crl_pem})
-        names: set[str] = set()
+        return {
+            reply["gateway"] for reply in self._call_each_gateway(path, body) if "gateway" in reply
+        }
 
-        async def submit_to_gateway(url: str) -> None:
+    def fetch_revoked_serial_numbers(self, ca_path: Path) -> list[int]:
+        """Return the union of what the gateways that respond know."""
+        revocations = RevocationSet(ca_path)
+        for reply in self._call_each_gateway(REVOCATIONS_PATH):
+            with suppress(TlsError):
+                revocations.merge_pem(reply.get("pem", ""))
+        return revocations.list_serial_numbers()
+
+    def _call_each_gateway(self, path: str, body: bytes | None = None) -> list[dict[str, str]]:
+        replies: list[dict[str, str]] = []
+
+        async def call_gateway(url: str) -> None:
             async with create_session(ca_path=self._ca_path) as session:
                 with suppress(GatewayError, TimeoutError):
                     call = Endpoint(session, url).fetch_value(path, dict[str, str], body)
-                    names.update((await asyncio.wait_for(call, _REVOCATION_TIMEOUT_S)).values())
+                    replies.append(await asyncio.wait_for(call, _REVOCATION_TIMEOUT_S))
 
-        asyncio.run(run_together(*map(submit_to_gateway, self._gateway_urls)))
-        return names
+        asyncio.run(run_together(*map(call_gateway, self._gateway_urls)))
+        return replies
 
     def _call_gateways(self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]) -> Result:
         async def run_call() -> Result:

@@ -2,7 +2,7 @@
 
 import secrets
 from pathlib import Path
-from typing import Final, Literal
+from typing import Any, Final, Literal
 
 import msgspec
 from cryptography import x509
@@ -13,7 +13,7 @@ from venire.gateway.keyring import SECRET_SIZE_BYTES
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record
 from venire.protocol.policy import Genesis, Policy
-from venire.transport.authority import Authority, create_authority, issue_crl
+from venire.transport.authority import Authority, create_authority, issue_certificate, issue_crl
 
 # The revocations of this many certificates fit one message of the log.
 MAX_CERTIFICATE_COUNT: Final = 2_000
@@ -40,9 +40,14 @@ class OperatorDirectory:
         self.ca_path = directory / "ca.pem"
         self.gateway_secret_path = directory / "gateway.secret"
         self.genesis_path = directory / "genesis.json"
+        # Exists while a rotation of the operator key is incomplete.
+        self.next_secret_path = directory / "next-operator.secret"
+
+    def is_initialized(self) -> bool:
+        return self._keys_path.exists() or self.genesis_path.exists()
 
     def create_keys(self) -> None:
-        if self._keys_path.exists() or self.genesis_path.exists():
+        if self.is_initialized():
             raise DeploymentError(f"{self._keys_path.parent} is already initialized")
         keys = OperatorKeys(
             version=1, operator_secret=ed25519.generate_secret_key(), authority=create_authority()
@@ -55,6 +60,31 @@ class OperatorDirectory:
 
     def read_keys(self) -> OperatorKeys:
         return read_json(self._keys_path, OperatorKeys)
+
+    def replace_operator_secret(self, secret: bytes) -> None:
+        keys = msgspec.structs.replace(self.read_keys(), operator_secret=secret)
+        write_json(self._keys_path, keys)
+
+    def issue_chain(self, request_pem: str, *, role: str, name: str, **options: Any) -> str:
+        """Return a new certificate, the CA's, and revocations of the process's earlier ones."""
+        authority = self.read_keys().authority
+        certificate_pem = issue_certificate(authority, request_pem, role=role, name=name, **options)
+        crl_pem = self.issue_revocations(role=role, name=name)
+        self.record_certificate(certificate_pem, role=role, name=name)
+        return certificate_pem + authority.certificate_pem + crl_pem
+
+    def read_latest_certificate(self, *, role: str, name: str) -> x509.Certificate:
+        # The validity period has a resolution of one second.
+        modification_times = {
+            x509.load_pem_x509_certificate(path.read_bytes()): path.stat().st_mtime_ns
+            for path in (self._issued_directory / role / name).glob("*.pem")
+        }
+        if not modification_times:
+            raise DeploymentError(f"the operator's directory has no certificate of {role} {name}")
+        return max(
+            modification_times,
+            key=lambda item: (item.not_valid_before_utc, modification_times[item]),
+        )
 
     def record_certificate(self, certificate_pem: str, *, role: str, name: str) -> None:
         """Keep a copy of a certificate before it is released, so that it can be revoked."""

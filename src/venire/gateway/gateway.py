@@ -8,7 +8,6 @@ import asyncio
 import socket
 from typing import Final, NamedTuple
 
-from venire.config import ConfigError
 from venire.gateway.accounts import Accounts
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
@@ -18,12 +17,12 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.frontends import FrontendConnection
 from venire.gateway.health import Health
-from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
 from venire.gateway.messages import Settings
 from venire.gateway.operations import OperationService
 from venire.gateway.registrar import Registrar
 from venire.gateway.requests import RequestService
 from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.secret_file import SecretFile
 from venire.gateway.status import StatusReporter
 from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import AnswerReader
@@ -50,13 +49,12 @@ class Gateway:
     def __init__(
         self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
     ) -> None:
-        secret = config.secret_path.read_bytes()
-        if len(secret) != SECRET_SIZE_BYTES:
-            raise ConfigError(f"{config.secret_path} must hold exactly {SECRET_SIZE_BYTES} bytes")
-        keyring = Keyring(secret)
+        self._secret_file = SecretFile(config.secret_path, config.tls.key_path)
+        keyring = self._secret_file.keyring
         self._tasks = tasks = BackgroundTasks()
         self._pools = children.pools
         self.follower = follower = Follower(config, children.pools)
+        self._secret_file.apply_policy(follower.get_epoch().policy)
         reader = AnswerReader(follower.ledger, keyring)
         self._reads = LedgerReads(follower, reader, tasks)
         self._takeover = Takeover(config.name, follower.ledger, reader)
@@ -90,6 +88,7 @@ class Gateway:
             health=self._health,
             response_counts=children.response_counts,
             shipped_model_id=shipped_model_id,
+            secret_file=self._secret_file,
         )
         operations = OperationService(follower, self._health, reporter, tasks)
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
@@ -133,6 +132,7 @@ class Gateway:
 
     async def _follow_rounds(self) -> None:
         async for update in self.follower.follow_rounds():
+            self._secret_file.apply_policy(self.follower.get_epoch().policy)
             completed = update.completed
             self.registrar.handle_round()
             self.driver.remove_requests(

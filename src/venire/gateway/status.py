@@ -8,6 +8,7 @@ from venire.gateway.driver import Driver
 from venire.gateway.health import Health
 from venire.gateway.registrar import Registrar
 from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.follower import Follower
 from venire.protocol.api import GatewayStatus
 from venire.protocol.limits import SECURITY_BITS, SEGMENT_COUNT
@@ -26,7 +27,9 @@ class StatusReporter:
         health: Health,
         response_counts: ResponseCounts,
         shipped_model_id: bytes,
+        secret_file: SecretFile,
     ) -> None:
+        self._secret_file = secret_file
         self._config = config
         self._follower = follower
         self._registrar = registrar
@@ -65,6 +68,7 @@ class StatusReporter:
             eviction_count=counters.eviction_count,
             pending_count=pending_counts.total(),
             model_pending_counts={key.hex(): count for key, count in pending_counts.items()},
+            secret_count=self._secret_file.generation_count,
             prunable_round=self._find_prunable_round(),
             certified_count=counters.certified_count,
             refused_count=counters.refused_count,

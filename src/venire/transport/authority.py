@@ -80,7 +80,7 @@ def issue_certificate(
     alternative_names = [
         x509.DNSName(format_identity(role)),
         x509.DNSName(format_identity(role, name)),
-        *map(_parse_host, dict.fromkeys(hosts)),
+        *map(parse_host, dict.fromkeys(hosts)),
     ]
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     # etcd admits peers by common name, so that name is the role's identity.
@@ -135,7 +135,7 @@ def _load_authority(authority: Authority) -> tuple[x509.Certificate, ec.Elliptic
     return certificate, key
 
 
-def _parse_host(host: str) -> x509.GeneralName:
+def parse_host(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:

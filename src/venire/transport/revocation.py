@@ -20,6 +20,9 @@ from venire.transport.tls import RELOAD_INTERVAL_S, TlsError
 
 logger = logging.getLogger(__name__)
 
+# The route at which a gateway serves its set, and the size of the largest set that a CA issues.
+REVOCATIONS_PATH: Final = "/v1/revocations"
+MAX_PEM_SIZE_BYTES: Final = 1024 * 1024
 _CRL_END: Final = "-----END X509 CRL-----"
 
 
@@ -42,9 +45,13 @@ class RevocationSet:
     def encode_pem(self) -> str:
         return "".join(f"{text}\n" for text in self._crls_by_serial.values())
 
+    def is_revoked_peer(self, transport: asyncio.BaseTransport) -> bool:
+        is_checked = self._crls_by_serial and transport.get_extra_info("peercert")
+        return bool(is_checked) and _get_serial_number(transport) in self._crls_by_serial
+
     def admit_connection(self, connection: FrameConnection) -> None:
         """Raise TlsError if the peer's certificate is revoked. A later revocation aborts it."""
-        serial_number = int(connection.transport.get_extra_info("peercert")["serialNumber"], 16)
+        serial_number = _get_serial_number(connection.transport)
         if serial_number in self._crls_by_serial:
             raise TlsError(f"the peer's certificate {serial_number:x} is revoked")
         self._connections[connection] = serial_number
@@ -59,8 +66,9 @@ class RevocationSet:
         if not new_crls:
             return
         key = x509.load_pem_x509_certificate(self._ca_path.read_bytes()).public_key()
-        assert isinstance(key, ec.EllipticCurvePublicKey)
-        if not all(crl.is_signature_valid(key) for crl in new_crls.values()):
+        if not isinstance(key, ec.EllipticCurvePublicKey) or not all(
+            crl.is_signature_valid(key) for crl in new_crls.values()
+        ):
             raise TlsError("a revocation is not signed by this network's CA")
         for serial_number, crl in new_crls.items():
             self._crls_by_serial[serial_number] = crl.public_bytes(Encoding.PEM).decode().strip()
@@ -91,6 +99,10 @@ class RevocationSet:
                 self.synchronize_file()
             except (OSError, TlsError) as error:
                 logger.warning("cannot synchronize the revocations", extra={"error": error})
+
+
+def _get_serial_number(transport: asyncio.BaseTransport) -> int:
+    return int(transport.get_extra_info("peercert")["serialNumber"], 16)
 
 
 def _split_crls(pem: str) -> set[str]:

@@ -2,7 +2,7 @@
 
 import click
 
-from venire.cli.admin import backup, certificate, dkg, invite, key, model, policy, setup
+from venire.cli.admin import backup, certificate, dkg, invite, key, model, policy, rotate, setup
 
 
 @click.group(
@@ -16,6 +16,7 @@ from venire.cli.admin import backup, certificate, dkg, invite, key, model, polic
         key.command,
         model.command,
         policy.command,
+        rotate.command,
         backup.create_backup,
         backup.restore_backup,
     ]

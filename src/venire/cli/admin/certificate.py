@@ -65,17 +65,11 @@ def issue_certificate(
     **options: Any,
 ) -> None:
     """Sign a request. Check with its owner that it arrived unchanged."""
-    issuer = operator.read_keys().authority
     request_pem = request_path.read_text(encoding="utf-8-sig", errors="replace")
-    certificate_pem = authority.issue_certificate(
-        issuer, request_pem, role=role, name=name, **options
-    )
-    crl_pem = operator.issue_revocations(role=role, name=name)
-    operator.record_certificate(certificate_pem, role=role, name=name)
-    chain_pem = certificate_pem + issuer.certificate_pem + crl_pem
+    chain_pem = operator.issue_chain(request_pem, role=role, name=name, **options)
     write_file_atomically(output_path, chain_pem.encode(), mode=0o644)
     click.echo(f"Send {output_path} to the owner of {name}.")
-    if crl_pem:
+    if "X509 CRL" in chain_pem:
         click.echo(f"Installing it revokes every earlier certificate of {name}.")
 
 

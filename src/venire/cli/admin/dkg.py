@@ -9,7 +9,7 @@ from venire.cli._options import add_genesis_option
 from venire.cli._types import FILE
 from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
-from venire.deploy.dkg import Participant, Plan, Resharing
+from venire.deploy.dkg import Participant, Plan
 from venire.files import read_json
 from venire.protocol.policy import Genesis
 
@@ -47,7 +47,7 @@ def announce_signer(ceremony: Ceremony, keys_path: Path, name: str, peer_address
 @_options.add_ceremony_option
 def plan_new_key(ceremony: Ceremony) -> None:
     """Fix the announced signers as the holders of a new key. Run once."""
-    _print_plan(ceremony.write_plan())
+    print_plan(ceremony.write_plan())
 
 
 @command.command("plan-reshare")
@@ -73,21 +73,14 @@ def plan_resharing(
 
     genesis = read_json(genesis_path, Genesis)
     signers = RemoteNetwork(genesis, gateway_urls, ca_path).fetch_policy().signers
-    clock_keys = {message.participant.clock_key for message in ceremony.read_announcements()}
-    continuing_names = tuple(spec.name for spec in signers if spec.clock_key in clock_keys)
-    resharing = Resharing(
-        beacon_key=genesis.beacon_key,
-        signers=signers,
-        dealer_names=dealer_names or continuing_names,
-    )
-    _print_plan(ceremony.write_plan(resharing))
+    print_plan(ceremony.write_resharing_plan(genesis.beacon_key, signers, dealer_names))
 
 
 @command.command("show")
 @_options.add_ceremony_option
 def show_plan(ceremony: Ceremony) -> None:
     """Print the plan's participants and hash, for the owners to compare."""
-    _print_plan(ceremony.read_plan())
+    print_plan(ceremony.read_plan())
 
 
 @command.command("deal")
@@ -133,7 +126,7 @@ def _format_participant(participant: Participant) -> str:
     return f"{participant.name}  {participant.peer_address}  fingerprint {fingerprint}"
 
 
-def _print_plan(plan: Plan) -> None:
+def print_plan(plan: Plan) -> None:
     click.echo("\n".join(map(_format_participant, plan.list_participants())))
     click.echo(f"Dealers: {', '.join(dealer.name for dealer in plan.list_dealers())}")
     click.echo(f"Plan hash: {plan.compute_hash().hex()}")

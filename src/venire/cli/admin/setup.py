@@ -9,7 +9,7 @@ from venire.cli._options import add_genesis_option
 from venire.cli._types import DIRECTORY, EXISTING_FILE
 from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
-from venire.deploy.operator import OperatorDirectory, build_policy
+from venire.deploy.operator import OperatorDirectory
 from venire.protocol.policy import GatewaySpec
 
 
@@ -48,18 +48,14 @@ def create_genesis(
     model_path: Path | None,
 ) -> None:
     """Write genesis.json in the operator's directory, from a confirmed key ceremony."""
-    from venire.model.weights import DEFAULT_MODEL_PATH, load_model
+    from venire.deploy.genesis import write_genesis
 
-    transcript = ceremony.read_confirmed_transcript()
-    policy = build_policy(
-        sequence=0,
-        models=(load_model(model_path or DEFAULT_MODEL_PATH).manifest,),
-        planned_size=planned_size,
-        signers=transcript.signers,
-        gateways=[GatewaySpec(*fields) for fields in gateways],
+    specs = [GatewaySpec(*fields) for fields in gateways]
+    genesis = write_genesis(
+        operator, ceremony, specs, planned_size=planned_size, model_path=model_path
     )
-    network_id = operator.create_genesis(transcript.beacon_key, policy).compute_network_id()
-    click.echo(f"Transcript: {transcript.digest.hex()}")
+    network_id = genesis.compute_network_id()
+    click.echo(f"Transcript: {ceremony.read_confirmed_transcript().digest.hex()}")
     click.echo(f"Wrote {operator.genesis_path} for network {network_id.hex()}.")
 
 

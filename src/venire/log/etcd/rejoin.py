@@ -85,10 +85,10 @@ async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
 
     The old data is deleted only after a quorum of the other members has removed the old ID.
     """
-    etcd = find_or_install_etcd(parse_version(await _read_cluster_version(config)))
     slot = _LearnerSlot(config)
     for _ in range(_MAX_LEARNER_START_COUNT):
         member_id, peer_urls = await _register_learner(config, slot)
+        etcd = find_or_install_etcd(parse_version(await _read_cluster_version(config)))
         if (member_directory := config.data_directory / "member").exists():
             shutil.rmtree(member_directory)
         command = build_command(etcd.path, config, existing_urls=peer_urls)

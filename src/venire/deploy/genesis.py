@@ -1,0 +1,31 @@
+"""Creates a network's genesis file."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from venire.deploy.ceremony import Ceremony
+from venire.deploy.operator import OperatorDirectory, build_policy
+from venire.model.weights import DEFAULT_MODEL_PATH, load_model
+from venire.protocol.limits import RULES_VERSION
+from venire.protocol.policy import GatewaySpec, Genesis
+
+
+def write_genesis(
+    operator: OperatorDirectory,
+    ceremony: Ceremony,
+    gateways: Sequence[GatewaySpec],
+    *,
+    planned_size: int,
+    model_path: Path | None = None,
+) -> Genesis:
+    """Every signer must have confirmed `ceremony`. The default model is the shipped one."""
+    transcript = ceremony.read_confirmed_transcript()
+    policy = build_policy(
+        sequence=0,
+        rules_version=RULES_VERSION,
+        models=(load_model(model_path or DEFAULT_MODEL_PATH).manifest,),
+        planned_size=planned_size,
+        signers=transcript.signers,
+        gateways=gateways,
+    )
+    return operator.create_genesis(transcript.beacon_key, policy)

@@ -1,0 +1,195 @@
+"""A machine's side of `venire deploy`. Its private keys are generated here and never sent."""
+
+import os
+import shutil
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from venire.deploy.ceremony import PLAN_FILE_NAME, Ceremony, format_file_name
+from venire.deploy.certificates import TlsDirectory
+from venire.deploy.dkg import Plan
+from venire.deploy.enrollment import Assignment, EnrollmentClient, ProcessAssignment
+from venire.deploy.errors import DeploymentError
+from venire.deploy.network import RemoteNetwork
+from venire.deploy.services import is_process_ready, restart_unit
+from venire.files import write_file_atomically
+from venire.gateway.secret_file import unseal_secrets, write_secrets
+from venire.protocol.policy import Genesis, decode_genesis
+
+_PROBE_INTERVAL_S: Final = 0.5
+
+
+class MachineSetup:
+    """Each role has a subdirectory of `directory`. An interrupted run can be repeated."""
+
+    def __init__(self, token: str, directory: Path, report: Callable[[str], None]) -> None:
+        self._client = EnrollmentClient(token)
+        self._directory = directory
+        self._report = report
+        content = self._client.receive_file("assignment")
+        self._assignment = msgspec.json.decode(content, type=Assignment)
+        self._keys_path = directory / "signer/keys.json"
+        self._session_directory = directory / f"enrollment-{self._client.session_id}"
+        self._ceremony = Ceremony(self._session_directory)
+
+    def run(self, approve_plan: Callable[[Plan], None], *, uses_systemd: bool) -> None:
+        """`approve_plan` must raise unless the signers' owners agree on the plan."""
+        processes = self._assignment.processes
+        is_signer = any(process.role == "signer" for process in processes)
+        has_ceremony = self._assignment.has_ceremony and is_signer
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with _switch_to_owner(self._directory):
+            for process in processes:
+                self._check_directory(process)
+            for process in processes:
+                self._install_certificate(process)
+            self._client.send_file("certified")
+            self._report("Waiting for the other machines.")
+            beacon_key = self._run_ceremony(processes, approve_plan) if has_ceremony else None
+            genesis_content = self._client.receive_file("genesis")
+            genesis = decode_genesis(genesis_content)
+            if beacon_key not in (None, genesis.beacon_key):
+                raise DeploymentError("the genesis file lacks the beacon key of the ceremony")
+            for process in processes:
+                self._write_files(process, genesis_content)
+        self._client.send_file("configured")
+        self._client.receive_file("start")
+        self._start_processes(uses_systemd=uses_systemd)
+        self._client.send_file("ready")
+        self._client.receive_file("in-force")
+        with _switch_to_owner(self._directory):
+            if has_ceremony and self._ceremony.read_plan().resharing:
+                self._delete_old_shares(genesis)
+            self._client.send_file("finished")
+            for directory in self._directory.glob("enrollment-*"):
+                shutil.rmtree(directory)
+        self._report(f"Running: {', '.join(process.name for process in processes)}.")
+
+    def _check_directory(self, process: ProcessAssignment) -> None:
+        directory = self._directory / process.role
+        ca_path, config_path = directory / "tls/ca.pem", directory / "config.toml"
+        if ca_path.exists() and ca_path.read_text() != self._assignment.ca_pem:
+            raise DeploymentError(f"{directory} belongs to another network")
+        if config_path.exists():
+            name = msgspec.toml.decode(config_path.read_text(encoding="utf-8-sig")).get("name")
+            if name != process.name:
+                raise DeploymentError(f"{directory} belongs to {name}, expected {process.name}")
+            if is_process_ready(process.role, config_path):
+                self._client.send_file("running")
+
+    def _install_certificate(self, process: ProcessAssignment) -> None:
+        directory = self._directory / process.role / "tls"
+        chain_path = self._session_directory / f"chain-{process.role}"
+        if (directory / "certificate.pem").exists() and not process.renews_certificate:
+            return
+        tls = TlsDirectory(directory)
+        if not chain_path.exists():
+            tls.create_request()
+            self._client.send_file(f"request-{process.role}", tls.request_path.read_bytes())
+            self._download_files([chain_path.name])
+        if tls.request_path.exists():
+            tls.install_chain(chain_path)
+
+    def _run_ceremony(
+        self, processes: Iterable[ProcessAssignment], approve_plan: Callable[[Plan], None]
+    ) -> bytes:
+        """Return the beacon key."""
+        signer = next(process for process in processes if process.role == "signer")
+        ceremony, keys_path = self._ceremony, self._keys_path
+
+        def upload_file(kind: str) -> None:
+            path = ceremony.directory / format_file_name(kind, signer.name)
+            self._client.send_file(kind, path.read_bytes())
+
+        own = ceremony.announce_signer(
+            keys_path, name=signer.name, peer_address=signer.peer_address
+        )
+        upload_file("announcement")
+        self._download_files([PLAN_FILE_NAME])
+        plan = ceremony.read_plan()
+        if own not in plan.list_participants():
+            raise DeploymentError(f"the plan does not list the keys that {own.name} announced")
+        approve_plan(plan)
+        dealer_names = [dealer.name for dealer in plan.list_dealers()]
+        if signer.name in dealer_names:
+            ceremony.deal_shares(keys_path, plan_hash=plan.compute_hash().hex())
+            upload_file("dealing")
+        self._download_files(format_file_name("dealing", name) for name in dealer_names)
+        transcript = ceremony.confirm_transcript(keys_path)
+        upload_file("confirmation")
+        return transcript.beacon_key
+
+    def _write_files(self, process: ProcessAssignment, genesis_content: bytes) -> None:
+        directory = self._directory / process.role
+        if process.role != "log":
+            path, genesis = directory / "genesis.json", decode_genesis(genesis_content)
+            if path.exists() and decode_genesis(path.read_bytes()) != genesis:
+                raise DeploymentError(f"{path} defines another network")
+            write_file_atomically(path, genesis_content, mode=0o644)
+        if process.role == "gateway":
+            sealed, key_path = self._client.receive_file("secrets"), directory / "tls/key.pem"
+            if not (secrets := unseal_secrets(sealed, key_path)):
+                raise DeploymentError(
+                    f"{key_path} is not the key of {process.name}'s latest certificate; the "
+                    "operator must pass --renew for this machine"
+                )
+            write_secrets(directory / "gateway.secret", secrets)
+            write_file_atomically(directory / "tenants.json", self._client.receive_file("tenants"))
+            (directory / "models").mkdir(exist_ok=True)
+        path, content = directory / "config.toml", process.config.encode()
+        previous_content = path.read_bytes() if path.exists() else b""
+        if previous_content != content:
+            (directory / "restart-pending").touch()
+            if previous_content:
+                write_file_atomically(directory / "previous-config.toml", previous_content)
+            write_file_atomically(path, content)
+
+    def _start_processes(self, *, uses_systemd: bool) -> None:
+        roles = [process.role for process in self._assignment.processes]
+        config_paths = {role: self._directory / role / "config.toml" for role in roles}
+        for role, path in config_paths.items():
+            marker_path = path.with_name("restart-pending")
+            if marker_path.exists() or not is_process_ready(role, path):
+                if uses_systemd:
+                    restart_unit(role)
+                    self._report(f"Started venire@{role}. Waiting until it is ready.")
+                else:
+                    self._report(f"Start or restart: venire {role} --config {path}")
+                marker_path.unlink(missing_ok=True)
+        for role, path in config_paths.items():
+            while not is_process_ready(role, path):
+                time.sleep(_PROBE_INTERVAL_S)
+
+    def _delete_old_shares(self, genesis: Genesis) -> None:
+        participants = self._ceremony.read_plan().list_participants()
+        self._download_files(format_file_name("confirmation", item.name) for item in participants)
+        has_public_https = self._assignment.has_public_https
+        ca_path = None if has_public_https else self._directory / "signer/tls/ca.pem"
+        network = RemoteNetwork(genesis, self._assignment.gateway_urls, ca_path)
+        self._ceremony.delete_old_shares(self._keys_path, network.fetch_durable_policy().signers)
+        self._report(
+            f"Delete every earlier backup of {self._keys_path}: old shares can still sign."
+        )
+
+    def _download_files(self, names: Iterable[str]) -> None:
+        for name in names:
+            write_file_atomically(self._session_directory / name, self._client.receive_file(name))
+
+
+@contextmanager
+def _switch_to_owner(directory: Path) -> Iterator[None]:
+    """Make root act as the owner of `directory`, so that the service can read the new files."""
+    user_id, group_id, status = os.geteuid(), os.getegid(), directory.stat()
+    if user_id == 0:
+        os.setegid(status.st_gid)
+        os.seteuid(status.st_uid)
+    try:
+        yield
+    finally:
+        os.seteuid(user_id)
+        os.setegid(group_id)

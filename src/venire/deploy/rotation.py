@@ -1,0 +1,70 @@
+"""Rotation of the operator key and of the gateway secret on a running network."""
+
+import secrets
+from typing import TYPE_CHECKING, Final
+
+from venire.deploy.errors import DeploymentError
+from venire.files import write_file_atomically
+from venire.gateway.keyring import SECRET_SIZE_BYTES
+from venire.gateway.secret_file import read_secrets, seal_secrets, write_secrets
+from venire.protocol import ed25519
+from venire.protocol.policy import Policy
+
+if TYPE_CHECKING:
+    from venire.deploy.changes import Administrator
+
+# A durable policy has been in force for longer, so a gateway that lags less has seen it.
+_MAX_LAG_MS: Final = 2_000
+
+
+def rotate_operator_key(administrator: "Administrator") -> Policy:
+    """The new key is on disk before the policy names it, so a repeated call completes it."""
+    operator, policy = administrator.operator, _fetch_rotatable_policy(administrator)
+    if not operator.next_secret_path.exists():
+        write_file_atomically(operator.next_secret_path, ed25519.generate_secret_key())
+    secret = operator.next_secret_path.read_bytes()
+    policy = administrator.change_policy(policy, operator_key=ed25519.derive_public_key(secret))
+    operator.replace_operator_secret(secret)
+    operator.next_secret_path.unlink()
+    return policy
+
+
+def rotate_gateway_secret(administrator: "Administrator") -> Policy:
+    """Deliver a new generation to the listed gateways, and activate it once those that run have it.
+
+    A gateway that is down finds it in the policy when it returns.
+    """
+    operator, network = administrator.operator, administrator.network
+    policy, path = _fetch_rotatable_policy(administrator), operator.gateway_secret_path
+    generations = [*read_secrets(path), secrets.token_bytes(SECRET_SIZE_BYTES)]
+    generation = len(generations) - 1
+    if generation <= policy.secret_generation:
+        raise DeploymentError(
+            f"{path} lacks generation {policy.secret_generation}; copy it from a gateway first"
+        )
+    revoked_numbers = network.fetch_revoked_serial_numbers(operator.ca_path)
+    certificates = (
+        operator.read_latest_certificate(role="gateway", name=spec.name) for spec in policy.gateways
+    )
+    recipients = [item for item in certificates if item.serial_number not in revoked_numbers]
+    write_secrets(path, generations)
+    sealed_secrets = seal_secrets(generations, recipients)
+    policy = administrator.change_policy(policy, sealed_secrets=sealed_secrets)
+    network.fetch_durable_policy()
+    names = {spec.name for spec in policy.gateways}
+    statuses = [status for status in network.fetch_statuses() if status.name in names]
+    for status in statuses:
+        is_current = all(status.time_ms >= other.time_ms - _MAX_LAG_MS for other in statuses)
+        if is_current and status.secret_count <= generation:
+            raise DeploymentError(
+                f"{status.name} has not stored the new secret, so the previous one stays active; "
+                "see that gateway's log, and repeat `venire admin rotate gateway-secret`"
+            )
+    return administrator.change_policy(policy, secret_generation=generation)
+
+
+def _fetch_rotatable_policy(administrator: "Administrator") -> Policy:
+    policy = administrator.network.fetch_policy()
+    if policy.rules_version == 1:
+        raise DeploymentError("rotation needs rules version 2; run `venire admin policy upgrade`")
+    return policy
