@@ -46,11 +46,15 @@ class Verifier:
         self._verify_header_once = lru_cache(2 * _CACHED_BATCH_COUNT)(self._verify_header)
         self._verify_evidence_once = lru_cache(_CACHED_BATCH_COUNT)(self._verify_evidence)
 
-    def verify_reply(self, reply: Reply, *, tenant_id: bytes | None = None) -> Reply:
+    def verify_reply(
+        self, reply: Reply, *, tenant_id: bytes | None = None, model: str | None = None
+    ) -> Reply:
         """Raise VerificationError unless `reply` is a proven outcome of its ID and text.
 
         The caller compares `reply.request_id` and `reply.text` with what it submitted. The result
         is `reply` with the confidence and category that a version 1 answer omits.
+
+        `model` pins an answer's model, by its ID in hex or by its name at the time of the draw.
         """
         proof = reply.certificate
         if proof is None:
@@ -87,6 +91,11 @@ class Verifier:
                 input_commitment=commitment,
             )
             reply = replace(reply, output=output)
+            model_id, name = proof.evidence.model_id.hex(), self.verify_evidence(proof).model_name
+            if model not in (None, model_id, name):
+                raise VerificationError(
+                    f"the answer is from model {name or model_id}, expected {model}"
+                )
         if not is_valid_path(
             outcome.path, leaf=leaf, leaf_index=outcome.index, root=outcome.header.outcomes_root
         ):
