@@ -24,7 +24,7 @@ from venire.model.weights import load_model
 from venire.protocol import bls, entries
 from venire.protocol.committee import encode_bitmap, rank_committee
 from venire.protocol.evidence import Draw, Evidence
-from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.limits import RULES_VERSION, SEGMENT_COUNT
 from venire.protocol.requests import build_input_tree
 
 # Log time advances as it would at 30,000 requests a minute.
@@ -68,12 +68,12 @@ def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves)
         workers=tuple(indices),
         worker_signatures=(),
         bitmaps=(encode_bitmap(ranks),) * SEGMENT_COUNT,
-        aggregates=(),
+        aggregates=(b"",) * SEGMENT_COUNT,
     )
     evidence = replace(
         evidence, worker_signatures=tuple(sign_segment(index, None, [index]) for index in indices)
     )
-    log.append_entry(entries.Commit(evidence.compute_commitment()))
+    log.append_entry(log.build_commit(evidence.compute_commitment()))
     draw = Draw(
         evidence.compute_commitment(), log.ledger.tables.signatures[log.ledger.header.round]
     )
@@ -91,13 +91,18 @@ def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves)
 @click.option("--answers", "answer_count", default=1_000_000)
 @click.option("--batch-size", type=click.IntRange(4, ANSWERS_PER_TICK), default=25)
 @click.option("--nodes", "node_count", default=4000)
-@click.option("--processes", "process_counts", type=int, multiple=True, default=[8])
+@click.option(
+    "--processes", "process_counts", type=int, multiple=True, default=[psutil.cpu_count()]
+)
 def main(directory, answer_count, batch_size, node_count, process_counts):
     if not directory.exists():
         # The audit verifies the entries, so the generator need not.
         with patch("tests.support.signed_log.is_valid_entry", lambda *_: True):
             log = SignedLog(
-                NetworkKeys(load_model().manifest, planned_size=node_count), node_count=node_count
+                NetworkKeys(
+                    load_model().manifest, planned_size=node_count, rules_version=RULES_VERSION
+                ),
+                node_count=node_count,
             )
             for first_index in range(0, answer_count, batch_size):
                 append_batch(

@@ -19,6 +19,7 @@ from tests.support.signed_log import create_log
 from venire.ledger.rocks import RocksStore
 from venire.protocol import entries
 from venire.protocol.evidence import Evidence
+from venire.protocol.limits import RULES_VERSION
 from venire.runtime import tune_garbage_collector
 
 BATCH_INTERVAL_MS = 20
@@ -49,7 +50,7 @@ def generate_batch(log, random, batch_index, batch_size):
         entries.Accept(gateway="gateway-0", model_id=model_id, deadlines_ms=deadlines_ms, **leaves),
         random.randbytes(TEXT_SIZE_BYTES * batch_size),
     )
-    yield entries.Commit(evidence.compute_commitment()), b""
+    yield log.build_commit(evidence.compute_commitment()), b""
     if batch_index % 2:
         time_ms += 6 * BATCH_INTERVAL_MS
         yield log.keys.sign_tick(batch_index % 5, round_number=batch_index, time_ms=time_ms), b""
@@ -65,7 +66,11 @@ def generate_batch(log, random, batch_index, batch_size):
 @click.option("--batch-size", default=100)
 def main(directory, batch_count, batch_size):
     with TemporaryDirectory(dir=directory) as name, closing(RocksStore(Path(name))) as store:
-        log, random, loop_cpu_s = create_log(store=store), Random(0), 0.0
+        log, random, loop_cpu_s = (
+            create_log(store=store, rules_version=RULES_VERSION),
+            Random(0),
+            0.0,
+        )
         ledger = log.ledger
         tune_garbage_collector()
         for batch_index in range(batch_count):

@@ -51,6 +51,10 @@ def test_equally_safe_fixed_committee_equals_the_reference(present_count, name):
     ("arguments", "exit_code", "expected"),
     [
         ("", 0, "27    29    31    36    42    52    73   101   147"),
+        ("--absent 0.24", 0, "4,000       3,080       2,000"),
+        ("--absent 0.9", 0, "4,000       2,000       2,000"),
+        ("--unnoticed 0", 0, "4.8e-05     0.00011        0.78"),
+        ("--span 6", 0, "draw budget      4.2e-08"),
         ("--dishonest 0.25", 0, "planned_size=5000"),
         ("--dishonest 0.1", 0, "tolerate 800"),
         ("--nodes 9 --dishonest 0.4 --absent 1", 0, "planned_size=18"),

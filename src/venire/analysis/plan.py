@@ -34,6 +34,7 @@ class CommitteeDesign:
 
     def evaluate_draws(self, signing_node_count: int) -> DrawStatistics:
         """Describe a draw in which exactly `signing_node_count` nodes of the pool would sign."""
+        signing_node_count = min(signing_node_count, self.node_count)
         quorum_probability = rank_total = signer_total = 0.0
         silent_count = self.node_count - signing_node_count
         # By signer count: the probability of reaching it at the current skip without a quorum.
@@ -59,11 +60,14 @@ class CommitteeDesign:
         return self.evaluate_draws(dishonest_count).quorum_probability
 
 
-def build_adaptive_design(*, node_count: int, dishonest_count: int) -> CommitteeDesign:
+def build_adaptive_design(
+    *, node_count: int, dishonest_count: int, name: str = "adaptive"
+) -> CommitteeDesign:
+    """`node_count` is the size of the eligible set."""
     rule = get_quorum_rule(roster_size=node_count, dishonest_count=dishonest_count)
     sizes = map(rule.compute_quorum_size, range(rule.committee_size))
     return CommitteeDesign(
-        "adaptive", node_count, tuple(takewhile(lambda size: size <= rule.committee_size, sizes))
+        name, node_count, tuple(takewhile(lambda size: size <= rule.committee_size, sizes))
     )
 
 

@@ -40,6 +40,14 @@ def _parse_fixed_design(text: str, node_count: int) -> CommitteeDesign:
     help="Share of nodes that do not reply, including dishonest ones that withhold.",
 )
 @click.option(
+    "--unnoticed",
+    "unnoticed_share",
+    type=FiniteFloatRange(0, 1),
+    default=0.01,
+    help="Share of nodes that are absent, but that an honest gateway has not yet excluded.",
+)
+@click.option("--span", type=click.Choice([1, 2, 3, 6]), default=1, help="Segments per committee.")
+@click.option(
     "--rate",
     "requests_per_minute",
     type=click.IntRange(1, 10**9),
@@ -50,7 +58,7 @@ def _parse_fixed_design(text: str, node_count: int) -> CommitteeDesign:
     "--batch-size",
     type=click.IntRange(1, MAX_BATCH_SIZE),
     default=1,
-    help="Requests that share six committees.",
+    help="Requests that share their committees.",
 )
 @click.option(
     "--fixed",
@@ -64,6 +72,8 @@ def command(
     node_count: int,
     dishonest_share: float,
     absent_share: float,
+    unnoticed_share: float,
+    span: int,
     requests_per_minute: int,
     batch_size: int,
     fixed_committees: tuple[str, ...],
@@ -79,6 +89,8 @@ def command(
         node_count=node_count,
         dishonest_share=dishonest_share,
         absent_share=absent_share,
+        unnoticed_share=unnoticed_share,
+        span=span,
         batches_per_minute=batches_per_minute,
         fixed_designs=[_parse_fixed_design(text, node_count) for text in fixed_committees],
     ):

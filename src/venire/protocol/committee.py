@@ -11,7 +11,6 @@ from venire.protocol.encoding import Hash, Record, hash_fields
 from venire.protocol.limits import MAX_COMMITTEE_SIZE
 
 _DIGITS_TO_FLAGS: Final = bytes.maketrans(b"01", b"\x00\x01")
-_FLAGS_TO_DIGITS: Final = bytes.maketrans(b"\x00\x01", b"01")
 
 
 class Draw(Record, frozen=True):
@@ -60,8 +59,3 @@ def decode_bitmap(bitmap: bytes) -> list[int]:
 def unpack_bits(bits: int) -> bytes:
     """Return one byte, 0 or 1, per bit of `bits`, least significant first."""
     return format(bits, "b").encode()[::-1].translate(_DIGITS_TO_FLAGS)
-
-
-def pack_bits(flags: bytes) -> int:
-    """Invert `unpack_bits`."""
-    return int(b"0" + flags[::-1].translate(_FLAGS_TO_DIGITS), 2)

@@ -1,16 +1,17 @@
 """The roster and policy of each epoch, rebuilt from published differences."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property, lru_cache
+from hashlib import sha256
 from itertools import compress, count, repeat, starmap, zip_longest
 from operator import ne
-from typing import Annotated, Final
+from typing import Annotated, Final, NamedTuple
 
 from msgspec import Meta
 
 from venire.protocol import bls
-from venire.protocol.committee import encode_bitmap, pack_bits
-from venire.protocol.encoding import Record, Uint, hash_fields
+from venire.protocol.committee import encode_bitmap
+from venire.protocol.encoding import Record, Uint, encode_fields, encode_tag, hash_fields
 from venire.protocol.errors import MissingEpochError, VerificationError
 from venire.protocol.header import Header
 from venire.protocol.limits import MAX_REFERENCE_SIZE
@@ -21,7 +22,9 @@ from venire.protocol.quorum import compute_dishonest_count
 # The record of an epoch whose number is a multiple of this lists the whole roster and the
 # policy, which bounds the records needed to rebuild any epoch.
 CHECKPOINT_INTERVAL: Final = 256
-_COMPARISON_CHUNK_SIZE: Final = 32
+# Consecutive rosters are compared and encoded in chunks, most of which are equal.
+_CHUNK_SIZE: Final = 64
+_CACHED_CHUNK_COUNT: Final = 2048
 _CACHED_EPOCH_COUNT: Final = 512
 # Fewer epochs of a large roster are cached: each takes up to 80 bytes per index.
 _CACHED_INDEX_COUNT: Final = 2**19
@@ -47,7 +50,7 @@ def compare_rosters(
             added_keys.append(new[new_index])
             new_index += 1
         else:
-            chunk = old[old_index : old_index + _COMPARISON_CHUNK_SIZE]
+            chunk = old[old_index : old_index + _CHUNK_SIZE]
             step = len(chunk) if chunk == new[new_index : new_index + len(chunk)] else 1
             old_index += step
             new_index += step
@@ -87,12 +90,17 @@ class Epoch:
         else:
             self.keys_by_index = tuple(keys_by_index)
             self.reference_size = len(self.keys_by_index)
-            self.member_bits = pack_bits(bytes(map(bool, self.keys_by_index)))
+            chunks = list(map(_describe_chunk, _split_indices(self.keys_by_index)))
+            bitmap = b"".join([chunk.bitmap for chunk in chunks])
+            self.member_bits = int.from_bytes(bitmap, "little")
             self.roster = tuple(filter(None, self.keys_by_index))
-            bitmap = self.member_bits.to_bytes((self.reference_size + 7) // 8, "little")
-            self.roster_root = hash_fields(
-                "roster", b"".join(self.roster), bitmap, self.reference_size
-            )
+            # Equal to `hash_fields`, without copying the roster.
+            size_bytes = sum([len(chunk.keys) for chunk in chunks])
+            hasher = sha256(encode_tag("roster") + size_bytes.to_bytes(4))
+            for chunk in chunks:
+                hasher.update(chunk.keys)
+            hasher.update(encode_fields(bitmap, self.reference_size))
+            self.roster_root = hasher.digest()
 
     @cached_property
     def indices(self) -> dict[bytes, int]:
@@ -117,7 +125,13 @@ class Epoch:
             return EpochRecord(self.number, *compare_rosters(old=old, new=new), policy)
         changed_indices: Sequence[int] = range(max(len(old), len(new)))
         if previous and previous.policy.rules_version > 1:
-            changed_indices = list(compress(count(), starmap(ne, zip_longest(old, new))))
+            pairs = zip_longest(_split_indices(old), _split_indices(new), fillvalue=())
+            changed_indices = [
+                index
+                for start, pair in zip(count(0, _CHUNK_SIZE), pairs)
+                if pair[0] != pair[1]
+                for index in compress(count(start), starmap(ne, zip_longest(*pair)))
+            ]
         added = {new[index]: index for index in changed_indices if index < len(new) and new[index]}
         old_keys = (old[index] for index in changed_indices if index < len(old))
         removed_keys = tuple(key for key in old_keys if key and key not in added)
@@ -133,6 +147,22 @@ class Epoch:
 
 def build_genesis_epoch(policy: Policy) -> Epoch:
     return Epoch(0, (b"",) * policy.planned_size if policy.rules_version > 1 else (), policy)
+
+
+class _Chunk(NamedTuple):
+    keys: bytes  # Concatenated.
+    bitmap: bytes
+
+
+def _split_indices(keys_by_index: tuple[bytes, ...]) -> Iterator[tuple[bytes, ...]]:
+    starts = range(0, len(keys_by_index), _CHUNK_SIZE)
+    return (keys_by_index[start : start + _CHUNK_SIZE] for start in starts)
+
+
+@lru_cache(maxsize=_CACHED_CHUNK_COUNT)
+def _describe_chunk(keys_by_index: tuple[bytes, ...]) -> _Chunk:
+    bitmap = encode_bitmap(compress(count(), keys_by_index))
+    return _Chunk(b"".join(keys_by_index), bitmap.ljust((len(keys_by_index) + 7) // 8, b"\0"))
 
 
 @lru_cache(maxsize=8)
