@@ -12,10 +12,9 @@ MAX_PLOTTED_MISS_PROBABILITY = 1e-3
 
 if __name__ == "__main__":
     designs = {
-        "adaptive (default)": build_adaptive_design(node_count=NODE_COUNT, dishonest_count=800),
-        "adaptive, planned_size 6,000": build_adaptive_design(
-            node_count=NODE_COUNT, dishonest_count=1200
-        ),
+        "whole roster": build_adaptive_design(node_count=NODE_COUNT, dishonest_count=800),
+        "hostile gateway": build_adaptive_design(node_count=NODE_COUNT // 2, dishonest_count=800),
+        "planned_size 6,000": build_adaptive_design(node_count=NODE_COUNT, dishonest_count=1200),
         "63 of 108": build_fixed_design(node_count=NODE_COUNT, quorum_size=63, committee_size=108),
         "6 of 9": build_fixed_design(node_count=NODE_COUNT, quorum_size=6, committee_size=9),
     }
@@ -49,5 +48,5 @@ if __name__ == "__main__":
         xlabel="absent nodes (% of 4,000)",
         ylim=(0, None),
     )
-    figure.legend(loc="outside lower center", ncols=5, frameon=False)
+    figure.legend(loc="outside lower center", ncols=6, frameon=False)
     figure.savefig(Path(__file__).parents[1] / "docs" / "plan.svg", metadata={"Date": None})

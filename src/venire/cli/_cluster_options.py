@@ -20,6 +20,13 @@ add_signer_count_option = click.option(
     default=5,
     help="Signer processes.",
 )
+add_span_option = click.option(
+    "--span",
+    "segments_per_committee",
+    type=click.Choice([1, 2, 3, 6]),
+    default=1,
+    help="Consecutive segments that one committee runs.",
+)
 add_strategy_option = click.option(
     "--strategy",
     type=click.Choice(STRATEGY_NAMES),

@@ -11,6 +11,7 @@ from venire.cli._cluster_options import (
     add_gateway_count_option,
     add_gateway_overrides_option,
     add_signer_count_option,
+    add_span_option,
     add_strategy_option,
 )
 from venire.cli._signals import interrupt_on_termination
@@ -60,6 +61,7 @@ def command() -> None:
 @_add_node_count
 @add_gateway_count_option
 @add_signer_count_option
+@add_span_option
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option(
     "--log-members", "log_member_count", type=click.Choice([3, 5]), default=3, help="etcd members."
@@ -161,7 +163,7 @@ def start_processes(cluster: LocalCluster, names: tuple[str, ...]) -> None:
 @_add_dishonest_share
 @add_strategy_option
 def add_nodes(cluster: LocalCluster, **options: Any) -> None:
-    """Spawn new nodes and print their names."""
+    """Spawn new nodes and print their names. They take the invite indices of removed ones."""
     click.echo("\n".join(status.name for status in cluster.add_nodes(**options)))
 
 

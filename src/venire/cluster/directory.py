@@ -68,6 +68,7 @@ class ClusterDirectory:
         gateway_overrides: Sequence[str] = (),
         signer_overrides: Sequence[str] = (),
         is_https: bool = False,
+        segments_per_committee: int = 1,
     ) -> None:
         """Write the keys and configuration of a new network. `LocalCluster.up` starts it.
 
@@ -92,6 +93,7 @@ class ClusterDirectory:
             "gateway_overrides": gateway_overrides,
             "signer_overrides": signer_overrides,
             "is_https": is_https,
+            "segments_per_committee": segments_per_committee,
         }
         try:
             network = msgspec.convert(fields, NetworkSettings)

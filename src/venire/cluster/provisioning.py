@@ -16,7 +16,7 @@ from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.gateway.config import GatewayConfig, HttpsFiles
 from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
 from venire.model.weights import load_model
-from venire.protocol.policy import GatewaySpec, Genesis
+from venire.protocol.policy import GatewaySpec, Genesis, ModelSettings
 from venire.signer.config import SignerConfig
 from venire.transport.authority import issue_tls_files
 from venire.transport.tls import TlsFiles
@@ -32,9 +32,11 @@ class Provisioner:
         settings = self._settings
         self._operator.create_keys()
         transcript = self._run_ceremony()
+        manifest, span = load_model().manifest, settings.segments_per_committee
         policy = build_policy(
             sequence=0,
-            models=(load_model().manifest,),
+            models=(manifest,),
+            model_settings=(ModelSettings(manifest.compute_model_id(), None, span),),
             planned_size=settings.planned_size,
             epoch_duration_ms=settings.epoch_duration_ms,
             signers=transcript.signers,

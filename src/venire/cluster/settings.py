@@ -24,6 +24,7 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     gateway_overrides: tuple[str, ...]
     signer_overrides: tuple[str, ...]
     is_https: bool = False
+    segments_per_committee: Literal[1, 2, 3, 6] = 1
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):
