@@ -18,6 +18,7 @@ from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
 from venire.protocol.entries import MAX_ISSUED_INVITE_COUNT
 from venire.protocol.invitation import decode_invitation
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import GatewaySpec, Policy
 from venire.protocol.threshold import compute_threshold
@@ -69,6 +70,28 @@ class Administrator:
         if invitation.network_id != self.network.network_id:
             raise DeploymentError("the invite is for another network")
         return invitation.invite.invite_key
+
+    def upgrade_rules(self) -> Policy:
+        """Start the latest rules, if every signer and gateway is running and supports them."""
+        policy = self.network.fetch_policy()
+        if policy.rules_version >= RULES_VERSION:
+            return policy
+        reports = [status.replica_rules_versions for status in self.network.fetch_statuses()]
+        causes = []
+        for name in [spec.name for spec in policy.signers] + [
+            spec.name for spec in policy.gateways
+        ]:
+            versions = [report[name] for report in reports if name in report]
+            if not versions:
+                causes.append(f"no upgraded gateway reaches {name}")
+            elif min(versions) < RULES_VERSION:
+                causes.append(f"{name} supports only version {min(versions)}")
+        if causes:
+            raise DeploymentError(
+                f"cannot start rules version {RULES_VERSION}: {'; '.join(causes)}. "
+                "Upgrade and start every signer and gateway first."
+            )
+        return self.change_policy(policy, rules_version=RULES_VERSION)
 
     def change_model_settings(self, model_id: str | None, **changes: Any) -> Policy:
         """Set fields of `ModelSettings`, for the default model if `model_id` is None."""

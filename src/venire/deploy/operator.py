@@ -12,6 +12,7 @@ from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.keyring import SECRET_SIZE_BYTES
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Genesis, Policy
 from venire.transport.authority import Authority, create_authority, issue_certificate, issue_crl
 
@@ -27,6 +28,7 @@ class OperatorKeys(Record, frozen=True, kw_only=True):
 
 def build_policy(**fields: object) -> Policy:
     """Return a policy that meets the constraints that replicas apply when they decode it."""
+    fields.setdefault("rules_version", RULES_VERSION)
     try:
         return msgspec.json.decode(msgspec.json.encode(fields), type=Policy)
     except msgspec.ValidationError as error:

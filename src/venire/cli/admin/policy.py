@@ -49,6 +49,16 @@ def set_planned_size(administrator: "Administrator", planned_size: int) -> Polic
     return administrator.set_planned_size(planned_size)
 
 
+@command.command("upgrade")
+@_options.pass_administrator
+def upgrade_rules(administrator: "Administrator") -> Policy:
+    """Start this release's ledger rules, after checking every signer and gateway.
+
+    This cannot be undone. Upgrade nodes and verifying clients first.
+    """
+    return administrator.upgrade_rules()
+
+
 @command.command("set-span")
 @click.argument("span", type=click.Choice([1, 2, 3, 6]))
 @click.option("--model", "model_id", help="The model's ID, if it is not the default model.")
