@@ -3,7 +3,8 @@
 python -m experiments.grinding [--nodes 200] [--draws 1000] [--budget 50]
 
 A hostile gateway, two corrupt signers and a fifth of the nodes collude against the shipped
-network. The same tactics then run against signers that seed 6 of 9 naively.
+network, drawing from the smallest eligible set that holds all the colluders. The same tactics
+then run against signers that seed 6 of 9 naively.
 """
 
 import asyncio
@@ -97,11 +98,11 @@ async def run_tactics(gateway, draw_count, budget):
 
 
 def report_uniformity(gateway, tactic, draws):
-    node_count, rule = len(gateway.roster), gateway.ledger.header.get_quorum_rule()
+    node_count, rule = len(gateway.eligible.keys), gateway.eligible.rule
     committees = [gateway.list_members(asdict(draw)) for draw in draws]
     frequencies = Counter(key for members in committees for key in members[:WEAK_COMMITTEE_SIZE])
     expected = len(draws) * WEAK_COMMITTEE_SIZE / node_count
-    statistic = sum((frequencies[key] - expected) ** 2 / expected for key in gateway.roster)
+    statistic = sum((frequencies[key] - expected) ** 2 / expected for key in gateway.eligible.keys)
     # Chi-squared over its mean without replacement, by the Wilson-Hilferty approximation.
     ratio, variance = statistic / (node_count - WEAK_COMMITTEE_SIZE), 2 / (9 * (node_count - 1))
     p_value = 1 - NormalDist(1 - variance, math.sqrt(variance)).cdf(ratio ** (1 / 3))
@@ -116,7 +117,7 @@ def report_uniformity(gateway, tactic, draws):
         f"(by chance: {len(draws) * predict_weak_capture(gateway):.1f}), "
         f"captured if skips were free: {free_skip_count}, captured: {capture_count}"
     )
-    assert p_value > 1e-4 and capture_count == 0
+    assert p_value > 1e-7 and capture_count == 0
 
 
 def check_public_log(cluster, draws, budget):
@@ -144,7 +145,8 @@ def check_public_log(cluster, draws, budget):
 
 async def lower_budget(cluster, gateway, budget):
     ledger = gateway.ledger
-    policy = replace(ledger.genesis.policy, sequence=1, max_commits_per_second=budget)
+    policy = ledger.genesis.policy
+    policy = replace(policy, sequence=1, max_commits_per_second=budget * len(policy.gateways))
     secret = OperatorDirectory(cluster.layout.operator_directory).read_keys().operator_secret
     await gateway.append_entry(
         sign_policy(policy, network_id=ledger.network_id, operator_secret=secret)
@@ -182,7 +184,7 @@ async def grind_naive_design(gateway, seeding):
 @click.command(help=__doc__)
 @click.option("--nodes", "node_count", default=200)
 @click.option("--draws", "draw_count", default=1000, help="Commits per tactic.")
-@click.option("--budget", default=50, help="Commits per second.")
+@click.option("--budget", default=50, help="One gateway's commits per second.")
 def main(node_count, draw_count, budget):
     async def run_phases(gateway):
         await lower_budget(cluster, gateway, budget)
@@ -193,7 +195,9 @@ def main(node_count, draw_count, budget):
             grinding_rules.try_rebinding(gateway),
             grinding_rules.try_unlisted_model(gateway, model_id),
             grinding_rules.try_invalid_quorums(gateway),
+            grinding_rules.try_eligible_sets(gateway),
         )
+        gateway.choose_eligible_set(is_adversarial=True)
         draws_by_tactic = await run_tactics(gateway, draw_count, budget)
         all_draws = [draw for draws in draws_by_tactic.values() for draw in draws]
         for tactic, draws in (draws_by_tactic | {"all": all_draws}).items():

@@ -1,10 +1,11 @@
 """What a hostile gateway tries besides grinding. Every signature in these attempts is genuine."""
 
 import asyncio
+import dataclasses
 
 from msgspec.structs import asdict, replace
 
-from experiments.hostile.gateway import FORGED_SEGMENT
+from experiments.hostile.gateway import FORGED_SEGMENT, HOSTILE_GATEWAY_NAME
 from venire.gateway.delivery.links import deliver_message
 from venire.model.weights import build_model, encode_model, load_model
 from venire.protocol import bls, entries
@@ -50,7 +51,7 @@ async def try_rebinding(gateway):
 
 async def try_invalid_quorums(gateway):
     request = await gateway.bind_request(gateway.create_request("no-quorum"))
-    rule = gateway.ledger.header.get_quorum_rule()
+    rule = gateway.eligible.rule
     attempt, draw = await draw_committees(gateway, request, is_forged=True)
     ranks = gateway.list_ranks(gateway.list_members(asdict(draw)), is_dishonest=True)
     logged = await gateway.settle_attempt(attempt, draw, last_ranks=ranks)
@@ -68,6 +69,22 @@ async def try_invalid_quorums(gateway):
     expiry_ms = gateway.ledger.time_ms + SETTLE_WINDOW_MS
     await gateway.follower.wait_until(lambda: gateway.ledger.time_ms > expiry_ms)
     yield "settle after the window", (await gateway.append_entry(*settlement)).is_valid
+
+
+async def try_eligible_sets(gateway):
+    request = await gateway.bind_request(gateway.create_request("eligible-set"))
+    attempt, draw = await draw_committees(gateway, request)
+    excluded = gateway.choose_eligible_set(is_adversarial=True)
+    logged = await gateway.settle_attempt(dataclasses.replace(attempt, excluded=excluded), draw)
+    yield "choose the eligible set after the draw", logged.is_valid
+    attempt, draw = await draw_committees(gateway, request, is_forged=True)
+    ranks = gateway.list_ranks(gateway.list_members(asdict(draw)), is_dishonest=True)
+    logged = await gateway.settle_attempt(attempt, draw, last_ranks=ranks)
+    yield "exclude every honest member", logged.is_valid
+    logged = await gateway.settle_attempt(*await draw_committees(gateway, request))
+    yield "control: settle the right output on that set", logged.is_valid
+    ban = entries.Ban(HOSTILE_GATEWAY_NAME, (gateway.choose_node(is_dishonest=False),))
+    yield "ban an honest member", (await gateway.append_entry(ban)).is_valid
 
 
 async def distribute_unlisted_model(gateway, model_directory):

@@ -50,8 +50,8 @@ def use_weak_design(seeding, evidence, ledger):
     resolve_statements.cache_clear()
     try:
         with (
-            patch("venire.protocol.header.get_quorum_rule", get_weak_rule),
-            patch("venire.protocol.evidence.rank_committee", rank_members),
+            patch("venire.protocol.eligibility.get_quorum_rule", get_weak_rule),
+            patch("venire.protocol.eligibility.rank_committee", rank_members),
         ):
             yield
     finally:

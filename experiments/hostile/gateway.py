@@ -8,7 +8,6 @@ import asyncio
 import logging
 import secrets
 from dataclasses import dataclass, replace
-from functools import partial
 from itertools import count, islice
 
 import msgspec
@@ -17,24 +16,28 @@ from venire.clock import read_clock_ms
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection, deliver_message
-from venire.gateway.delivery.relay import run_relay
+from venire.gateway.delivery.relay import fork_relays
+from venire.gateway.frontend.replies import build_reply
 from venire.gateway.keyring import Keyring
+from venire.gateway.messages import Read
 from venire.gateway.registrar import Registrar
-from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.answers import AnswerReader, commit_input
 from venire.gateway.store.follower import Follower
 from venire.node.config import Identity
 from venire.protocol import bls, entries, messages, requests
-from venire.protocol.committee import encode_bitmap, rank_committee
+from venire.protocol.certificate import decode_reply
+from venire.protocol.committee import encode_bitmap
+from venire.protocol.eligibility import EligibleSet
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Draw, Evidence, compute_commitment
-from venire.protocol.limits import MAX_DEADLINE_MS, SEGMENT_COUNT
+from venire.protocol.limits import MAX_DEADLINE_MS, RULES_VERSION, SEGMENT_COUNT
+from venire.protocol.payloads import hash_items
 from venire.protocol.policy import decode_genesis
 from venire.protocol.verifier import Verifier
-from venire.replica.processes import fork_child
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.service import run_service
-from venire.transport.compression import compress_task
+from venire.transport.compression import compress_task, decode_claim_outputs
 
 HOSTILE_GATEWAY_NAME = "gateway-1"
 TENANT_ID = bytes(16)
@@ -64,6 +67,7 @@ class Attempt:
     roots: tuple
     worker_keys: tuple
     worker_signatures: tuple
+    excluded: bytes
     nonce: bytes = b""
     commitment: bytes = b""
 
@@ -74,6 +78,7 @@ class Attempt:
             model_id=self.model_id,
             roots=self.roots,
             worker_signatures=self.worker_signatures,
+            excluded=self.excluded,
         )
         return replace(self, nonce=nonce, commitment=commitment)
 
@@ -83,21 +88,31 @@ class HostileGateway:
         self.follower = Follower(config, pools)
         self.ledger = self.follower.ledger
         self.tasks = BackgroundTasks()
-        self.registrar = Registrar(self.follower, self.tasks, lambda *_: None)
+        self.registrar = Registrar(self.follower, self.tasks)
         self.dishonest_keys = set()
+        self._excluded = b""
         self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()
         # With the shared secret, honest gateways would take the pending requests over, and evict
         # the colluders that forge them.
         self._keyring = Keyring(secrets.token_bytes(32))
         self._reader = AnswerReader(self.ledger, self._keyring)
-        self._task_ids = count()
+        self._task_ids = count(1)
         self._replies = {}
         self._verdicts = {}
-        self.follower.round_listeners.append(self._handle_round)
 
     @property
     def roster(self):
         return self.ledger.membership.epoch.roster
+
+    @property
+    def eligible(self):
+        return EligibleSet(self.ledger.membership.epoch, self.ledger.header, self._excluded)
+
+    def choose_eligible_set(self, *, is_adversarial):
+        """Exclude nobody, or every honest member, from the attempts that are executed next."""
+        keys = set(self.roster) - self.dishonest_keys if is_adversarial else ()
+        self._excluded = self.ledger.membership.epoch.encode_excluded(keys)
+        return self._excluded
 
     def handle_events(self, events):
         for link, message in events:
@@ -108,10 +123,12 @@ class HostileGateway:
             if isinstance(message, messages.Ready):
                 link.model_ids = message.model_ids  # The registrar drops unlisted models.
 
-    def _handle_round(self, completed):
-        for logged in completed.entries:
-            if future := self._verdicts.pop(logged.entry, None):
-                future.set_result(logged)
+    async def follow_rounds(self):
+        async for update in self.follower.follow_rounds():
+            self.registrar.handle_round()
+            for logged in update.completed.entries:
+                if future := self._verdicts.pop(logged.entry, None):
+                    future.set_result(logged)
 
     async def append_entries(self, records):
         """Append distinct (entry, payload) records, and return them with the signers' verdicts."""
@@ -126,12 +143,14 @@ class HostileGateway:
 
     def create_request(self, request_id, *, text=TEXT, tenant_id=TENANT_ID):
         key = requests.compute_request_key(tenant_id, request_id)
-        _, salt, commitment = self._reader.commit_input(key, text)
+        _, salt, commitment = commit_input(self._keyring, key, text)
         tree = requests.build_input_tree(request_keys=[key], input_commitments=[commitment])
         return Request(tenant_id, request_id, text, key, salt, commitment, tree.root)
 
     async def bind_request(self, request, model_id=None):
-        payload = self._keyring.encrypt_items([request.text])
+        payload = self._keyring.encrypt_inputs(
+            [request.tenant_id], [request.text], rules_version=RULES_VERSION
+        )
         accept = entries.Accept(
             gateway=HOSTILE_GATEWAY_NAME,
             model_id=model_id or self.model_id,
@@ -139,6 +158,7 @@ class HostileGateway:
             input_commitments=(request.input_commitment,),
             deadlines_ms=(self.ledger.time_ms + MAX_DEADLINE_MS,),
             payload_hash=entries.hash_payload(payload),
+            items_hash=hash_items(payload),
         )
         await self.append_entry(accept, payload)
         return request
@@ -153,6 +173,7 @@ class HostileGateway:
             sent_ms=read_clock_ms(),
             ttl_ms=TIMEOUT_S * 1000,
             keyed_salts=(request.key + request.salt,),
+            input_segment_index=task_fields["segment_index"],
             **task_fields,
         )
         futures = [
@@ -169,15 +190,18 @@ class HostileGateway:
             (claim,) = await self.ask_nodes(
                 [key], request, model_id=model_id, segment_index=index, draw=None, inputs=values[-1]
             )
-            tree = requests.build_activation_tree(
-                keyed_salts=[request.key + request.salt], activations=claim.outputs
+            outputs = decode_claim_outputs(
+                claim, request_count=1, max_size_bytes=messages.MAX_TASK_DATA_SIZE_BYTES
             )
-            values.append(claim.outputs)
+            tree = requests.build_activation_tree(
+                keyed_salts=[request.key + request.salt], activations=outputs
+            )
+            values.append(outputs)
             roots.append(tree.root)
             worker_keys.append(key)
             signatures.append(claim.signature)
         fields = map(tuple, (values, roots, worker_keys, signatures))
-        return Attempt(request, model_id, *fields).renew_nonce()
+        return Attempt(request, model_id, *fields, self._excluded).renew_nonce()
 
     async def prepare_forgery(self, request_id=None):
         request = await self.bind_request(self.create_request(request_id or secrets.token_hex(8)))
@@ -186,7 +210,7 @@ class HostileGateway:
     async def commit_attempts(self, attempts):
         """Return (attempt, draw) for each commit that the signers accept."""
         verdicts = await self.append_entries(
-            [(entries.Commit(item.commitment), b"") for item in attempts]
+            [(entries.Commit(item.commitment, HOSTILE_GATEWAY_NAME), b"") for item in attempts]
         )
         tables = self.ledger.tables
         return [
@@ -202,9 +226,7 @@ class HostileGateway:
         ]
 
     def list_members(self, seed, segment_index=FORGED_SEGMENT, rank_count=None):
-        roster = self.roster
-        ranking = rank_committee(**seed, segment_index=segment_index, roster_size=len(roster))
-        return [roster[index] for index in islice(ranking, rank_count)]
+        return list(islice(self.eligible.rank_committee(Draw(**seed), segment_index), rank_count))
 
     def list_ranks(self, members, *, is_dishonest):
         return [
@@ -213,7 +235,7 @@ class HostileGateway:
 
     async def build_settlement(self, attempt, draw, *, last_ranks=None, seed=None):
         """Collect honest quorums, except that `last_ranks` vote on the last segment if given."""
-        request, rule = attempt.request, self.ledger.header.get_quorum_rule()
+        request, rule = attempt.request, self.eligible.rule
 
         async def collect_votes(index):
             members = self.list_members(seed or msgspec.structs.asdict(draw), index)
@@ -233,15 +255,18 @@ class HostileGateway:
 
         results = await asyncio.gather(*map(collect_votes, range(SEGMENT_COUNT)))
         bitmaps, aggregates = zip(*results, strict=True)
-        payload = self._keyring.encrypt_items([attempt.values[-1], request.salt])
+        payload = self._keyring.encrypt_outputs(
+            [request.key], [request.salt], attempt.values[-1], rules_version=RULES_VERSION
+        )
         evidence = Evidence(
             nonce=attempt.nonce,
             model_id=attempt.model_id,
             roots=attempt.roots,
-            workers=tuple(map(self.roster.index, attempt.worker_keys)),
+            workers=tuple(map(self.ledger.membership.epoch.indices.get, attempt.worker_keys)),
             worker_signatures=attempt.worker_signatures,
             bitmaps=bitmaps,
             aggregates=aggregates,
+            excluded=attempt.excluded,
         )
         settle = entries.Settle(
             evidence=evidence,
@@ -249,6 +274,7 @@ class HostileGateway:
             request_keys=(request.key,),
             input_commitments=(request.input_commitment,),
             payload_hash=entries.hash_payload(payload),
+            items_hash=hash_items(payload),
         )
         return settle, payload
 
@@ -257,10 +283,11 @@ class HostileGateway:
 
     def get_reply(self, request):
         state = self.ledger.requests.get_state(request.key)
-        stored = self._reader.read_input(request.key, state)
-        return self._reader.build_reply(
-            state, stored, tenant_id=request.tenant_id, request_id=request.request_id
+        answer = self._reader.build_answer(Read(0, request.tenant_id, request.key, False), state)
+        reply = build_reply(
+            answer, tenant_id=request.tenant_id, request_id=request.request_id, text=None
         )
+        return decode_reply(msgspec.json.encode(reply))
 
     def find_verification_error(self, reply):
         try:
@@ -282,8 +309,9 @@ def run_hostile_gateway(cluster, script):
     genesis = decode_genesis(config.genesis_path.read_bytes())
     model_id, node_count = genesis.policy.models[0].compute_model_id(), genesis.policy.planned_size
     pools = VerifierPools(config)
-    serve_relay = partial(run_relay, config, genesis.compute_network_id(), model_id)
-    relay_sockets = [fork_child(serve_relay, name="relay") for _ in range(config.relay_count)]
+    relay_sockets = fork_relays(
+        config, network_id=genesis.compute_network_id(), shipped_model_id=model_id
+    )
 
     async def serve():
         logging.getLogger().setLevel(logging.ERROR)
@@ -295,6 +323,7 @@ def run_hostile_gateway(cluster, script):
             follower.append_barriers,
             follower.monitor_catch_up,
             gateway.registrar.run,
+            gateway.follow_rounds,
         )
         async with asyncio.TaskGroup() as group:
             replica = group.create_task(follower.run(*relays, *(run() for run in loops)))

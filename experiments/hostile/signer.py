@@ -25,10 +25,14 @@ class WithholdingSigner(Signer):
 
 
 class CorruptingSigner(Signer):
+    _is_colluder = True
+
     def _send_shares(self, peer):
         self._is_colluder = peer.name == HOSTILE_GATEWAY_NAME
-        self._get_share_frame.cache_clear()
+        self._get_share.cache_clear()
         super()._send_shares(peer)
+        self._is_colluder = True
+        self._get_share.cache_clear()
 
     def _get_secret_share(self, share_key):
         if self._is_colluder:
