@@ -17,6 +17,7 @@ from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection, deliver_message
 from venire.gateway.delivery.relay import fork_relays
+from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Read
@@ -89,6 +90,7 @@ class HostileGateway:
         self.ledger = self.follower.ledger
         self.tasks = BackgroundTasks()
         self.registrar = Registrar(self.follower, self.tasks)
+        self.sender = TaskSender(config, self.registrar.links, self.ledger.membership.epoch)
         self.dishonest_keys = set()
         self._excluded = b""
         self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()
@@ -118,7 +120,7 @@ class HostileGateway:
         for link, message in events:
             if isinstance(message, messages.TaskReply):
                 self._replies.pop((message.task_id, link.join.public_key)).set_result(message)
-            else:
+            elif not self.sender.handle_message(link, message):
                 self.registrar.handle_message(link, message)
             if isinstance(message, messages.Ready):
                 link.model_ids = message.model_ids  # The registrar drops unlisted models.
@@ -309,9 +311,7 @@ def run_hostile_gateway(cluster, script):
     genesis = decode_genesis(config.genesis_path.read_bytes())
     model_id, node_count = genesis.policy.models[0].compute_model_id(), genesis.policy.planned_size
     pools = VerifierPools(config)
-    relay_sockets = fork_relays(
-        config, network_id=genesis.compute_network_id(), shipped_model_id=model_id
-    )
+    relay_sockets = fork_relays(config, network_id=genesis.compute_network_id())
 
     async def serve():
         logging.getLogger().setLevel(logging.ERROR)
@@ -324,6 +324,7 @@ def run_hostile_gateway(cluster, script):
             follower.monitor_catch_up,
             gateway.registrar.run,
             gateway.follow_rounds,
+            gateway.sender.run,
         )
         async with asyncio.TaskGroup() as group:
             replica = group.create_task(follower.run(*relays, *(run() for run in loops)))

@@ -16,6 +16,8 @@ from tests.system.helpers import (
     wait_for_node_status,
 )
 from venire.client.public_log import create_epoch_loader
+from venire.deploy.invites import issue_invites
+from venire.deploy.operator import OperatorDirectory
 from venire.node.status import read_status
 from venire.protocol.epochs import EpochHistory
 
@@ -72,7 +74,41 @@ def test_volunteer_joins_works_within_its_cpu_limit_and_leaves(
     assert "has left" in run_command(f"node leave --dir {tmp_path}")
     finish_command(process)
     assert count_members(cluster) == member_count
-    assert "it left the network" in finish_command(start_volunteer(), 1)
+
+
+def test_volunteer_returns_with_the_same_invite(cluster, run_admin, start_volunteer, tmp_path):
+    member_count, invite = count_members(cluster), run_admin("invite issue")
+    for arguments in (f"--invite {invite}", "", ""):
+        process = start_volunteer(arguments)
+        wait_for_node_status(tmp_path / "data", "active")
+        assert count_members(cluster) == member_count + 1
+        assert "has left" in run_command(f"node leave --dir {tmp_path}")
+        finish_command(process)
+    assert run_admin(f"invite reissue {invite}").startswith("venire1-")
+    assert "reissued" in finish_command(start_volunteer(), 1)
+    assert count_members(cluster) == member_count
+
+
+def test_invites_that_would_stop_the_draws_are_refused(cluster):
+    options = f"--operator {cluster.layout.operator_directory} --config {cluster.config_path}"
+    output = finish_command(start_command(f"admin invite issue --count 100 {options}"), 1)
+    assert "would stop all answers" in output and "venire1-" not in output
+
+
+def test_span_changes_on_a_running_network(cluster, run_admin):
+    for span in (2, 3, 6, 1):
+        run_admin(f"policy set-span {span}")
+        assert certify_clause(cluster.config_path).certificate.evidence.get_span() == span
+
+
+def test_added_nodes_take_the_indices_of_removed_ones(cluster):
+    before = fetch_status(cluster.config_path)
+    for _ in range(3):
+        cluster.remove(*(node.name for node in cluster.list_processes("node")[:3]))
+        cluster.wait_until_serving([node.name for node in cluster.add_nodes(3)])
+        wait_until(lambda: len(cluster.list_processes("node")) == 8)
+    assert count_members(cluster) == before.member_count
+    assert fetch_status(cluster.config_path).dishonest_count == before.dishonest_count
 
 
 def test_stopped_volunteer_can_leave(cluster, run_admin, start_volunteer, tmp_path):
@@ -91,7 +127,8 @@ def test_unusable_invites_are_rejected_and_a_valid_one_then_works(
     cluster, run_admin, start_volunteer, tmp_path
 ):
     member_count = count_members(cluster)
-    expired = run_admin("invite issue --valid-for 0s")
+    operator = OperatorDirectory(cluster.layout.operator_directory)
+    [expired] = issue_invites(operator, operator.read_genesis().policy, count=1, validity_s=-60)
     revoked, valid = run_admin("invite issue --count 2").split()
     run_admin(f"invite revoke {revoked}")
     used = cluster.processes.get_spec(cluster.list_processes("node")[0].name).invite
@@ -106,7 +143,7 @@ def test_unusable_invites_are_rejected_and_a_valid_one_then_works(
     process = start_volunteer(f"--invite {valid}")
     wait_for_node_status(tmp_path / "data", "active")
     run_admin(f"invite revoke {valid}")
-    assert "the operator revoked its invite" in finish_command(process, 1)
+    assert "its invite was revoked" in finish_command(process, 1)
 
 
 def test_node_killed_during_its_join_joins_once_after_a_restart(cluster):
