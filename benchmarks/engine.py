@@ -70,15 +70,15 @@ def measure_segment_us(engine, texts, segment_index, batch_size, repeat_count, e
     def select_texts():
         return [bytes(bytearray(text)) for text in itertools.islice(texts, batch_size)]
 
-    if segment_index == 0:
-        function, create_arguments = engine.run_first_segment, lambda: [select_texts()]
-    else:
-        activations = bytearray(engine.run_first_segment(select_texts()))
-        function, create_arguments = (
-            engine.run_later_segment,
-            lambda: [segment_index, bytes(activations)],
-        )
-    return measure_median_us(function, create_arguments, repeat_count, eviction_buffer) / batch_size
+    activations = list(map(bytearray, engine.run_segment(0, select_texts())))
+
+    def create_arguments():
+        return segment_index, list(map(bytes, activations)) if segment_index else select_texts()
+
+    return (
+        measure_median_us(engine.run_segment, create_arguments, repeat_count, eviction_buffer)
+        / batch_size
+    )
 
 
 def main():

@@ -11,6 +11,7 @@ import numpy as np
 import zstandard
 
 from venire.model.engine import Engine
+from venire.model.interface import split_buffer
 from venire.model.weights import ACTIVATION_SIZE_BYTES, load_model
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.runtime import split_chunks
@@ -46,7 +47,7 @@ def main() -> None:
     text_batches = list(split_chunks(texts[:2048], _BATCH_SIZE))
     print(f"segment 0: {describe_codecs(list(map(b''.join, text_batches)))}")
     engine = Engine(load_model())
-    batches = list(map(engine.run_first_segment, text_batches))
+    batches = [b"".join(engine.run_segment(0, texts)) for texts in text_batches]
     for segment_index in range(1, SEGMENT_COUNT):
         values = np.frombuffer(b"".join(batches), np.uint8).reshape(-1, ACTIVATION_SIZE_BYTES)
         position_entropy_bits = np.mean([compute_entropy_bits(column) for column in values.T])
@@ -55,7 +56,14 @@ def main() -> None:
             f"{compute_entropy_bits(values):.2f} bits a byte, "
             f"{position_entropy_bits:.2f} given its position"
         )
-        batches = [engine.run_later_segment(segment_index, batch) for batch in batches]
+        batches = [
+            b"".join(
+                engine.run_segment(
+                    segment_index, split_buffer(batch, len(batch) // ACTIVATION_SIZE_BYTES)
+                )
+            )
+            for batch in batches
+        ]
 
 
 if __name__ == "__main__":

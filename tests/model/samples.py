@@ -3,7 +3,10 @@
 import numpy as np
 
 from venire.model.architecture import MAX_BIAS_MAGNITUDE
-from venire.model.weights import Weights, build_model, describe_tensors
+from venire.model.transformer.architecture import EncoderConfig
+from venire.model.transformer.tokenizer import TokenizerTables
+from venire.model.transformer.weights import EncoderWeights, describe_encoder_tensors
+from venire.model.weights import Weights, build_encoder_model, build_model, describe_tensors
 
 CLAUSES = {
     "governing_law": b"This Agreement shall be governed by the laws of the State of Oregon.",
@@ -13,6 +16,33 @@ CLAUSES = {
     "cap_on_liability": b"In no event shall either party be liable for consequential damages.",
 }
 PATTERNS = ("random", "extreme", "maximum", "minimum", "sparse", "small", "zero")
+ENCODER_OPTIONS = {
+    "layer_count": 3,
+    "channel_count": 40,
+    "head_count": 3,
+    "head_channel_count": 20,
+    "hidden_channel_count": 70,
+    "max_token_count": 40,
+    "head_kind": "mean_embedding",
+    "label_count": 0,
+}
+TYPICAL_LIMITS = {
+    "bias": 500,
+    "multipliers": 8000,
+    "gains": 8000,
+    "head_gains": 8000,
+    "gelu_shift": 5,
+}
+TABLES = TokenizerTables(
+    vocabulary=("[UNK]", "[CLS]", "[SEP]", "a", "b", ".", "##a", "##b"),
+    start_token="[CLS]",
+    end_token="[SEP]",
+    unknown_token="[UNK]",
+    literal_tokens=("[SEP]",),
+    deleted_ranges=((0, 8),),
+    replacements={},
+    isolated_ranges=((33, 47),),
+)
 
 
 def generate_int8(random, shape, pattern):
@@ -33,7 +63,36 @@ def generate_model(pattern, label_count=3):
     random = np.random.default_rng(0)
     bias_factor = 37 if pattern in ("random", "small") else MAX_BIAS_MAGNITUDE // 128
     tensors = {}
-    for name, (dtype, shape) in describe_tensors(label_count).items():
+    for name, (dtype, shape, _) in describe_tensors(label_count).items():
         values = generate_int8(random, shape, pattern).astype(dtype)
         tensors[name] = values * bias_factor if name.endswith("_bias") else values
     return build_model(Weights(**tensors), [f"label_{index}" for index in range(label_count)])
+
+
+def generate_encoder(pattern, **options):
+    """Return an encoder. Only the pattern "typical" keeps most values from saturating."""
+    config = EncoderConfig(**ENCODER_OPTIONS | options)
+    # NumPy keeps the stream of this generator the same in every release.
+    random = np.random.RandomState(0)
+    tensors = {}
+    for name, (dtype, shape, limit) in describe_encoder_tensors(
+        config, len(TABLES.vocabulary)
+    ).items():
+        if pattern == "typical":
+            limit = TYPICAL_LIMITS.get(name.rpartition(".")[2], limit)
+        high = limit or np.iinfo(dtype).max
+        low = max(-limit if limit else -high - 1, np.iinfo(dtype).min)
+        values = random.randint(low, high + 1, shape)
+        if pattern == "extreme":
+            values = np.where(values % 2, low, high)
+        elif pattern in ("minimum", "zero"):
+            # The largest inputs and the smallest weights give the largest dot product.
+            is_low = name.endswith("project.matrix")
+            values[:] = 0 if pattern == "zero" else low if is_low else high
+        tensors[name] = values.astype(dtype)
+    return build_encoder_model(
+        EncoderWeights(config, TABLES, tensors),
+        [f"label_{index}" for index in range(config.label_count)],
+        output_kind="softmax" if config.label_count else "embedding",
+        min_confidence_percent=80,
+    )

@@ -27,7 +27,7 @@ def test_encode_model_inverts_decode_model():
 
 
 def test_model_with_most_labels_fits_size_limit():
-    assert len(encode_model(generate_model("zero", 256))) < MAX_MODEL_SIZE_BYTES
+    assert len(encode_model(generate_model("zero", 256))) < 10_000_000
 
 
 def test_model_id_depends_on_weights_and_labels(model):
@@ -49,7 +49,7 @@ def test_model_id_depends_on_weights_and_labels(model):
         (lambda data: data[:-1], "bytes of weights"),
         (lambda data: data + b"\0", "bytes of weights"),
         (lambda data: data[:-1] + bytes([data[-1] ^ 1]), "weights_hash"),
-        (lambda data: data.ljust(MAX_MODEL_SIZE_BYTES + 1), "exceeds the limit"),
+        (lambda data: bytes(MAX_MODEL_SIZE_BYTES + 1), "exceeds the limit"),
     ],
 )
 def test_decode_model_rejects_corrupt_file(corrupt_data, expected_message):

@@ -1,4 +1,4 @@
-"""`venire model`: run or train a model on this machine."""
+"""`venire model`: run, train or import a model on this machine."""
 
 import itertools
 import tempfile
@@ -9,7 +9,7 @@ from typing import Final
 import click
 import msgspec
 
-from venire.cli._types import EXISTING_FILE, FILE
+from venire.cli._types import EXISTING_FILE, FILE, FiniteFloatRange
 from venire.errors import VenireError
 from venire.files import write_file_atomically
 from venire.model.datasets import (
@@ -19,13 +19,18 @@ from venire.model.datasets import (
     read_records,
     read_validation_examples,
 )
+from venire.protocol.manifest import DEFAULT_MIN_CONFIDENCE_PERCENT
 
 RUN_BATCH_SIZE: Final = 64
+
+add_output_option: Final = click.option(
+    "--output", "output_path", type=FILE, required=True, help="The model file to create."
+)
 
 
 @click.group()
 def command() -> None:
-    """Run or train a model locally."""
+    """Run, train or import a model locally."""
 
 
 @command.command("run")
@@ -44,7 +49,7 @@ def command() -> None:
     show_default="the shipped clause classifier",
 )
 def run_model(texts_path: Path, use_reference: bool, model_path: Path | None) -> None:
-    """Print one JSON line with "label" and "logits" for each text.
+    """Print one JSON line for each text: the output that a network would certify.
 
     TEXTS is JSON Lines with a "text" member, or a .csv or .tsv file with a "text" column.
     """
@@ -60,25 +65,15 @@ def run_model(texts_path: Path, use_reference: bool, model_path: Path | None) ->
         from venire.model.engine import Engine
 
         engine = Engine(model)
-    texts = (record.text.encode() for record in read_records(texts_path, TextRecord))
+    texts = (record.text for record in read_records(texts_path, TextRecord))
     encoder = msgspec.json.Encoder()
     while batch := list(itertools.islice(texts, RUN_BATCH_SIZE)):
-        outputs = [
-            {"label": model.manifest.select_label(logits), "logits": logits}
-            for logits in engine.run_model(batch)
-        ]
-        click.echo(encoder.encode_lines(outputs), nl=False)
+        click.echo(encoder.encode_lines(engine.compute_outputs(batch)), nl=False)
 
 
 @command.command("train")
 @click.argument("examples_path", metavar="EXAMPLES", type=EXISTING_FILE)
-@click.option(
-    "--output",
-    "output_path",
-    type=FILE,
-    required=True,
-    help="The model file to create.",
-)
+@add_output_option
 @click.option(
     "--validation",
     "validation_path",
@@ -109,14 +104,10 @@ def create_model(
     from venire.model.training.trainer import train_model
     from venire.model.weights import encode_model
 
-    if output_path.exists():
-        raise VenireError(f"{output_path} already exists: delete it or choose another --output")
+    _check_output_path(output_path)
     examples = list(read_records(examples_path, Example))
     labels = collect_labels(examples)
     validation = read_validation_examples(validation_path, labels) if validation_path else None
-    # An unwritable directory fails here instead of after minutes of training.
-    output_path.parent.mkdir(parents=True, exist_ok=True)
-    tempfile.TemporaryFile(dir=output_path.parent).close()
 
     report_progress = partial(click.echo, err=True)
     model = train_model(
@@ -127,3 +118,72 @@ def create_model(
         accuracy = count_correct_labels(model, validation) / len(validation)
         report_progress(f"validation accuracy: {accuracy:.2%} of {len(validation)} examples")
     click.echo(model.model_id.hex())
+
+
+@command.command("import")
+@click.argument("source")
+@add_output_option
+@click.option(
+    "--samples",
+    "samples_path",
+    type=EXISTING_FILE,
+    show_default="20 English sentences",
+    help="Texts on which to report the agreement. They do not influence the model.",
+)
+@click.option(
+    "--min-confidence",
+    type=FiniteFloatRange(0.01, 1),
+    default=DEFAULT_MIN_CONFIDENCE_PERCENT / 100,
+    help="Below this probability, rounded to two decimals, a classifier's category is null.",
+)
+def import_model(
+    source: str, output_path: Path, samples_path: Path | None, min_confidence: float
+) -> None:
+    """Convert a pretrained encoder to integers, and print its model ID.
+
+    SOURCE is a Hugging Face name or a directory with safetensors: a sequence classifier or a
+    sentence embedding of the BERT family (BERT, MiniLM, E5, DistilBERT).
+    """
+    try:
+        from venire.model.importing.checkpoint import locate_checkpoint
+        from venire.model.importing.importer import import_checkpoint, read_default_samples
+    except ModuleNotFoundError as error:
+        raise VenireError(
+            f"`venire model import` needs the module {error.name}. "
+            "In venire's source directory, run: pip install '.[node,import]'"
+        ) from error
+    from venire.model.weights import encode_model
+
+    _check_output_path(output_path)
+    texts = read_default_samples()
+    if samples_path:
+        texts = [record.text for record in read_records(samples_path, TextRecord)]
+    model, agreements = import_checkpoint(
+        locate_checkpoint(source), texts, min_confidence_percent=round(100 * min_confidence)
+    )
+    write_file_atomically(output_path, encode_model(model), mode=0o644)
+
+    report_progress = partial(click.echo, err=True)
+    profile = model.manifest.profile
+    assert profile is not None
+    report_progress(
+        f"{profile.output_count} {'dimensions' if model.manifest.is_embedding else 'labels'}, "
+        f"at most {profile.max_token_count} tokens, {profile.weights_size_bytes / 1e6:.1f} MB"
+    )
+    if too_long_count := len(texts) - len(agreements):
+        report_progress(f"{too_long_count} of {len(texts)} sample texts are too long")
+    if agreements:
+        mean = sum(agreements) / len(agreements)
+        result = f"{mean:.1%} equal labels"
+        if model.manifest.is_embedding:
+            result = f"mean cosine similarity {mean:.4f}, lowest {min(agreements):.4f}"
+        report_progress(f"agreement with the float model on {len(agreements)} texts: {result}")
+    click.echo(model.model_id.hex())
+
+
+def _check_output_path(path: Path) -> None:
+    """Fail before minutes of work if the model could not be written afterward."""
+    if path.exists():
+        raise VenireError(f"{path} already exists: delete it or choose another --output")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    tempfile.TemporaryFile(dir=path.parent).close()

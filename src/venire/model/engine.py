@@ -10,7 +10,8 @@ from venire.model.kernels.embedding import compile_embedding_kernel
 from venire.model.kernels.head import compile_head_kernel
 from venire.model.kernels.layers import compile_layer_kernel
 from venire.model.kernels.layout import copy_to_huge_pages, pack_head, pack_layers
-from venire.model.weights import Model
+from venire.model.transformer.engine import TunedEncoder
+from venire.model.weights import Model, Weights
 from venire.protocol.limits import SEGMENT_COUNT
 
 
@@ -27,20 +28,32 @@ class Engine(BaseEngine):
         self.backend = backend or supported_backends[0]
         if self.backend not in supported_backends:
             raise ValueError(f"this CPU does not support backend={self.backend.name!r}")
+        self._network = (
+            TunedMixer(model.weights, self.backend)
+            if isinstance(model.weights, Weights)
+            else TunedEncoder(model.manifest, model.weights, self.backend)
+        )
+
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        return self._network.run_segment(segment_index, inputs)
+
+
+class TunedMixer:
+    def __init__(self, weights: Weights, backend: type[Backend]) -> None:
         self._embed_text = compile_embedding_kernel()
-        self._run_layers = compile_layer_kernel(self.backend)  # type: ignore[arg-type]
+        self._run_layers = compile_layer_kernel(backend)  # type: ignore[arg-type]
         self._run_head = compile_head_kernel()
 
-        self._embeddings = copy_to_huge_pages(model.weights.embeddings.tobytes())
-        layers = copy_to_huge_pages(pack_layers(model.weights, self.backend))
+        self._embeddings = copy_to_huge_pages(weights.embeddings.tobytes())
+        layers = copy_to_huge_pages(pack_layers(weights, backend))
         segment_size = len(layers) // SEGMENT_COUNT
         self._segments = [
             layers[start : start + segment_size] for start in range(0, len(layers), segment_size)
         ]
-        self._head = pack_head(model.weights)
-        self._logits_size_bytes = model.weights.head_bias.nbytes
+        self._head = pack_head(weights)
+        self._logits_size_bytes = weights.head_bias.nbytes
 
-    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         if segment_index == 0:
             activations = bytearray(len(inputs) * ACTIVATION_SIZE_BYTES)
             for index, text in enumerate(inputs):

@@ -4,7 +4,6 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from venire.errors import VenireError
-from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.model.weights import Model
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.output import Output, build_output
@@ -49,13 +48,6 @@ class BaseEngine(ABC):
         """Return the logits of each text. Only a classification has any."""
         manifest = self.model.manifest
         return [build_output(manifest, data, "").logits for data in self._run_segments(texts)]
-
-    def run_first_segment(self, texts: Sequence[bytes]) -> bytes:
-        return b"".join(self.run_segment(0, texts))
-
-    def run_later_segment(self, segment_index: int, activations: bytes) -> bytes:
-        inputs = split_buffer(activations, len(activations) // ACTIVATION_SIZE_BYTES)
-        return b"".join(self.run_segment(segment_index, inputs))
 
     def _run_segments(self, values: Sequence[bytes]) -> Sequence[bytes]:
         for segment_index in range(SEGMENT_COUNT):

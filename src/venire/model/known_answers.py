@@ -4,7 +4,6 @@ from hashlib import shake_128
 from typing import Final
 
 from venire.errors import VenireError
-from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.model.interface import BaseEngine
 from venire.model.reference import ReferenceEngine
 from venire.protocol.limits import SEGMENT_COUNT
@@ -14,11 +13,8 @@ KNOWN_TEXTS: Final = (
     "This Agreement is governed by the laws of Zürich (§ 12.3), without exception.".encode(),
     bytes(range(256)) + shake_128(b"text").digest(4096),
 )
-# Full-range values saturate the residual additions, and sparse values saturate the normalization.
-KNOWN_ACTIVATIONS: Final = (
-    shake_128(b"activation").digest(ACTIVATION_SIZE_BYTES),
-    (b"\x80\x7f\x01\xff" * 3).ljust(ACTIVATION_SIZE_BYTES, b"\0"),
-)
+# More than one register tile, and a remainder.
+KNOWN_ACTIVATION_TEXT_SIZE: Final = 7
 
 
 class KnownAnswerError(VenireError):
@@ -36,9 +32,15 @@ class KnownAnswerError(VenireError):
 def check_known_answers(engine: BaseEngine) -> None:
     """Raise `KnownAnswerError` unless every segment matches the reference on fixed inputs."""
     reference = ReferenceEngine(engine.model)
+    size = engine.model.manifest.compute_max_activation_size(KNOWN_ACTIVATION_TEXT_SIZE)
+    # Full-range values saturate the residual additions, and sparse values the normalization.
+    activations = (
+        shake_128(b"activation").digest(size),
+        (b"\x80\x7f\x01\xff" * 3).ljust(size, b"\0"),
+    )
     inputs = list(KNOWN_TEXTS)
     for segment_index in range(SEGMENT_COUNT):
         expected = reference.run_segment(segment_index, inputs)
         if engine.run_segment(segment_index, inputs) != expected:
             raise KnownAnswerError(segment_index=segment_index)
-        inputs = [*expected, *KNOWN_ACTIVATIONS] if segment_index == 0 else expected
+        inputs = [*expected, *activations] if segment_index == 0 else expected

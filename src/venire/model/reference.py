@@ -1,4 +1,4 @@
-"""The plain NumPy implementation that defines the model's arithmetic.
+"""The plain NumPy implementation that defines a mixer's arithmetic.
 
 A state is int32 [request, token, channel] with values in the int8 range. `>>` rounds toward
 negative infinity. No intermediate value overflows int32 for any model that `decode_model` accepts.
@@ -6,10 +6,8 @@ negative infinity. No intermediate value overflows int32 for any model that `dec
 
 import math
 from collections.abc import Sequence
-from typing import Any, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
 
 from venire.model.architecture import (
     CHANNEL_COUNT,
@@ -26,11 +24,11 @@ from venire.model.architecture import (
 )
 from venire.model.features import extract_buckets
 from venire.model.interface import BaseEngine, split_buffer
-from venire.model.weights import Weights
+from venire.model.tensors import Tensor, multiply_matrices
+from venire.model.transformer.reference import ReferenceEncoder
+from venire.model.weights import Model, Weights
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.manifest import encode_logits
-
-Tensor: TypeAlias = NDArray[np.signedinteger[Any]]
 
 
 def saturate_int8(values: Tensor) -> Tensor:
@@ -38,9 +36,7 @@ def saturate_int8(values: Tensor) -> Tensor:
 
 
 def apply_linear(inputs: Tensor, matrix: Tensor, bias: Tensor) -> Tensor:
-    # Equal to `inputs @ matrix`, for which NumPy has no vectorized integer loop.
-    products: Tensor = np.einsum("...i,io->...o", inputs, matrix.astype(np.int32))
-    return products + bias
+    return np.asarray(multiply_matrices(inputs, matrix) + bias)
 
 
 def compute_pooling_scale(feature_count: int) -> int:
@@ -91,9 +87,12 @@ def decode_state(activations: bytes | bytearray) -> Tensor:
     return values.mT.astype(np.int32, order="C")
 
 
-class ReferenceEngine(BaseEngine):
-    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
-        weights = self.model.weights
+class ReferenceMixer:
+    def __init__(self, weights: Weights) -> None:
+        self._weights = weights
+
+    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        weights = self._weights
         if segment_index == 0:
             inputs = [encode_state(embed_text(weights.embeddings, text)) for text in inputs]
         state = decode_state(b"".join(inputs))
@@ -103,3 +102,18 @@ class ReferenceEngine(BaseEngine):
             return split_buffer(encode_state(state), len(inputs))
         logits = apply_linear(state.sum(axis=1), weights.head_weights, weights.head_bias)
         return list(map(encode_logits, logits.tolist()))
+
+
+class ReferenceEngine(BaseEngine):
+    """Runs a model of either architecture in NumPy."""
+
+    def __init__(self, model: Model) -> None:
+        super().__init__(model)
+        self._network = (
+            ReferenceMixer(model.weights)
+            if isinstance(model.weights, Weights)
+            else ReferenceEncoder(model.manifest, model.weights)
+        )
+
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        return self._network.run_segment(segment_index, inputs)

@@ -1,22 +1,20 @@
 """A model's weights and its file format.
 
 A file is `FILE_HEADER` (magic, format version, manifest size), the manifest as JSON, and the
-tensors in the order of `describe_tensors`, row-major and little-endian.
+weights. A mixer's are the tensors of `describe_tensors`; `transformer.weights` has an encoder's.
 """
 
-import math
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
-from typing import Any, Final, NamedTuple
+from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from venire.errors import VenireError
 from venire.model.architecture import ACTIVATION_SIZE_BYTES as ACTIVATION_SIZE_BYTES
 from venire.model.architecture import (
     ARCHITECTURE,
@@ -28,11 +26,20 @@ from venire.model.architecture import (
     MAX_BIAS_MAGNITUDE,
     TOKEN_COUNT,
 )
-from venire.protocol.manifest import ModelManifest
+from venire.model.tensors import InvalidModelError as InvalidModelError
+from venire.model.tensors import TensorFormat, decode_tensors, encode_tensors
+from venire.model.transformer import architecture as encoder_architecture
+from venire.model.transformer.weights import (
+    EncoderWeights,
+    compute_profile,
+    decode_encoder_weights,
+    encode_encoder_weights,
+)
+from venire.protocol.manifest import ModelManifest, OutputKind
 
 DEFAULT_MODEL_PATH: Final = Path(__file__).with_name("clauses.model")
-# The tensors take 8.2 MB with the maximum of 256 labels.
-MAX_MODEL_SIZE_BYTES: Final = 10_000_000
+# BERT-large takes 336 MB.
+MAX_MODEL_SIZE_BYTES: Final = 512 << 20
 
 FILE_MAGIC: Final = b"VENIREMD"
 FILE_FORMAT_VERSION: Final = 1
@@ -42,12 +49,8 @@ WEIGHT_DTYPE: Final = np.dtype("i1")
 BIAS_DTYPE: Final = np.dtype("<i4")
 
 
-class InvalidModelError(VenireError):
-    """The bytes are not a model that this version can run."""
-
-
 class Weights(NamedTuple):
-    """Each matrix is indexed [input, output]."""
+    """A mixer's weights. Each matrix is indexed [input, output]."""
 
     embeddings: NDArray[np.int8]
     token_weights: NDArray[np.int8]
@@ -60,18 +63,13 @@ class Weights(NamedTuple):
     head_bias: NDArray[np.int32]
 
 
-class TensorFormat(NamedTuple):
-    dtype: np.dtype[Any]
-    shape: tuple[int, ...]
-
-
 @dataclass(frozen=True, eq=False)
 class Model:
     """A validated model. Create one with `decode_model`, `load_model` or `build_model`."""
 
     manifest: ModelManifest
     model_id: bytes
-    weights: Weights
+    weights: Weights | EncoderWeights
 
 
 def describe_tensors(label_count: int) -> dict[str, TensorFormat]:
@@ -84,21 +82,19 @@ def describe_tensors(label_count: int) -> dict[str, TensorFormat]:
         ("head", (CHANNEL_COUNT, label_count)),
     ):
         formats[f"{name}_weights"] = TensorFormat(WEIGHT_DTYPE, shape)
-        formats[f"{name}_bias"] = TensorFormat(BIAS_DTYPE, shape[:-2] + shape[-1:])
+        formats[f"{name}_bias"] = TensorFormat(
+            BIAS_DTYPE, shape[:-2] + shape[-1:], MAX_BIAS_MAGNITUDE
+        )
     return formats
 
 
 def encode_model(model: Model) -> bytes:
-    return _encode_file(model.manifest, _encode_tensors(model.weights))
+    return _encode_file(model.manifest, _encode_weights(model.weights))
 
 
 def build_model(weights: Weights, labels: Sequence[str]) -> Model:
     """Return the model of `weights` and `labels`, validated exactly as a file would be."""
-    for name, expected_format in describe_tensors(len(labels)).items():
-        tensor = getattr(weights, name)
-        if (actual_format := TensorFormat(tensor.dtype, tensor.shape)) != expected_format:
-            raise ValueError(f"{name} has {actual_format}, expected {expected_format}")
-    tensor_data = _encode_tensors(weights)
+    tensor_data = _encode_weights(weights)
     manifest = ModelManifest(
         arithmetic_version=ARITHMETIC_VERSION,
         architecture=ARCHITECTURE,
@@ -106,6 +102,29 @@ def build_model(weights: Weights, labels: Sequence[str]) -> Model:
         labels=tuple(labels),
     )
     return decode_model(_encode_file(manifest, tensor_data))
+
+
+def build_encoder_model(
+    weights: EncoderWeights,
+    labels: Sequence[str],
+    *,
+    output_kind: OutputKind,
+    min_confidence_percent: int,
+) -> Model:
+    data = _encode_weights(weights)
+    manifest = ModelManifest(
+        arithmetic_version=encoder_architecture.ARITHMETIC_VERSION,
+        architecture=encoder_architecture.ARCHITECTURE,
+        weights_hash=sha256(data).digest(),
+        labels=tuple(labels),
+        profile=compute_profile(
+            weights.config,
+            data,
+            output_kind=output_kind,
+            min_confidence_percent=min_confidence_percent,
+        ),
+    )
+    return decode_model(_encode_file(manifest, data))
 
 
 def decode_model(data: bytes) -> Model:
@@ -122,7 +141,7 @@ def decode_model(data: bytes) -> Model:
         raise InvalidModelError(f"model file has {format_version=}, expected {FILE_FORMAT_VERSION}")
     body = memoryview(data)[FILE_HEADER.size :]
     manifest = _decode_manifest(body[:manifest_size])
-    weights = _decode_tensors(body[manifest_size:], manifest)
+    weights = _decode_weights(body[manifest_size:], manifest)
     return Model(manifest, manifest.compute_model_id(), weights)
 
 
@@ -139,8 +158,10 @@ def load_model(path: Path = DEFAULT_MODEL_PATH) -> Model:
         raise InvalidModelError(f"{path}: {error}") from error
 
 
-def _encode_tensors(weights: Weights) -> bytes:
-    return b"".join(tensor.tobytes() for tensor in weights)
+def _encode_weights(weights: Weights | EncoderWeights) -> bytes:
+    if isinstance(weights, EncoderWeights):
+        return encode_encoder_weights(weights)
+    return encode_tensors(weights._asdict(), describe_tensors(len(weights.head_bias)))
 
 
 def _encode_file(manifest: ModelManifest, tensor_data: bytes) -> bytes:
@@ -154,30 +175,40 @@ def _decode_manifest(data: memoryview) -> ModelManifest:
         manifest = msgspec.json.decode(data, type=ModelManifest)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidModelError(f"invalid model manifest: {error}") from error
-    if (manifest.arithmetic_version, manifest.architecture) != (ARITHMETIC_VERSION, ARCHITECTURE):
+    version, architecture = ARITHMETIC_VERSION, ARCHITECTURE
+    if manifest.profile:
+        version = encoder_architecture.ARITHMETIC_VERSION
+        architecture = encoder_architecture.ARCHITECTURE
+    if (manifest.arithmetic_version, manifest.architecture) != (version, architecture):
         raise InvalidModelError(
             f"model has arithmetic_version={manifest.arithmetic_version} and "
             f"architecture={manifest.architecture!r:.80}, "
-            f"expected {ARITHMETIC_VERSION} and {ARCHITECTURE!r}"
+            f"expected {version} and {architecture!r}"
         )
     if len(set(manifest.labels) - {""}) != len(manifest.labels):
         raise InvalidModelError("model manifest has an empty or duplicate label")
     return manifest
 
 
-def _decode_tensors(data: memoryview, manifest: ModelManifest) -> Weights:
-    formats = describe_tensors(len(manifest.labels))
-    expected_size = sum(dtype.itemsize * math.prod(shape) for dtype, shape in formats.values())
-    if len(data) != expected_size:
-        raise InvalidModelError(f"model has {len(data)} bytes of weights, expected {expected_size}")
+def _decode_weights(data: memoryview, manifest: ModelManifest) -> Weights | EncoderWeights:
     if sha256(data).digest() != manifest.weights_hash:
-        raise InvalidModelError("model weights do not match the manifest's weights_hash")
-    tensors = {}
-    offset = 0
-    for name, (dtype, shape) in formats.items():
-        tensor = np.frombuffer(data, dtype, math.prod(shape), offset).reshape(shape)
-        offset += tensor.nbytes
-        if dtype == BIAS_DTYPE and np.abs(tensor.astype(np.int64)).max() > MAX_BIAS_MAGNITUDE:
-            raise InvalidModelError(f"model {name} exceeds the magnitude {MAX_BIAS_MAGNITUDE}")
-        tensors[name] = tensor
-    return Weights(**tensors)
+        raise InvalidModelError(
+            f"the model's {len(data)} bytes of weights do not match its manifest's weights_hash"
+        )
+    weights: Weights | EncoderWeights
+    if profile := manifest.profile:
+        weights = decode_encoder_weights(data)
+        expected_profile = compute_profile(
+            weights.config,
+            data,
+            output_kind=profile.output_kind,
+            min_confidence_percent=profile.min_confidence_percent,
+        )
+        if (profile, len(manifest.labels)) != (expected_profile, weights.config.label_count):
+            raise InvalidModelError(
+                f"model manifest does not describe its weights, which have "
+                f"{weights.config.label_count} labels and {expected_profile}"
+            )
+    else:
+        weights = Weights(**decode_tensors(data, describe_tensors(len(manifest.labels))))
+    return weights

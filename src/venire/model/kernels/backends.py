@@ -30,6 +30,25 @@ class Backend(VectorBuilder):
     tile_size: ClassVar[int] = 2
     # Added to signed activations for instructions that multiply unsigned by signed bytes.
     zero_point: ClassVar[int] = 0
+    # The tokens, and the vectors of output channels, in a register tile of an encoder's matrix.
+    tile_row_count: ClassVar[int] = 2
+    panel_vector_count: ClassVar[int] = 1
+    # The int32 lanes of one register.
+    register_lane_count: ClassVar[int]
+    fraction_intrinsic_name: ClassVar[str | None] = None
+
+    def multiply_fractions(self, left: ir.Value, right: ir.Value) -> ir.Value:
+        """Return `left * right / 2**15` in int16 lanes, rounded. `right` must not be -2**15."""
+        if (name := self.fraction_intrinsic_name) is None:
+            wide_operands = self.resize_lanes(left, INT32), self.resize_lanes(right, INT32)
+            return self.resize_lanes(
+                self.shift_rounded(self.builder.mul(*wide_operands), 15), INT16
+            )
+
+        def multiply_registers(*operands: ir.Value) -> ir.Value:
+            return self.call_intrinsic(name, operands[0].type, *operands)
+
+        return self.map_registers(multiply_registers, 2 * self.register_lane_count, left, right)
 
     def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
         """Return `total` plus, in each lane, the dot product of `group_size` packed operands."""
@@ -41,6 +60,10 @@ class Backend(VectorBuilder):
         even = self.shuffle_lanes(products, products, range(0, 2 * LANE_COUNT, 2))
         odd = self.shuffle_lanes(products, products, range(1, 2 * LANE_COUNT, 2))
         return self.builder.add(total, self.builder.add(even, odd))
+
+    def narrow_levels(self, vector: ir.Value) -> ir.Value:
+        """Convert int16 lanes to words of `group_size` operands."""
+        return self.cast_lanes(self.resize_lanes(vector, ir.IntType(32 // self.group_size)), INT32)
 
     def broadcast_row(self, row: ir.Value) -> list[ir.Value]:
         """Return, for each accumulator of a tile, its words from the `tile_size` words at `row`."""
@@ -89,6 +112,9 @@ class Avx2Backend(Backend):
     name = "avx2"
     required_features = ("avx2",)
     tile_size = 4
+    tile_row_count = 6
+    register_lane_count = 8
+    fraction_intrinsic_name = "llvm.x86.avx2.pmul.hr.sw"
 
     def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
         def multiply_pairs(left: ir.Value, right: ir.Value) -> ir.Value:
@@ -103,7 +129,6 @@ class ByteDotProductBackend(Backend):
 
     group_size = 4
     intrinsic_name: ClassVar[str]
-    register_lane_count: ClassVar[int]
 
     def accumulate_dot(self, total: ir.Value, activations: ir.Value, weights: ir.Value) -> ir.Value:
         def accumulate_register(part: ir.Value, left: ir.Value, right: ir.Value) -> ir.Value:
@@ -121,6 +146,8 @@ class ArmDotProductBackend(ByteDotProductBackend):
     tile_size = 4
     intrinsic_name = "llvm.aarch64.neon.sdot.v4i32.v16i8"
     register_lane_count = 4
+    tile_row_count = 4
+    fraction_intrinsic_name = "llvm.aarch64.neon.sqrdmulh.v8i16"
 
 
 class AvxVnniBackend(ByteDotProductBackend):
@@ -132,6 +159,8 @@ class AvxVnniBackend(ByteDotProductBackend):
     zero_point = 128
     intrinsic_name = "llvm.x86.avx512.vpdpbusd.256"
     register_lane_count = 8
+    tile_row_count = 6
+    fraction_intrinsic_name = Avx2Backend.fraction_intrinsic_name
 
 
 class Avx512VnniBackend(ByteDotProductBackend):
@@ -148,6 +177,9 @@ class Avx512VnniBackend(ByteDotProductBackend):
     zero_point = 128
     intrinsic_name = "llvm.x86.avx512.vpdpbusd.512"
     register_lane_count = 16
+    tile_row_count = 8
+    panel_vector_count = 2
+    fraction_intrinsic_name = "llvm.x86.avx512.pmul.hr.sw.512"
 
     def broadcast_row(self, row: ir.Value) -> list[ir.Value]:
         vectors = []

@@ -8,7 +8,7 @@ from numba import njit, types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from venire.model.kernels.vectors import INT8, VECTOR_SIZE_BYTES, VectorBuilder
+from venire.model.kernels.vectors import INT8, INT64, VECTOR_SIZE_BYTES, VectorBuilder
 
 INPUT_BUFFER: Final = types.MemoryView(types.uint8, 1, "C", readonly=True)
 OUTPUT_BUFFER: Final = types.ByteArray(types.uint8, 1, "C")
@@ -65,3 +65,22 @@ def define_intrinsic(emit_body: Callable[..., None]) -> Callable[..., None]:
 
     function: Callable[..., None] = intrinsic(resolve_signature)
     return function
+
+
+def define_subroutine(
+    emit_body: Callable[..., None], builder_type: type[VectorBuilder]
+) -> Callable[..., None]:
+    """Like `define_intrinsic` for integer arguments, but all calls share one copy of the code."""
+
+    def emit_call(builder: ir.IRBuilder, *arguments: ir.Value) -> None:
+        function_type = ir.FunctionType(ir.VoidType(), [INT64] * len(arguments))
+        function = cgutils.get_or_insert_function(builder.module, function_type, emit_body.__name__)
+        if function.is_declaration:
+            function.linkage = "internal"
+            function.attributes.add("noinline")
+            body = ir.IRBuilder(function.append_basic_block())
+            emit_body(builder_type(body), *function.args)
+            body.ret_void()
+        builder.call(function, arguments)
+
+    return define_intrinsic(emit_call)

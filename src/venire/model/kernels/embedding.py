@@ -38,9 +38,9 @@ from venire.model.kernels.compiler import (
 from venire.model.kernels.vectors import (
     INT32,
     LANE_COUNT,
+    VECTOR,
     WORD_SIZE_BYTES,
     VectorBuilder,
-    create_constant,
 )
 
 # A byte's class is the number of words in two copies of that byte.
@@ -52,7 +52,7 @@ BYTE_CLASSES: Final = np.array(
 WORD_BYTES: Final = np.frombuffer(WORD_TRANSLATION, np.uint8)
 STEM_BYTES: Final = np.frombuffer(STEM_TRANSLATION, np.uint8)
 BITMAP_SIZE_BYTES: Final = BUCKET_COUNT // 8
-POOLING_SCALE_HIGHEST_BIT: Final = 1 << POOLING_NUMERATOR.bit_length() // 2
+POOLING_SCALE_BIT_COUNT: Final = POOLING_NUMERATOR.bit_length() // 2 + 1
 
 allocate_bitmap = define_stack_allocator(types.uint8, BITMAP_SIZE_BYTES)
 # A duplicate is written after the last distinct bucket, which needs one extra element.
@@ -137,31 +137,25 @@ def embed_text(
             types.uint32(index * TOKEN_COUNT) // types.uint32(feature_count),
         )
 
-    # The integer square root, one bit at a time.
-    radicand = POOLING_NUMERATOR // max(feature_count, 1)
-    scale = 0
-    bit = POOLING_SCALE_HIGHEST_BIT
-    while bit:
-        scale += bit * ((scale + bit) * (scale + bit) <= radicand)
-        bit >>= 1
-    store_activation(totals, scale, activations, request_index)
+    store_activation(totals, POOLING_NUMERATOR // max(feature_count, 1), activations, request_index)
 
 
 @define_intrinsic
 def store_activation(
     builder: ir.IRBuilder,
     totals: ir.Value,
-    scale: ir.Value,
+    squared_scale: ir.Value,
     activations: ir.Value,
     request_index: ir.Value,
 ) -> None:
     """Scale `totals` [token, channel] and store it as int8 [channel, token]."""
     vectors = VectorBuilder(builder)
     activation = vectors.offset_pointer(activations, request_index, ACTIVATION_SIZE_BYTES)
+    scale = vectors.compute_square_root(squared_scale, POOLING_SCALE_BIT_COUNT)
     scales = vectors.broadcast_value(builder.trunc(scale, INT32))
     with vectors.emit_loop(CHANNEL_COUNT) as channel:
         column = vectors.offset_pointer(totals, channel, WORD_SIZE_BYTES)
-        vector = create_constant(0)
+        vector = VECTOR(0)
         for token in range(TOKEN_COUNT):
             address = vectors.offset_pointer(column, token, CHANNEL_COUNT * WORD_SIZE_BYTES)
             vector = builder.insert_element(

@@ -16,9 +16,9 @@ from venire.model.kernels.layout import HEAD_ROW_SIZE_BYTES
 from venire.model.kernels.vectors import (
     INT32,
     LANE_COUNT,
+    VECTOR,
     WORD_SIZE_BYTES,
     VectorBuilder,
-    create_constant,
 )
 
 
@@ -45,7 +45,7 @@ def compute_logits(
         )
         with vectors.emit_loop(label_count) as label_index:
             row = vectors.offset_pointer(head, label_index, HEAD_ROW_SIZE_BYTES)
-            total = create_constant(0)
+            total = VECTOR(0)
             for index in range(CHANNEL_COUNT // LANE_COUNT):
                 operands = vectors.load_vector(pooled, index), vectors.load_int8_vector(row, index)
                 total = builder.add(total, builder.mul(*operands))

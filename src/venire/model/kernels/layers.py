@@ -26,7 +26,7 @@ from venire.model.kernels.compiler import (
     compile_kernel,
     define_intrinsic,
 )
-from venire.model.kernels.vectors import VECTOR_SIZE_BYTES, WORD_SIZE_BYTES, create_constant
+from venire.model.kernels.vectors import VECTOR, VECTOR_SIZE_BYTES, WORD_SIZE_BYTES
 
 # About 500 cycles of computation, which covers the latency of main memory.
 PREFETCH_DISTANCE_BYTES: Final = 4096
@@ -42,11 +42,11 @@ class LayerEmitter:
         self.normalized = backend.allocate_vectors(CHANNEL_COUNT // backend.group_size)
         self.hidden = backend.allocate_vectors(HIDDEN_CHANNEL_COUNT // backend.group_size)
         # The L1 norm of each token, accumulated while `state` is written.
-        self.norms = backend.allocate_variable(create_constant(0))
+        self.norms = backend.allocate_variable(VECTOR(0))
 
     def emit_segment(self, weights: ir.Value, activation: ir.Value) -> None:
         backend, builder = self.backend, self.builder
-        builder.store(create_constant(0), self.norms)
+        builder.store(VECTOR(0), self.norms)
         with backend.emit_loop(CHANNEL_COUNT) as channel:
             self.store_state(
                 [backend.load_int8_vector(activation, channel)],
@@ -90,9 +90,9 @@ class LayerEmitter:
 
     def normalize_state(self, *, interleave: bool) -> None:
         backend, builder = self.backend, self.builder
-        divisors = builder.add(builder.load(self.norms), create_constant(NORMALIZATION_EPSILON))
-        builder.store(create_constant(0), self.norms)
-        scales = builder.udiv(create_constant(NORMALIZATION_NUMERATOR), divisors)
+        divisors = builder.add(builder.load(self.norms), VECTOR(NORMALIZATION_EPSILON))
+        builder.store(VECTOR(0), self.norms)
+        scales = builder.udiv(VECTOR(NORMALIZATION_NUMERATOR), divisors)
         with backend.emit_loop(CHANNEL_COUNT // backend.group_size) as group_index:
             group = self.select_block(self.state, group_index, backend.group_size)
             products = [

@@ -16,18 +16,13 @@ HUGE_PAGE_SIZE_BYTES: Final = 2 << 20
 HEAD_ROW_SIZE_BYTES: Final = CHANNEL_COUNT + WORD_SIZE_BYTES
 
 
-def pack_matrices(
-    matrices: NDArray[np.int8],
-    bias: NDArray[np.int32],
-    *,
-    group_size: int,
-    tile_size: int,
-    zero_point: int,
+def pack_tiles(
+    matrices: NDArray[np.int8], headers: NDArray[np.int32], *, group_size: int, tile_size: int
 ) -> NDArray[np.int32]:
-    """Convert int8 [layer, input, output] to words [layer, word].
+    """Convert `matrices` [layer, input, output] to words [layer, word].
 
-    A tile of `tile_size` outputs is one row of biases and one row per group of inputs. The biases
-    cancel the `zero_point` of the inputs.
+    A tile of `tile_size` outputs is its part of `headers` [layer, row, output], then one row per
+    group of inputs.
     """
     layer_count, input_count, output_count = matrices.shape
     tile_count = output_count // tile_size
@@ -38,20 +33,20 @@ def pack_matrices(
         f"i{WORD_SIZE_BYTES // group_size}", order="C"
     )
     weight_rows = operands.reshape(layer_count, tile_count, -1).view(np.int32)
-    bias_rows = bias - zero_point * matrices.sum(axis=1, dtype=np.int32)
-    tiles = np.concatenate([bias_rows.reshape(layer_count, tile_count, -1), weight_rows], axis=2)
+    header_rows = headers.reshape(layer_count, -1, tile_count, tile_size).swapaxes(1, 2)
+    tiles = np.concatenate([header_rows.reshape(layer_count, tile_count, -1), weight_rows], axis=2)
     return tiles.reshape(layer_count, -1)
 
 
 def pack_layers(weights: Weights, backend: type[Backend]) -> bytes:
     """Return, for each layer, the tiles of its token, expand and project matrices."""
     parts = [
-        pack_matrices(
+        pack_tiles(
             matrices,
-            bias,
+            # The biases cancel the `zero_point` of the inputs.
+            bias[:, None] - zero_point * matrices.sum(axis=1, keepdims=True, dtype=np.int32),
             group_size=backend.group_size,
             tile_size=tile_size,
-            zero_point=zero_point,
         )
         for matrices, bias, tile_size, zero_point in (
             (weights.token_weights, weights.token_bias, TOKEN_COUNT, backend.zero_point),
@@ -69,17 +64,20 @@ def pack_head(weights: Weights) -> bytes:
 
 
 def copy_to_huge_pages(data: bytes) -> memoryview:
-    """Return an aligned, read-only copy of `data` that forked processes share.
+    view = allocate_huge_pages(len(data))
+    view[:] = data
+    return view.toreadonly()
+
+
+def allocate_huge_pages(size_bytes: int) -> memoryview:
+    """Return aligned memory that forked processes share.
 
     Huge pages avoid a TLB miss for every 4 KiB of weights in a process that was just scheduled.
     """
     # One extra page allows for alignment, and another completes the last page.
-    size = len(data) + 2 * HUGE_PAGE_SIZE_BYTES
-    region = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    region = mmap.mmap(-1, size_bytes + 2 * HUGE_PAGE_SIZE_BYTES, flags=mmap.MAP_PRIVATE)
     # The advice exists only on Linux kernels that are built with transparent huge pages.
     with suppress(AttributeError, OSError):
         region.madvise(mmap.MADV_HUGEPAGE)
     start = -np.frombuffer(region, np.uint8).ctypes.data % HUGE_PAGE_SIZE_BYTES
-    view = memoryview(region)[start : start + len(data)]
-    view[:] = data
-    return view.toreadonly()
+    return memoryview(region)[start : start + size_bytes]

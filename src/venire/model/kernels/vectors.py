@@ -1,7 +1,8 @@
-"""LLVM IR for vectors of 16 int32 lanes."""
+"""LLVM IR for 512-bit vectors: 16 int32 lanes, or 32 int16 lanes."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Final
 
 from llvmlite import ir
@@ -17,10 +18,12 @@ INT16: Final = ir.IntType(16)
 INT32: Final = ir.IntType(32)
 INT64: Final = ir.IntType(64)
 VECTOR: Final = ir.VectorType(INT32, LANE_COUNT)
+SHORT_LANE_COUNT: Final = 2 * LANE_COUNT
+SHORT_VECTOR: Final = ir.VectorType(INT16, SHORT_LANE_COUNT)
 
 
-def create_constant(value: int) -> ir.Value:
-    return VECTOR([value] * LANE_COUNT)
+def _get_size_bytes(vector_type: ir.Type) -> int:
+    return int(vector_type.count * vector_type.element.width // 8)
 
 
 class VectorBuilder:
@@ -33,6 +36,16 @@ class VectorBuilder:
         function_type = ir.FunctionType(result_type, [operand.type for operand in operands])
         function = cgutils.get_or_insert_function(self.builder.module, function_type, name)
         return self.builder.call(function, operands)
+
+    def call_generic(self, name: str, vector: ir.Value, *operands: ir.Value | int) -> ir.Value:
+        """Call the target-independent intrinsic `name` for the type of `vector`."""
+        vector_type = vector.type
+        return self.call_intrinsic(
+            f"llvm.{name}.v{vector_type.count}{vector_type.element}",
+            vector_type.element if name.startswith("vector.reduce") else vector_type,
+            vector,
+            *(vector_type(item) if isinstance(item, int) else item for item in operands),
+        )
 
     @contextmanager
     def emit_loop(self, iteration_count: ir.Value | int) -> Iterator[ir.Value]:
@@ -52,6 +65,12 @@ class VectorBuilder:
     def allocate_variable(self, initial_value: ir.Value) -> ir.Value:
         return cgutils.alloca_once_value(self.builder, initial_value)
 
+    def update_variable(self, variable: ir.Value, name: str, operand: ir.Value) -> None:
+        """Combine `variable` with `operand` by "add", "smin" or "smax"."""
+        value = self.builder.load(variable)
+        combine = self.builder.add if name == "add" else partial(self.call_generic, name)
+        self.builder.store(combine(value, operand), variable)
+
     def allocate_vectors(self, vector_count: int) -> ir.Value:
         """Return a pointer to uninitialized stack memory that is aligned to a cache line."""
         with self.builder.goto_entry_block():
@@ -62,6 +81,9 @@ class VectorBuilder:
     def offset_pointer(
         self, pointer: ir.Value, index: ir.Value | int, stride_bytes: int = VECTOR_SIZE_BYTES
     ) -> ir.Value:
+        """`pointer` may also be an address as an int64."""
+        if pointer.type == INT64:
+            pointer = self.builder.inttoptr(pointer, INT8.as_pointer())
         if isinstance(index, int):
             offset = INT64(index * stride_bytes)
         else:
@@ -74,19 +96,28 @@ class VectorBuilder:
     def store_value(self, value: ir.Value, pointer: ir.Value) -> None:
         self.builder.store(value, self.builder.bitcast(pointer, value.type.as_pointer()), align=1)
 
-    def load_vector(self, pointer: ir.Value, index: ir.Value | int) -> ir.Value:
-        return self.load_value(self.offset_pointer(pointer, index), VECTOR)
+    def select_row(
+        self, pointer: ir.Value, index: ir.Value, stride: ir.Value, element_size_bytes: int
+    ) -> ir.Value:
+        """Return row `index` of a matrix whose rows are `stride` elements apart."""
+        return self.offset_pointer(pointer, self.builder.mul(index, stride), element_size_bytes)
+
+    def load_vector(
+        self, pointer: ir.Value, index: ir.Value | int, vector_type: ir.Type = VECTOR
+    ) -> ir.Value:
+        address = self.offset_pointer(pointer, index, _get_size_bytes(vector_type))
+        return self.load_value(address, vector_type)
 
     def store_vector(self, vector: ir.Value, pointer: ir.Value, index: ir.Value | int) -> None:
-        self.store_value(vector, self.offset_pointer(pointer, index))
+        self.store_value(vector, self.offset_pointer(pointer, index, _get_size_bytes(vector.type)))
 
     def load_int8_vector(self, pointer: ir.Value, index: ir.Value | int) -> ir.Value:
-        address = self.offset_pointer(pointer, index, LANE_COUNT)
-        return self.builder.sext(self.load_value(address, ir.VectorType(INT8, LANE_COUNT)), VECTOR)
+        return self.builder.sext(
+            self.load_vector(pointer, index, ir.VectorType(INT8, LANE_COUNT)), VECTOR
+        )
 
     def store_int8_vector(self, vector: ir.Value, pointer: ir.Value, index: ir.Value | int) -> None:
-        narrowed = self.builder.trunc(vector, ir.VectorType(INT8, LANE_COUNT))
-        self.store_value(narrowed, self.offset_pointer(pointer, index, LANE_COUNT))
+        self.store_vector(self.resize_lanes(vector, INT8), pointer, index)
 
     def broadcast_word(self, pointer: ir.Value, index: ir.Value | int) -> ir.Value:
         word = self.load_value(self.offset_pointer(pointer, index, WORD_SIZE_BYTES), INT32)
@@ -112,6 +143,12 @@ class VectorBuilder:
         lane_count = vector.type.count * vector.type.element.width // lane_type.width
         return self.builder.bitcast(vector, ir.VectorType(lane_type, lane_count))
 
+    def resize_lanes(self, vector: ir.Value, lane_type: ir.Type) -> ir.Value:
+        """Sign-extend or truncate each lane to `lane_type`."""
+        is_wider = lane_type.width > vector.type.element.width
+        convert = self.builder.sext if is_wider else self.builder.trunc
+        return convert(vector, ir.VectorType(lane_type, vector.type.count))
+
     def concatenate_vectors(self, parts: Sequence[ir.Value]) -> ir.Value:
         while len(parts) > 1:
             parts = [
@@ -125,21 +162,69 @@ class VectorBuilder:
     ) -> ir.Value:
         """Apply `emit_operation` to corresponding slices of `lane_count` lanes of `vectors`."""
         results = []
-        for start in range(0, LANE_COUNT, lane_count):
+        for start in range(0, vectors[0].type.count, lane_count):
             lanes = range(start, start + lane_count)
             slices = [self.shuffle_lanes(vector, vector, lanes) for vector in vectors]
             results.append(emit_operation(*slices))
         return self.concatenate_vectors(results)
 
+    def count_groups(self, count: ir.Value, group_size: int) -> ir.Value:
+        """Return the int64 `count` divided by `group_size`, rounded up."""
+        return self.builder.udiv(self.builder.add(count, INT64(group_size - 1)), INT64(group_size))
+
+    def divide_rounded(self, numerator: int, divisor: ir.Value) -> ir.Value:
+        half = self.builder.lshr(divisor, divisor.type(1))
+        return self.builder.udiv(self.builder.add(divisor.type(numerator), half), divisor)
+
+    def compute_square_root(self, radicand: ir.Value, root_bit_count: int) -> ir.Value:
+        """Return the integer square root of an int64, one bit at a time."""
+        builder = self.builder
+        root, remainder = INT64(0), radicand
+        for bit_index in reversed(range(root_bit_count)):
+            bit = INT64(1 << 2 * bit_index)
+            trial = builder.or_(root, bit)
+            fits = builder.icmp_unsigned(">=", remainder, trial)
+            remainder = builder.select(fits, builder.sub(remainder, trial), remainder)
+            # A branch would be mispredicted half of the time.
+            remainder.set_metadata("unpredictable", builder.module.add_metadata([]))
+            root = builder.or_(
+                builder.lshr(root, INT64(1)), builder.mul(builder.zext(fits, INT64), bit)
+            )
+        return root
+
     def shift_right(self, vector: ir.Value, shift: int) -> ir.Value:
-        return self.builder.ashr(vector, create_constant(shift))
+        return self.builder.ashr(vector, vector.type(shift))
+
+    def shift_rounded(self, vector: ir.Value, shift: int) -> ir.Value:
+        half = vector.type(1 << shift - 1)
+        return self.shift_right(self.builder.add(vector, half), shift)
 
     def clamp_vector(self, vector: ir.Value, minimum: int, maximum: int) -> ir.Value:
-        vector = self.call_intrinsic("llvm.smax.v16i32", VECTOR, vector, create_constant(minimum))
-        return self.call_intrinsic("llvm.smin.v16i32", VECTOR, vector, create_constant(maximum))
+        return self.call_generic("smin", self.call_generic("smax", vector, minimum), maximum)
+
+    def saturate_int16(self, vector: ir.Value, max_magnitude: int) -> ir.Value:
+        narrowed = self.resize_lanes(self.clamp_vector(vector, -(2**15), 2**15 - 1), INT16)
+        return self.clamp_vector(narrowed, -max_magnitude, max_magnitude)
+
+    def multiply_high(self, left: ir.Value, right: ir.Value) -> ir.Value:
+        """Return the high half of each signed product, which CPUs compute without wider lanes."""
+        lane_type = left.type.element
+        wide_type = ir.IntType(2 * lane_type.width)
+        products = self.builder.mul(
+            self.resize_lanes(left, wide_type), self.resize_lanes(right, wide_type)
+        )
+        return self.resize_lanes(self.shift_right(products, lane_type.width), lane_type)
 
     def compute_magnitude(self, vector: ir.Value) -> ir.Value:
-        return self.call_intrinsic("llvm.abs.v16i32", VECTOR, vector, cgutils.false_bit)
+        return self.call_generic("abs", vector, cgutils.false_bit)
 
     def sum_lanes(self, vector: ir.Value) -> ir.Value:
-        return self.call_intrinsic("llvm.vector.reduce.add.v16i32", INT32, vector)
+        return self.call_generic("vector.reduce.add", vector)
+
+    def mask_lanes(self, vector: ir.Value, vector_index: ir.Value, count: ir.Value) -> ir.Value:
+        """Zero the lanes of a row's vector `vector_index` beyond the row's `count` elements."""
+        builder, vector_type = self.builder, vector.type
+        remainder = builder.sub(count, builder.mul(vector_index, INT64(vector_type.count)))
+        limits = self.broadcast_value(builder.trunc(remainder, vector_type.element))
+        is_inside = builder.icmp_signed("<", vector_type(list(range(vector_type.count))), limits)
+        return builder.select(is_inside, vector, vector_type(None))

@@ -51,7 +51,7 @@ EPSILON: Final = 1e-20
 def initialize_parameters(
     random: np.random.Generator, *, row_count: int, label_count: int
 ) -> Tensors:
-    shapes = {name: shape for name, (_, shape) in describe_tensors(label_count).items()}
+    shapes = {name: shape for name, (_, shape, _) in describe_tensors(label_count).items()}
     shapes["embeddings"] = (row_count, CHANNEL_COUNT)
     parameters: Tensors = {}
     for name, shape in shapes.items():

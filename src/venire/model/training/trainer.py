@@ -132,7 +132,7 @@ def compute_batch_gradients(
 def export_model(optimizer: Optimizer, used_buckets: Indices, labels: Sequence[str]) -> Model:
     tensors = optimizer.quantize_parameters(np.arange(len(used_buckets)))
     weights = {}
-    for name, (dtype, shape) in describe_tensors(len(labels)).items():
+    for name, (dtype, shape, _) in describe_tensors(len(labels)).items():
         weights[name] = np.zeros(shape, dtype)
         weights[name][used_buckets if name == "embeddings" else ...] = tensors[name]
     return build_model(Weights(**weights), labels)

@@ -1,0 +1,1 @@
+"""Conversion of a Hugging Face checkpoint to an integer model. Nodes never import this."""

@@ -1,0 +1,150 @@
+"""The kernel that runs one segment of an encoder on one sequence, without the GIL."""
+
+from collections.abc import Callable
+from functools import cache
+from typing import Final, NamedTuple
+
+from numba import types
+
+from venire.model.kernels import matrices, quantization, states
+from venire.model.kernels.backends import Backend
+from venire.model.kernels.compiler import compile_kernel, define_subroutine
+from venire.model.kernels.vectors import WORD_SIZE_BYTES
+from venire.model.tensors import Tensor
+from venire.model.transformer.architecture import WIDTH_MULTIPLE
+
+
+class Dimensions(NamedTuple):
+    channel_count: int
+    state_width: int
+    head_width: int
+
+
+class Buffers(NamedTuple):
+    """The addresses of the buffers of `EncoderConfig.compute_scratch_sizes`."""
+
+    activation: int
+    state: int
+    updates: int
+    expanded: int
+    operands: int
+    row_parameters: int
+    column_parameters: int
+    head_matrix: int
+    scores: int
+    score_operands: int
+    score_parameters: int
+
+
+class PackedBlock(NamedTuple):
+    expanded_width: int
+    inner_width: int
+    max_output_count: int
+    gelu_shift: int
+    # The remaining fields are addresses. A feed-forward block has 0 for `head_gains`.
+    expand: int
+    head_gains: int
+    project: int
+    residual_gains: int
+    norm: int
+
+
+BLOCK_TABLE: Final = types.Array(types.int64, 2, "C")
+
+
+@cache
+def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
+    add_residuals = define_subroutine(states.add_residuals, backend)
+    apply_gelu = define_subroutine(quantization.apply_gelu, backend)
+    apply_softmax = define_subroutine(quantization.apply_softmax, backend)
+    decode_state = define_subroutine(states.decode_state, backend)
+    encode_state = define_subroutine(quantization.encode_state, backend)
+    multiply_to_int16 = define_subroutine(matrices.multiply_to_int16, backend)
+    multiply_to_int32 = define_subroutine(matrices.multiply_to_int32, backend)
+    normalize_tokens = define_subroutine(states.normalize_tokens, backend)
+    pack_keys = define_subroutine(matrices.pack_keys, backend)
+    pack_values = define_subroutine(matrices.pack_values, backend)
+    quantize_columns = define_subroutine(quantization.quantize_columns, backend)
+    quantize_rows = define_subroutine(quantization.quantize_rows, backend)
+    quantize_scaled_rows = define_subroutine(quantization.quantize_scaled_rows, backend)
+    operand_size_bytes = WORD_SIZE_BYTES // backend.group_size
+
+    def run_blocks(
+        dimensions: Dimensions,
+        blocks: Tensor,
+        embedding_norm: int,
+        buffers: Buffers,
+        token_count: int,
+    ) -> None:
+        """Replace `activation`, and leave the final `state`. A row of `blocks` is a `PackedBlock`.
+
+        If `embedding_norm` is not 0, the input is the embedded tokens in `updates` instead.
+        """
+        channel_count, width, head_width = dimensions
+        state, updates, expanded = buffers.state, buffers.updates, buffers.expanded
+        operands, parameters = buffers.operands, buffers.row_parameters
+        if embedding_norm:
+            normalize_tokens(updates, token_count, width, channel_count, embedding_norm, state)
+        else:
+            decode_state(buffers.activation, token_count, width, state)
+
+        def apply_attention(gains: int, stride: int, inner_width: int, count: int) -> None:
+            """Replace the first `count` queries in `expanded` with their contexts."""
+            part_size = 2 * inner_width
+            scales, matrix, scores = buffers.column_parameters, buffers.head_matrix, buffers.scores
+            centers = scales + 2 * part_size
+            key_count = token_count + -token_count % WIDTH_MULTIPLE
+            weights, weight_parameters = buffers.score_operands, buffers.score_parameters
+            quantize_columns(
+                expanded + part_size, stride, token_count, 2 * inner_width, scales, centers
+            )
+            quantize_scaled_rows(scales, expanded, stride, count, inner_width, operands, parameters)
+            for head_index in range(inner_width // head_width):
+                channel = head_index * head_width
+                contexts, gain = expanded + 2 * channel, gains + 2 * head_index
+                pack_keys(contexts + part_size, stride, token_count, head_width, gain, matrix)
+                left = operands + operand_size_bytes * channel, inner_width, parameters, count
+                multiply_to_int16(*left, matrix, head_width, key_count, scores, key_count)
+                apply_softmax(
+                    token_count, scores, key_count, count, key_count, weights, weight_parameters
+                )
+                offset = part_size + 2 * channel
+                values = contexts + 2 * part_size, stride, token_count, head_width
+                pack_values(*values, scales + offset, centers + offset, matrix)
+                left = weights, key_count, weight_parameters, count
+                multiply_to_int16(*left, matrix, token_count, head_width, contexts, stride)
+
+        for index in range(len(blocks)):
+            (
+                stride,
+                inner_width,
+                max_count,
+                gelu_shift,
+                expand,
+                gains,
+                project,
+                residual_gains,
+                norm,
+            ) = blocks[index]
+            count = min(token_count, max_count)
+            quantize_rows(state, width, token_count, width, operands, parameters)
+            left = operands, width, parameters, token_count
+            multiply_to_int16(*left, expand, width, stride, expanded, stride)
+            if not gains:
+                apply_gelu(gelu_shift, expanded, stride, count, stride, operands, parameters)
+            else:
+                apply_attention(gains, stride, inner_width, count)
+                quantize_rows(expanded, stride, count, inner_width, operands, parameters)
+            left = operands, inner_width, parameters, count
+            multiply_to_int32(*left, project, inner_width, width, updates, width)
+            add_residuals(updates, count, width, residual_gains, state)
+            normalize_tokens(updates, count, width, channel_count, norm, state)
+        encode_state(state, token_count, width, buffers.activation)
+
+    dimensions_type, buffers_type = (
+        types.NamedUniTuple(types.int64, len(record._fields), record)
+        for record in (Dimensions, Buffers)
+    )
+    return compile_kernel(
+        run_blocks, dimensions_type, BLOCK_TABLE, types.int64, buffers_type, types.int64
+    )

@@ -1,0 +1,263 @@
+"""The subroutines that turn an encoder's int16 values into the operands of a matrix product.
+
+Each computes the like-named functions of `transformer.arithmetic`. Strides count elements.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from llvmlite import ir
+
+from venire.model.kernels.backends import Backend
+from venire.model.kernels.matrices import ROW_PARAMETERS_SIZE_BYTES
+from venire.model.kernels.vectors import (
+    INT8,
+    INT16,
+    INT32,
+    INT64,
+    SHORT_LANE_COUNT,
+    SHORT_VECTOR,
+    WORD_SIZE_BYTES,
+)
+from venire.model.transformer import architecture as constants
+from venire.model.transformer.architecture import MAX_FRACTION, MAX_VALUE
+
+
+class Rows(NamedTuple):
+    """The source and the destination of a quantization. The operands' rows are contiguous."""
+
+    values: ir.Value
+    stride: ir.Value
+    row_count: ir.Value
+    width: ir.Value
+    operands: ir.Value
+    row_parameters: ir.Value
+
+
+def quantize_rows(backend: Backend, *arguments: ir.Value) -> None:
+    _emit_quantization(backend, Rows(*arguments), None)
+
+
+def quantize_scaled_rows(backend: Backend, gains: ir.Value, *arguments: ir.Value) -> None:
+    def scale_vector(vector: ir.Value, index: ir.Value) -> ir.Value:
+        return backend.multiply_fractions(vector, backend.load_vector(gains, index, SHORT_VECTOR))
+
+    _emit_quantization(backend, Rows(*arguments), scale_vector)
+
+
+def apply_gelu(backend: Backend, shift: ir.Value, *arguments: ir.Value) -> None:
+    builder = backend.builder
+    shifts = backend.broadcast_value(builder.trunc(shift, INT16))
+    limits = builder.lshr(SHORT_VECTOR(MAX_FRACTION), shifts)
+
+    def transform_vector(vector: ir.Value, index: ir.Value) -> ir.Value:
+        magnitudes = backend.call_generic("smin", backend.compute_magnitude(vector), limits)
+        tails = _evaluate_power(
+            backend,
+            builder.shl(magnitudes, shifts),
+            constants.GELU_COEFFICIENTS,
+            constants.GELU_SQUARING_COUNT,
+        )
+        return builder.sub(
+            backend.call_generic("smax", vector, 0), backend.multiply_fractions(magnitudes, tails)
+        )
+
+    _emit_quantization(backend, Rows(*arguments), transform_vector)
+
+
+def apply_softmax(backend: Backend, token_count: ir.Value, *arguments: ir.Value) -> None:
+    """The scores beyond `token_count` must repeat an earlier score of their row."""
+    builder, rows = backend.builder, Rows(*arguments)
+    shift = constants.EXPONENTIAL_ARGUMENT_SHIFT
+    vector_count = backend.count_groups(rows.width, SHORT_LANE_COUNT)
+    offset = 128 - backend.zero_point
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
+        with backend.emit_loop(vector_count) as index:
+            backend.update_variable(maxima, "smax", backend.load_vector(row, index, SHORT_VECTOR))
+        maximum = backend.call_generic("vector.reduce.smax", builder.load(maxima))
+        backend.store_value(maximum, _locate_parameters(backend, rows, row_index))
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        parameters = _locate_parameters(backend, rows, row_index)
+        largest = backend.broadcast_value(backend.load_value(parameters, INT16))
+        sums = backend.allocate_variable(SHORT_VECTOR(None))
+        with backend.emit_loop(vector_count) as index:
+            scores = backend.load_vector(row, index, SHORT_VECTOR)
+            distances = backend.call_generic(
+                "umin", builder.sub(largest, scores), MAX_FRACTION >> shift
+            )
+            exponentials = _evaluate_power(
+                backend,
+                builder.shl(distances, SHORT_VECTOR(shift)),
+                constants.EXPONENTIAL_COEFFICIENTS,
+                constants.EXPONENTIAL_SQUARING_COUNT,
+            )
+            levels = backend.multiply_fractions(
+                exponentials, SHORT_VECTOR(constants.MAX_ATTENTION_WEIGHT)
+            )
+            levels = backend.mask_lanes(levels, index, token_count)
+            backend.update_variable(sums, "add", levels)
+            _store_operands(
+                backend, rows, row_index, index, builder.sub(levels, SHORT_VECTOR(offset))
+            )
+        total = backend.sum_lanes(backend.resize_lanes(builder.load(sums), INT32))
+        scale = backend.divide_rounded(constants.SOFTMAX_NUMERATOR, total)
+        _store_pair(backend, parameters, scale, INT32(offset))
+
+
+def quantize_columns(
+    backend: Backend,
+    values: ir.Value,
+    stride: ir.Value,
+    row_count: ir.Value,
+    width: ir.Value,
+    scales: ir.Value,
+    centers: ir.Value,
+) -> None:
+    """Replace `values` with their levels, and write each column's int16 scale and center."""
+    builder = backend.builder
+    with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
+        column = backend.offset_pointer(values, index)
+        minima = backend.allocate_variable(SHORT_VECTOR(MAX_VALUE))
+        maxima = backend.allocate_variable(SHORT_VECTOR(-MAX_VALUE))
+        with backend.emit_loop(row_count) as row_index:
+            vector = backend.load_value(
+                backend.select_row(column, row_index, stride, 2), SHORT_VECTOR
+            )
+            backend.update_variable(minima, "smin", vector)
+            backend.update_variable(maxima, "smax", vector)
+        ranges = builder.sub(builder.load(maxima), builder.load(minima))
+        center = builder.add(builder.load(minima), builder.lshr(ranges, SHORT_VECTOR(1)))
+        backend.store_vector(center, centers, index)
+        column_scales = backend.offset_pointer(scales, index)
+        backend.store_value(builder.sub(builder.load(maxima), center), column_scales)
+        reciprocals = backend.allocate_vectors(1)
+        with backend.emit_loop(SHORT_LANE_COUNT) as lane:
+            half_range = backend.load_value(backend.offset_pointer(column_scales, lane, 2), INT16)
+            results = _compute_scale(backend, builder.zext(half_range, INT32))
+            for result, buffer in zip(results, (reciprocals, column_scales), strict=True):
+                backend.store_value(
+                    builder.trunc(result, INT16), backend.offset_pointer(buffer, lane, 2)
+                )
+        factors = backend.load_value(reciprocals, SHORT_VECTOR)
+        with backend.emit_loop(row_count) as row_index:
+            address = backend.select_row(column, row_index, stride, 2)
+            vector = builder.sub(backend.load_value(address, SHORT_VECTOR), center)
+            backend.store_value(backend.multiply_fractions(vector, factors), address)
+
+
+def encode_state(
+    backend: Backend, state: ir.Value, token_count: ir.Value, width: ir.Value, activation: ir.Value
+) -> None:
+    builder = backend.builder
+    token_size = builder.add(width, INT64(constants.TOKEN_TRAILER_SIZE_BYTES))
+    with backend.emit_loop(token_count) as token:
+        row = backend.select_row(state, token, width, 2)
+        codes = backend.select_row(activation, token, token_size, 1)
+        reciprocal, scale, lowest_level = _measure_row(backend, row, width, None)
+        reciprocals, offsets = (
+            backend.broadcast_value(builder.trunc(value, INT16))
+            for value in (reciprocal, lowest_level)
+        )
+        with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
+            levels = backend.multiply_fractions(
+                backend.load_vector(row, index, SHORT_VECTOR), reciprocals
+            )
+            backend.store_int8_vector(builder.sub(levels, offsets), codes, index)
+        trailer = builder.trunc(scale, INT16), builder.trunc(builder.neg(lowest_level), INT8)
+        _store_pair(backend, backend.offset_pointer(codes, width, 1), *trailer)
+
+
+def _emit_quantization(
+    backend: Backend, rows: Rows, transform_vector: Callable[..., ir.Value] | None
+) -> None:
+    builder = backend.builder
+    # With a loop of their own, the reductions and divisions of consecutive rows overlap.
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        reciprocal, _, lowest_level = _measure_row(backend, row, rows.width, transform_vector)
+        offset = builder.add(lowest_level, INT32(128 - backend.zero_point))
+        _store_pair(backend, _locate_parameters(backend, rows, row_index), reciprocal, offset)
+    with backend.emit_loop(rows.row_count) as row_index:
+        row = backend.select_row(rows.values, row_index, rows.stride, 2)
+        parameters = _locate_parameters(backend, rows, row_index)
+        reciprocals, offsets = (
+            backend.broadcast_value(backend.load_value(address, INT16))
+            for address in (parameters, backend.offset_pointer(parameters, 1, WORD_SIZE_BYTES))
+        )
+        scale = backend.divide_rounded(
+            constants.SCALE_NUMERATOR, backend.load_value(parameters, INT32)
+        )
+        backend.store_value(scale, parameters)
+        with backend.emit_loop(backend.count_groups(rows.width, SHORT_LANE_COUNT)) as index:
+            levels = backend.multiply_fractions(
+                backend.load_vector(row, index, SHORT_VECTOR), reciprocals
+            )
+            _store_operands(backend, rows, row_index, index, builder.sub(levels, offsets))
+
+
+def _measure_row(
+    backend: Backend,
+    row: ir.Value,
+    width: ir.Value,
+    transform_vector: Callable[..., ir.Value] | None,
+) -> tuple[ir.Value, ir.Value, ir.Value]:
+    """Transform `row` in place, and return its reciprocal, scale and lowest level as int32."""
+    builder = backend.builder
+    extrema = {name: backend.allocate_variable(SHORT_VECTOR(None)) for name in ("smin", "smax")}
+    with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
+        vector = backend.load_vector(row, index, SHORT_VECTOR)
+        if transform_vector:
+            vector = transform_vector(vector, index)
+            backend.store_vector(vector, row, index)
+        for name, variable in extrema.items():
+            backend.update_variable(variable, name, vector)
+    minimum, maximum = (
+        builder.sext(backend.call_generic(f"vector.reduce.{name}", builder.load(variable)), INT32)
+        for name, variable in extrema.items()
+    )
+    half_range = builder.lshr(builder.add(builder.sub(maximum, minimum), INT32(1)), INT32(1))
+    reciprocal, scale = _compute_scale(backend, half_range)
+    lowest_level = backend.shift_rounded(builder.mul(minimum, reciprocal), constants.FRACTION_BITS)
+    return reciprocal, scale, lowest_level
+
+
+def _compute_scale(backend: Backend, half_range: ir.Value) -> tuple[ir.Value, ir.Value]:
+    """Return the reciprocal and the scale."""
+    divisor = backend.call_intrinsic(
+        "llvm.smax.i32", INT32, half_range, INT32(constants.MIN_HALF_RANGE)
+    )
+    reciprocal = backend.builder.udiv(INT32(constants.RECIPROCAL_NUMERATOR), divisor)
+    return reciprocal, backend.divide_rounded(constants.SCALE_NUMERATOR, reciprocal)
+
+
+def _evaluate_power(
+    backend: Backend, arguments: ir.Value, coefficients: Sequence[int], squaring_count: int
+) -> ir.Value:
+    result = SHORT_VECTOR(coefficients[0])
+    for coefficient in coefficients[1:]:
+        product = backend.multiply_fractions(result, arguments)
+        result = backend.builder.add(product, SHORT_VECTOR(coefficient))
+    for _ in range(squaring_count):
+        result = backend.multiply_fractions(result, result)
+    return result
+
+
+def _locate_parameters(backend: Backend, rows: Rows, row_index: ir.Value) -> ir.Value:
+    return backend.offset_pointer(rows.row_parameters, row_index, ROW_PARAMETERS_SIZE_BYTES)
+
+
+def _store_pair(backend: Backend, address: ir.Value, first: ir.Value, second: ir.Value) -> None:
+    backend.store_value(first, address)
+    backend.store_value(second, backend.offset_pointer(address, 1, first.type.width // 8))
+
+
+def _store_operands(
+    backend: Backend, rows: Rows, row_index: ir.Value, index: ir.Value, operands: ir.Value
+) -> None:
+    row = backend.select_row(
+        rows.operands, row_index, rows.width, WORD_SIZE_BYTES // backend.group_size
+    )
+    backend.store_vector(backend.narrow_levels(operands), row, index)

@@ -1,0 +1,1 @@
+"""Imported BERT-family encoders: weights, tokenizer, reference arithmetic and tuned engine."""
