@@ -16,7 +16,7 @@ from tests.system.helpers import (
     fetch_status,
     open_client,
 )
-from venire.client.errors import AuthenticationError, ConflictError, GatewayError, PrunedError
+from venire.client.errors import AuthenticationError, GatewayError, PrunedError
 from venire.cluster.layout import ClusterError
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.keyring import Keyring
@@ -25,6 +25,7 @@ from venire.node.signals import STATUS_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.requests import compute_request_key
 from venire.transport.dialing import parse_address
+from venire.transport.revocation import RevocationSet
 
 
 @pytest.fixture(scope="module")
@@ -103,21 +104,37 @@ def test_revoked_signer_returns_with_a_new_certificate(network):
     wait_until(lambda: "signer-0" in fetch_status(network.config_path).live_peers)
 
 
-def test_gateway_is_added_and_retired(network):
-    def list_connected_gateways():
-        network.fleet.processes.send_signal("node-0", STATUS_SIGNAL)
-        return read_status(network.fleet.layout.get_data_directory("node-0")).connected_gateways
+def list_connected_gateways(network):
+    network.fleet.processes.send_signal("node-0", STATUS_SIGNAL)
+    return read_status(network.fleet.layout.get_data_directory("node-0")).connected_gateways
 
+
+def test_nodes_and_clients_refuse_a_gateway_with_a_revoked_certificate(network):
+    def count_refusals():
+        return (network.fleet.directory / "logs/node-0.log").read_text().count("is revoked")
+
+    network.run_admin("certificate revoke --role gateway --name gateway-0")
+    wait_until(lambda: list_connected_gateways(network) == ["gateway-1"])
+    wait_until(count_refusals)
+    path = network.config_path.with_name("ca.pem")
+    digest = RevocationSet(network.directory / "gateway-1/tls/ca.pem").digest
+    wait_until(lambda: certify_clause(network.config_path) and RevocationSet(path).digest == digest)
+    network.renew_certificate("gateway-0")
+    wait_until(lambda: list_connected_gateways(network) == ["gateway-0", "gateway-1"])
+    certify_clause(network.config_path, url=network.get_url(0))
+
+
+def test_gateway_is_added_and_retired(network):
     reply, url = certify_clause(network.config_path), network.get_url(2)
     network.deploy_gateway(2)
     network.run_admin(f"policy add-gateway {network.format_gateway(2)}")
     wait_until(lambda: fetch_status(network.config_path, url).serving_node_count == NODE_COUNT)
     assert fetch_reply(network.config_path, reply.request_id, url=url) == reply
     reply = certify_clause(network.config_path, url=url)
-    wait_until(lambda: "gateway-2" in list_connected_gateways())
+    wait_until(lambda: "gateway-2" in list_connected_gateways(network))
 
     network.run_admin("policy retire-gateway gateway-2")
-    wait_until(lambda: list_connected_gateways() == ["gateway-0", "gateway-1"])
+    wait_until(lambda: list_connected_gateways(network) == ["gateway-0", "gateway-1"])
     network.wait_for_access(network.directory / "gateway-2/tls", is_expected=False)
     network.stop_process("gateway-2")
     assert fetch_reply(network.config_path, reply.request_id) == reply
@@ -231,7 +248,7 @@ def test_pruning_deletes_old_answers_and_keeps_their_ids_bound(network):
     new_reply = certify_clause(network.config_path)
     wait_until(lambda: find_error_type(network, old_reply) is PrunedError)
     assert find_error_type(network, new_reply) is None
-    with open_client(network.config_path) as client, pytest.raises(ConflictError):
+    with open_client(network.config_path) as client, pytest.raises(PrunedError):
         client.infer("Another clause.", request_id=old_reply.request_id)
 
 

@@ -11,6 +11,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.errors import VenireError
+from venire.files import write_file_atomically
 from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
@@ -28,6 +29,7 @@ from venire.transport.blob_server import BlobConnection, BlobServer
 from venire.transport.blobs import CacheDescription, format_blob_path
 from venire.transport.compression import decompress_task
 from venire.transport.dialing import maintain_connection
+from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_anonymous_client_context, format_identity
 
 logger = logging.getLogger(__name__)
@@ -71,6 +73,8 @@ class Node:
             charge_cpu_time=self.meter.charge_cpu_time,
         )
         self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
+        self._ca_path = config.data_directory / f"tls-{self.identity.network_id[:4].hex()}/ca.pem"
+        self.revocations = RevocationSet(self._ca_path)
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._sessions: dict[Session, messages.Directory] = {}
         self._blob_client = BlobClient(
@@ -164,12 +168,19 @@ class Node:
                 session.send_message(message)
             case messages.CacheList():
                 session.cache_urls = message.urls
+            case messages.Revocations():
+                self._store_revocations(message.pem)
             case messages.Challenge():
                 session.record_send_time(message.sent_ms)
                 challenge = message.compute_message(self.identity.network_id, session.gateway_name)
                 signature = bls.sign_message(self.secret_key, challenge)
                 session.send_message(
-                    messages.Hello(self.identity.join, signature, messages.LINK_VERSION)
+                    messages.Hello(
+                        self.identity.join,
+                        signature,
+                        messages.LINK_VERSION,
+                        self.revocations.digest,
+                    )
                 )
             case messages.Directory():
                 self._handle_directory(session, message)
@@ -284,6 +295,15 @@ class Node:
             self._finished.set_result(None)
         else:
             self._finished.set_exception(error)
+
+    def _store_revocations(self, pem: str) -> None:
+        try:
+            if not self._ca_path.exists():
+                write_file_atomically(self._ca_path, self.identity.ca_pem.encode())
+            self.revocations.merge_pem(pem)
+            self.revocations.synchronize_file()
+        except OSError as error:
+            logger.warning("cannot store the revocations", extra={"error": error})
 
     def _handle_directory(self, session: Session, directory: messages.Directory) -> None:
         self._sessions[session] = directory

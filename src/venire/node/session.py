@@ -10,10 +10,12 @@ from venire.protocol.messages import MAX_TASK_SIZE_BYTES, CachedTask, Claim, Gat
 from venire.transport.compression import compress_claim
 from venire.transport.dialing import read_round_trip_ms
 from venire.transport.messaging import MessageConnection
+from venire.transport.revocation import RevocationSet
 
 
 class SessionHandler(Protocol):
     meter: UsageMeter
+    revocations: RevocationSet
 
     def handle_message(self, session: "Session", message: GatewayMessage) -> None: ...
 
@@ -37,6 +39,7 @@ class Session(MessageConnection[GatewayMessage]):
         self._gateway_clock = RemoteClock()
 
     def handle_open(self) -> None:
+        self._handler.revocations.admit_connection(self)
         self.round_trip_ms = read_round_trip_ms(self.transport)
 
     def send_message(self, message: object) -> bool:

@@ -7,6 +7,7 @@
     gateway: CachedTask     node: as for a Task, or FetchTask (answered by the Task itself)
     gateway: Echo           node: Echo
     gateway: CacheList, whenever the policy's caches change; StoreBlob, to a node that is a cache
+    gateway: Revocations, if the node's differ and whenever they change
 
 A receiver ignores trailing fields that it does not know, so a later release can append some.
 """
@@ -63,11 +64,16 @@ class Hello(Message, frozen=True):
     join: Join
     signature: bls.Signature
     version: Uint = 1
+    revocations_digest: bytes = b""
 
 
 class Directory(Message, frozen=True):
     model_ids: Annotated[tuple[Hash, ...], Meta(max_length=MAX_MODEL_COUNT)]
     gateways: Annotated[dict[Name, str], Meta(max_length=MAX_GATEWAY_COUNT)]
+
+
+class Revocations(Message, frozen=True):
+    pem: str  # CRLs that the operator's CA has signed.
 
 
 class CacheList(Message, frozen=True):
@@ -215,6 +221,7 @@ GatewayMessage: TypeAlias = (
     | CompressedTask
     | CachedTask
     | CacheList
+    | Revocations
     | StoreBlob
     | Echo
 )

@@ -94,11 +94,14 @@ class RevocationSet:
 
     async def follow_file(self) -> None:
         while True:
-            await asyncio.sleep(RELOAD_INTERVAL_S)
-            try:
-                self.synchronize_file()
-            except (OSError, TlsError) as error:
-                logger.warning("cannot synchronize the revocations", extra={"error": error})
+            await self.poll_file()
+
+    async def poll_file(self) -> None:
+        await asyncio.sleep(RELOAD_INTERVAL_S)
+        try:
+            self.synchronize_file()
+        except (OSError, TlsError) as error:
+            logger.warning("cannot synchronize the revocations", extra={"error": error})
 
 
 def _get_serial_number(transport: asyncio.BaseTransport) -> int:

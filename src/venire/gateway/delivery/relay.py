@@ -31,6 +31,7 @@ from venire.transport import tls
 from venire.transport.accepting import AnonymousConnection, Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive, read_round_trip_ms
 from venire.transport.messaging import MessageConnection, PeerError, encode_message
+from venire.transport.revocation import RevocationSet
 
 logger = logging.getLogger(__name__)
 
@@ -95,6 +96,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self._queued_chunks: deque[memoryview] = deque()
         self._queue_size_bytes = 0
         self._limit_timer: asyncio.TimerHandle | None = None
+        self._revocations_digest: bytes | None = None  # None if the node cannot take revocations.
         self.is_admitted = False
         # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
         self.credit_count = _INITIAL_CREDIT_COUNT
@@ -107,6 +109,11 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
             self._raise_frame_limit(command.max_reply_size_bytes)
         self.credit_count = min(self.credit_count + 2, 4096)
         self.send_frame(command.frame)
+
+    def send_revocations(self, digest: bytes, frame: bytes) -> None:
+        is_needed = self.is_admitted and self._revocations_digest not in (None, digest)
+        if is_needed and self.send_frame(frame):
+            self._revocations_digest = digest
 
     def send_frame(self, frame: bytes) -> bool:
         if not self._queued_chunks and len(frame) <= _CHUNK_SIZE_BYTES and self.is_writable:
@@ -178,6 +185,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         if self._has_sent_hello:
             raise PeerError("the node sent a second Hello")
         self._has_sent_hello = True
+        self._revocations_digest = hello.revocations_digest if hello.version > 1 else None
         relay = self._relay
         message = self._challenge.compute_message(relay.network_id, relay.config.name)
         relay.hello_verifier.add_signature(
@@ -225,6 +233,16 @@ class Relay(ProcessConnection[RelayCommand]):
         for link_id in message.link_ids:
             if link := self.links.get(link_id):
                 link.deliver_frame(message)
+
+    async def forward_revocations(self) -> None:
+        """Send every node the revocations that the gateway's main process has stored."""
+        revocations = RevocationSet(self.config.tls.ca_path)
+        while True:
+            await revocations.poll_file()
+            if revocations.digest:
+                frame = encode_message(messages.Revocations(revocations.encode_pem()))
+                for link in self.links.values():
+                    link.send_revocations(revocations.digest, frame)
 
     def is_backlogged(self) -> bool:
         size_bytes = self._claim_size_bytes + self.transport.get_write_buffer_size()
@@ -285,7 +303,9 @@ async def serve_relay(
     async with asyncio.TaskGroup() as group:
         server = group.create_task(listener.serve_sockets(server_sockets))
         reloader = group.create_task(tls.reload_certificates(config.tls, context))
+        forwarder = group.create_task(relay.forward_revocations())
         await relay.wait_closed()
+        forwarder.cancel()
         server.cancel()
         reloader.cancel()
 
