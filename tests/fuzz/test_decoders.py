@@ -7,6 +7,7 @@ from random import Random
 import msgspec
 import pytest
 import zstandard
+from msgspec.structs import replace
 
 from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
 from tests.support.fakes import use_fake_curve
@@ -38,11 +39,16 @@ def test_mutated_transfer_is_accepted_only_as_a_prefix_of_the_original(seed):
             except (msgspec.DecodeError, UnicodeError, RecursionError):
                 continue
             previous = ledger.tables.rounds[start - 1].header
-            checker = ChainChecker(ledger, previous, mutant.policy_change)
+            checker = ChainChecker(ledger, previous)
             if all(map(checker.check_next_round, mutant.rounds)) and bls.verify_each_signature(
                 ledger.genesis.beacon_key, list_uncovered_signatures(mutant.rounds)
             ):
-                assert mutant.rounds == transfer.rounds[: len(mutant.rounds)]
+                assert len(mutant.rounds) <= len(transfer.rounds)
+                for stored, original in zip(mutant.rounds, transfer.rounds, strict=False):
+                    assert replace(stored, entries=original.entries) == original
+                    # The ledger records an omitted payload as a gap.
+                    for entry, expected in zip(stored.entries, original.entries, strict=True):
+                        assert entry in (expected, replace(expected, payload=b""))
             else:
                 rejected_count += 1
     assert rejected_count > 100

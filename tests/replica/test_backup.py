@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.fixtures.archives import extract_version_1
-from tests.support.corruption import flip_byte
+from tests.support.disks import flip_byte
 from venire.deploy.restore import restore_replica
 from venire.errors import VenireError
 from venire.ledger.rocks import RocksStore

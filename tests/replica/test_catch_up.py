@@ -132,6 +132,27 @@ def test_empty_replica_stores_nothing_false_from_lying_peers(cluster, clients, n
     assert_recovered(cluster, clients)
 
 
+@pytest.mark.parametrize("name", ["gateway-0", "signer-4"])
+def test_payloads_that_peers_withhold_are_fetched_from_another(cluster, clients, name):
+    def omit_payloads(source, destination, transfer):
+        if source.name == "signer-2" and cluster.read_signed_round(name) >= target_round:
+            return [transfer]
+        rounds = [
+            replace(stored, entries=[replace(entry, payload=b"") for entry in stored.entries])
+            for stored in transfer.rounds
+        ]
+        return [replace(transfer, rounds=rounds)]
+
+    cluster.loop.run_for(1)
+    target_round = cluster.read_signed_round(name)
+    expected = dict(cluster.read_tables(name).payloads.scan())
+    cluster.loop.intercept_messages(Transfer, omit_payloads)
+    restart_without_disk(cluster, name)
+    cluster.loop.run_for(5)
+    assert dict(cluster.read_tables(name).payloads.scan()) == expected != {}
+    assert_recovered(cluster, clients)
+
+
 def test_peers_that_overstate_their_round_do_not_prevent_catch_up(cluster, clients):
     cluster.loop.intercept_messages(
         Status,
@@ -190,7 +211,7 @@ def test_empty_gateway_catches_up_after_pruning_and_keeps_bindings(cluster, clie
         for text in (None, "other text")
     ]
     clients.wait_for_results(operations)
-    assert [item.get_status() for item in operations] == ["PrunedError", "ConflictError"]
+    assert [item.get_status() for item in operations] == ["PrunedError"] * 2
 
 
 def test_another_replica_cannot_request_a_snapshot(cluster):

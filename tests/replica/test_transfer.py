@@ -38,9 +38,9 @@ def read_rounds(log):
     return list(read_stored_rounds(log.ledger.tables, range(1, log.ledger.header.round + 1)))
 
 
-def is_accepted(log, rounds, policy_change=None):
+def is_accepted(log, rounds):
     previous = log.ledger.tables.rounds[rounds[0].header.round - 1].header
-    checker = ChainChecker(log.ledger, previous, policy_change)
+    checker = ChainChecker(log.ledger, previous)
     return all(map(checker.check_next_round, rounds)) and bls.verify_each_signature(
         log.keys.genesis.beacon_key, list_uncovered_signatures(rounds)
     )
@@ -66,7 +66,6 @@ def test_altered_entries_verdicts_and_payloads_are_detected(log):
         (accept, replace(commit, data=rejection)),
         (accept, replace(commit, position=commit.position + 1)),
         (replace(accept, payload=b"other"), commit),
-        (replace(accept, payload=b""), commit),
         (accept, replace(commit, payload=PAYLOAD)),
     ]:
         assert not is_accepted(log, [replace(stored, entries=entries)])
@@ -106,16 +105,19 @@ def test_wrong_signature_of_any_round_is_detected(log):
         assert not is_accepted(log, [*rounds[:index], forged, *rounds[index + 1 :]])
 
 
-def test_omitting_a_payload_needs_the_operator_signature(log):
-    stored = read_rounds(log)[-1]
-    rounds = [replace(stored, entries=[replace(entry, payload=b"") for entry in stored.entries])]
-    earlier, change = (
-        log.keys.sign_policy(replace(log.keys.genesis.policy, sequence=1, pruned_round=value))
-        for value in (stored.header.round - 1, stored.header.round)
-    )
-    assert is_accepted(log, rounds, change)
-    assert not is_accepted(log, rounds, earlier)
-    assert not is_accepted(log, rounds, replace(change, signature=earlier.signature))
+def test_omitted_payload_is_a_gap_until_the_authentic_one_arrives(log):
+    *rounds, last = read_rounds(log)
+    accept, commit = last.entries
+    ledger = Ledger(log.keys.genesis, MemoryStore())
+    ledger.install_rounds([*rounds, replace(last, entries=(replace(accept, payload=b""), commit))])
+    for payload, expected_gap in (
+        (b"", last.header.round),
+        (b"x", last.header.round),
+        (PAYLOAD, None),
+    ):
+        ledger.erasures.fill_gap(accept.position, payload)
+        assert ledger.tables.payload_gaps.get(accept.position) == expected_gap
+    assert ledger.tables.payloads[accept.position] == PAYLOAD
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -16,6 +16,7 @@ from tests.support.store import MemoryStore
 from venire.gateway.errors import ConflictError, UnknownRequestError
 from venire.gateway.executor.request import Request
 from venire.ledger.ledger import Ledger
+from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.schema import Tables
 from venire.protocol import bls
 from venire.protocol.entries import Ban, Evict, LoggedEntry, decode_record
@@ -126,7 +127,9 @@ def check_quorums(cluster, history):
                 if bound > Fraction(1, 2**60):
                     yield f"{operation} has a committee with capture bound {float(bound):.3g}"
         else:
-            outcome = tables.outcomes[compute_request_key(TENANT_ID, reply.request_id)]
+            outcome = OutcomeIndex(tables).get_state(
+                compute_request_key(TENANT_ID, reply.request_id)
+            )
             deadlines_ms = tables.entries[outcome.accept_position].entry.deadlines_ms
             if reply.certificate.outcome.header.time_ms <= deadlines_ms[outcome.accept_index]:
                 yield f"{operation} precedes its deadline"

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from tests.conftest import create_running_cluster
-from tests.support.corruption import flip_byte
+from tests.support.disks import flip_byte
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
     certify_clause,

@@ -164,7 +164,10 @@ class Keyring:
                 )
             cipher, ciphertext = self._split_key_prefix(itemized.preamble)
             bitmaps = _TENANTS_DECODER.decode(cipher.decrypt(_FIRST_NONCE, ciphertext, None))
-        masks = {tenant_id: decode_mask(bitmap) for tenant_id, bitmap in bitmaps.items()}
+        masks = {
+            tenant_id: decode_mask(bitmap) % 2 ** len(itemized.items)
+            for tenant_id, bitmap in bitmaps.items()
+        }
         return OpenedInputs(masks, lambda index: _decrypt_item(cipher, itemized, index))
 
     def open_outputs(self, payload: bytes, request_keys: Sequence[bytes]) -> OpenedOutputs:

@@ -22,10 +22,7 @@ class PayloadReader:
         self._get_outputs = lru_cache(_CACHED_PAYLOAD_COUNT)(self._load_outputs)
 
     def is_erased(self, state: PendingRequest | Outcome) -> bool:
-        pruned_round = self._ledger.membership.epoch.policy.pruned_round
-        return bool(pruned_round) and (
-            state.accept_position <= self._ledger.tables.rounds[pruned_round].header.log_position
-        )
+        return bool(self._ledger.get_erased_mask(state.accept_position) >> state.accept_index & 1)
 
     def read_text(self, state: PendingRequest | Outcome) -> bytes:
         """The caller checks the text against the input commitment, with `Keyring.find_salt`."""
@@ -49,7 +46,7 @@ class PayloadReader:
 
     def _read_payload(self, position: int) -> bytes:
         payload = self._ledger.tables.payloads.get(position)
-        if payload is None:
+        if payload is None or self._ledger.tables.payload_gaps.get(position):
             raise UnavailableError(f"this gateway lacks the payload at log {position=}")
         return payload
 

@@ -26,7 +26,7 @@ _ENTRY_DECODER: Final = msgspec.msgpack.Decoder(LoggedEntry)
 class StoredEntry(Struct, frozen=True, array_like=True, gc=False):
     position: Uint
     data: bytes  # An encoded `LoggedEntry`.
-    payload: bytes  # Empty if the entry has none, is invalid or has been pruned.
+    payload: bytes  # Empty if the entry has none, or is invalid. It may lack items.
 
     def decode_entry(self) -> LoggedEntry:
         return _ENTRY_DECODER.decode(self.data)
@@ -124,10 +124,14 @@ def read_stored_rounds(tables: Tables, round_numbers: range) -> Iterator[StoredR
 
 def _scan_entries(tables: Tables, positions: range) -> Iterator[StoredEntry]:
     payloads = tables.payloads.scan(positions)
-    payload_key, payload = next(payloads, (None, b""))
+    payload_key, next_payload = next(payloads, (None, b""))
+    resealed_keys = dict(tables.reseals.scan(positions))
     for key, data in tables.entries.scan_encoded(positions):
+        position, payload = int.from_bytes(key), b""
         if key == payload_key:
-            yield StoredEntry(int.from_bytes(key), data, payload)
-            payload_key, payload = next(payloads, (None, b""))
-        else:
-            yield StoredEntry(int.from_bytes(key), data, b"")
+            payload = next_payload
+            payload_key, next_payload = next(payloads, (None, b""))
+        if other_position := resealed_keys.get(key):
+            # The payload travels with the `Reseal`, whose hashes authenticate it.
+            payload = (other_position < position and tables.payloads.get(other_position)) or b""
+        yield StoredEntry(position, data, payload)

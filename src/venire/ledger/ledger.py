@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cache
 from itertools import groupby
 from typing import Final
 
 from venire.errors import VenireError
+from venire.ledger.erasure import Arrival, Erasures, get_absent_mask
 from venire.ledger.history import (
     MAX_ROUND_ENTRY_COUNT,
     StoredRound,
@@ -14,11 +14,18 @@ from venire.ledger.history import (
     read_lagged_signature,
 )
 from venire.ledger.membership import Membership
-from venire.ledger.requests import RequestRegistry, compute_outcome_leaves, install_effects
+from venire.ledger.outcomes import OutcomeIndex
+from venire.ledger.requests import RequestRegistry
 from venire.ledger.schema import CommitLocation, Counters, Round, SharedRecord, Tables
 from venire.ledger.store import KeyValueStore
 from venire.protocol import entries
-from venire.protocol.effects import compute_effects_hash, decode_effects, encode_effects
+from venire.protocol.effects import (
+    OutcomeRun,
+    RoundEffects,
+    compute_effects_hash,
+    decode_effects,
+    encode_effects,
+)
 from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.epochs import EpochHistory, build_genesis_epoch
@@ -40,6 +47,8 @@ HEARTBEAT_INTERVAL_MS: Final = 400
 READING_LIFETIME_MS: Final = 1_000
 # Replies are assembled within a few rounds of their outcome.
 _CACHED_TREE_COUNT: Final = 64
+_BATCH_TYPES: Final = (entries.Accept, entries.Settle)
+_ARRIVAL_TYPES: Final = (*_BATCH_TYPES, entries.Erase, entries.Reseal)
 
 
 class ForeignStoreError(VenireError):
@@ -65,6 +74,7 @@ class Ledger:
         self.network_id = genesis.compute_network_id()
         self._store = store
         self._outcome_trees: dict[int, MerkleTree] = {}
+        self._pruned_header = (0, 0)
         self.epochs = EpochHistory(lambda number: self.tables.epochs.get(number))
         self._load_state()
 
@@ -80,7 +90,9 @@ class Ledger:
         check_rules_version(self.header.rules_version)
         epoch = self.epochs.get_epoch(self.header.epoch)
         self.membership = Membership(self.tables, self.counters, epoch)
-        self.requests = RequestRegistry(self.tables, self.counters)
+        self.outcomes = OutcomeIndex(self.tables)
+        self.erasures = Erasures(self.tables, self.outcomes)
+        self.requests = RequestRegistry(self.tables, self.counters, self.outcomes)
         self.position = self.header.log_position
         self.time_ms = self.header.time_ms
         self._log_hash = self.header.log_hash
@@ -122,15 +134,24 @@ class Ledger:
         row = self.tables.rounds[round_number]
         if row.header.rules_version == 1:
             return MerkleTree(row.outcome_leaves)
-        effects = decode_effects(self.tables.state_changes[round_number])
-        return MerkleTree(compute_outcome_leaves(effects, cache(self._read_entry)))
+        return MerkleTree(self.outcomes.compute_leaves(round_number))
 
-    def _read_entry(self, position: int) -> entries.Entry:
-        return self.tables.entries[position].entry
+    def get_pruned_position(self) -> int:
+        """Return the log position through which the policy has erased every request."""
+        if (number := self.membership.epoch.policy.pruned_round) != self._pruned_header[0]:
+            self._pruned_header = (number, self.tables.rounds[number].header.log_position)
+        return self._pruned_header[1]
+
+    def get_erased_mask(self, accept_position: int) -> int:
+        """Return the bit mask of the requests of an `Accept` whose text is no longer kept."""
+        if accept_position <= self.get_pruned_position():
+            return -1
+        return self.erasures.get_dropped_mask(accept_position)
 
     def _open_round(self) -> None:
         self._entries: list[LoggedEntry] = []
         self._commitments: list[bytes] = []
+        self._arrivals: list[Arrival] = []
         self._is_round_requested = False
         self.requests.open_round()
 
@@ -149,8 +170,7 @@ class Ledger:
         self._entries.append(logged)
         self.tables.entries[logged.position] = logged
         if logged.is_valid:
-            if payload:
-                self.tables.payloads[logged.position] = payload
+            self._add_payload(self._arrivals, self.counters.round + 1, logged, payload)
             previous_time_ms = self.time_ms
             self._apply_valid_entry(logged.entry)
             self._apply_request_rules(logged.entry, previous_time_ms)
@@ -177,13 +197,15 @@ class Ledger:
             check_rules_version(rules_version)
             if self._entries:
                 self._load_state()
-            tables, read_entry = self.tables, cache(self._read_entry)
+            tables = self.tables
+            arrivals: list[Arrival] = []
+            runs: list[OutcomeRun] = []
             for stored in group:
                 decoded = [entry.decode_entry() for entry in stored.entries]
                 for entry, logged in zip(stored.entries, decoded, strict=True):
                     tables.entries.put_encoded(entry.position, entry.data)
-                    if entry.payload:
-                        tables.payloads[entry.position] = entry.payload
+                    if logged.is_valid:
+                        self._add_payload(arrivals, stored.header.round, logged, entry.payload)
                     if not isinstance(logged.entry, entries.Accept | entries.Settle):
                         logged_entries.append(logged)
                 row = Round(stored.header, stored.commitments, stored.outcome_leaves)
@@ -192,21 +214,61 @@ class Ledger:
                 else:
                     row = self._replay_round(stored.header, decoded)
                     effects = decode_effects(stored.state_changes)
-                    install_effects(tables, self.counters, effects, read_entry)
+                    self._install_effects(effects)
+                    runs += effects.outcome_runs
                     tables.counters[0] = self.counters
                 number = stored.header.round
                 tables.rounds[number] = row
                 tables.state_changes[number] = stored.state_changes
                 tables.signatures[number] = stored.signature
             finished_keys += tables.outcomes.list_buffered_keys()
+            if rules_version > 1:
+                self.requests.reload_pending([arrival.position for arrival in arrivals])
+            self._apply_erasures(arrivals, runs, rules_version)
             tables.write_signature(number, stored.signature, with_round=True)
             if rules_version == 1:
                 self._load_state()
-            else:
-                self.requests = RequestRegistry(tables, self.counters)
         return CompletedRound(
             self.header, logged_entries, (), list(self.requests.pending), finished_keys
         )
+
+    def _add_payload(
+        self, arrivals: list[Arrival], round_number: int, logged: LoggedEntry, payload: bytes
+    ) -> None:
+        entry = logged.entry
+        if isinstance(entry, _ARRIVAL_TYPES):
+            arrivals.append(Arrival(round_number, logged.position, entry, payload))
+            if payload and not isinstance(entry, entries.Reseal):
+                self.tables.payloads[logged.position] = payload
+
+    def _apply_erasures(
+        self, arrivals: list[Arrival], runs: Sequence[OutcomeRun], rules_version: int
+    ) -> None:
+        for round_number, position, entry, payload in arrivals:
+            if isinstance(entry, _BATCH_TYPES) and get_absent_mask(entry, payload):
+                self.erasures.check_completeness(position, round_number=round_number)
+        # A replica of version 1 rejects a transfer that omits a payload.
+        if rules_version > 1:
+            self.erasures.apply_rounds(
+                arrivals,
+                runs,
+                self.requests.count_pending,
+                pruned_position=self.get_pruned_position(),
+            )
+        self.erasures.finish_round()
+
+    def _install_effects(self, effects: RoundEffects) -> None:
+        """Write the rows that `RequestRegistry` wrote in the round that has just been counted."""
+        tables, counters = self.tables, self.counters
+        for position, index, settle_position, _, request_count in effects.outcome_runs:
+            keys = self.outcomes.get_accept(position).request_keys[index : index + request_count]
+            tables.outcomes.put_many(keys, counters.round)
+            if settle_position:
+                counters.certified_count += request_count
+            else:
+                counters.refused_count += request_count
+        for position in effects.closed_accepts:
+            del tables.open_accepts[position]
 
     def _replay_round(self, header: Header, logged_entries: Sequence[LoggedEntry]) -> Round:
         for logged in logged_entries:
@@ -326,6 +388,8 @@ class Ledger:
         outcome_tree = MerkleTree(leaves)
         self._count_round()
         tables.counters[0] = self.counters
+        requests.write_outcomes(epoch.policy.rules_version)
+        effects = requests.collect_effects()
         lagged_signature = read_lagged_signature(tables, self.counters.round)
         if epoch.policy.rules_version == 1:
             state_changes = tables.encode_state_changes()
@@ -339,7 +403,7 @@ class Ledger:
                 lagged_signature=lagged_signature,
             )
         else:
-            state_changes, leaves = encode_effects(requests.collect_effects()), ()
+            state_changes, leaves = encode_effects(effects), ()
             changes_hash = compute_effects_hash(state_changes, lagged_signature)
         self.header = header = Header(
             network_id=self.network_id,
@@ -364,6 +428,7 @@ class Ledger:
                 del self._outcome_trees[next(iter(self._outcome_trees))]
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
+        self._apply_erasures(self._arrivals, effects.outcome_runs, header.rules_version)
         completed = CompletedRound(
             header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)
         )

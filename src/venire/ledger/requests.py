@@ -2,13 +2,12 @@
 
 import heapq
 from collections import Counter, OrderedDict
-from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import count
 
+from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.schema import Counters, Outcome, PendingRequest, Tables
 from venire.protocol.effects import OutcomeRun, RoundEffects
-from venire.protocol.entries import Accept, Entry, Settle
+from venire.protocol.entries import Accept, Settle
 from venire.protocol.limits import MAX_DEADLINE_MS
 from venire.protocol.requests import compute_certified_leaf, compute_refused_leaf
 
@@ -21,32 +20,49 @@ class OpenAccept:
 
 
 class RequestRegistry:
-    def __init__(self, tables: Tables, counters: Counters) -> None:
+    def __init__(self, tables: Tables, counters: Counters, index: OutcomeIndex) -> None:
         self._accept_times = tables.open_accepts
         self._outcomes = tables.outcomes
         self._counters = counters
+        self.get_state = index.get_state
         # By request key. Read-only for callers.
-        self.pending: dict[bytes, PendingRequest] = {}
+        self.pending = index.pending
+        self._get_accept = index.get_accept
+        self._open_outcomes = index.open_outcomes
         self._deadlines: list[tuple[int, bytes]] = []
         # By log position, in ascending order. Read-only for callers.
         self.open_accepts: OrderedDict[int, OpenAccept] = OrderedDict()
         self.open_round()
-        for position, time_ms in tables.open_accepts.scan():
-            logged = tables.entries[position]
-            assert isinstance(logged.entry, Accept)
-            self._add_unbound_requests(logged.entry, logged.position, time_ms)
+        self.reload_pending([int.from_bytes(key) for key, _ in tables.open_accepts.scan()])
+
+    def reload_pending(self, new_positions: list[int]) -> None:
+        """Derive the pending requests from the rows of the open accepts and of `new_positions`."""
+        positions = [*self.open_accepts, *new_positions]
+        for collection in (self.pending, self.open_accepts, self._deadlines):
+            collection.clear()
+        for position in positions:
+            if (time_ms := self._accept_times.get(position)) is not None:
+                self._add_unbound_requests(self._get_accept(position), position, time_ms)
 
     def open_round(self) -> None:
         # What the open round has bound, and its outcome leaves by request key.
         self.bound_keys: list[bytes] = []
         self.outcome_leaves: dict[bytes, bytes] = {}
-        self._round_outcomes: list[Outcome] = []
+        self._open_outcomes.clear()
         self._closed_accepts: list[int] = []
+
+    def write_outcomes(self, rules_version: int) -> None:
+        """Write the rows of the round that has just been counted."""
+        if rules_version > 1:
+            self._outcomes.put_many(self._open_outcomes, self._counters.round)
+            return
+        for key, outcome in self._open_outcomes.items():
+            self._outcomes[key] = outcome
 
     def collect_effects(self) -> RoundEffects:
         runs: list[list[int]] = []
         expected = None
-        for outcome in self._round_outcomes:
+        for outcome in self._open_outcomes.values():
             position, index = outcome.accept_position, outcome.accept_index
             settle_position, leaf_index = outcome.settle_position or 0, outcome.leaf_index
             if (position, index, settle_position, leaf_index) == expected:
@@ -60,12 +76,13 @@ class RequestRegistry:
         self._deadlines = [(row.deadline_ms, key) for key, row in self.pending.items()]
         heapq.heapify(self._deadlines)
 
-    def get_state(self, request_key: bytes) -> PendingRequest | Outcome | None:
-        return self.pending.get(request_key) or self._outcomes.get(request_key)
-
     def get_oldest_pending_position(self) -> int | None:
         """Return the log position of the first `Accept` that still has a pending request."""
         return next(iter(self.open_accepts), None)
+
+    def count_pending(self, accept_position: int) -> int:
+        open_accept = self.open_accepts.get(accept_position)
+        return open_accept.pending_count if open_accept else 0
 
     def count_pending_by_model(self) -> Counter[bytes]:
         counts: Counter[bytes] = Counter()
@@ -88,7 +105,7 @@ class RequestRegistry:
         keys, pending, max_deadline_ms = [], self.pending, time_ms + 2 * MAX_DEADLINE_MS
         outcomes = self._outcomes.get_many(entry.request_keys)
         for index, (key, outcome) in enumerate(zip(entry.request_keys, outcomes, strict=True)):
-            if outcome is not None or key in pending:
+            if outcome is not None or key in pending or key in self._open_outcomes:
                 continue
             deadline_ms = min(entry.deadlines_ms[index], max_deadline_ms)
             commitment = entry.input_commitments[index]
@@ -135,7 +152,7 @@ class RequestRegistry:
         if not open_accept.pending_count:
             del self.open_accepts[position], self._accept_times[position]
             self._closed_accepts.append(position)
-        self._outcomes[key] = outcome = Outcome(
+        self._open_outcomes[key] = Outcome(
             request.input_commitment,
             position,
             request.accept_index,
@@ -144,57 +161,4 @@ class RequestRegistry:
             settle_position,
             leaf_index,
         )
-        self._round_outcomes.append(outcome)
         self.outcome_leaves[key] = leaf
-
-
-def install_effects(
-    tables: Tables, counters: Counters, effects: RoundEffects, read_entry: Callable[[int], Entry]
-) -> None:
-    """Write the rows that `RequestRegistry` wrote in round `counters.round`."""
-    outcome_indices = count()
-    for position, first_index, settle_position, leaf_index, request_count in effects.outcome_runs:
-        accept = read_entry(position)
-        assert isinstance(accept, Accept)
-        for index in range(first_index, first_index + request_count):
-            tables.outcomes[accept.request_keys[index]] = Outcome(
-                accept.input_commitments[index],
-                position,
-                index,
-                counters.round,
-                next(outcome_indices),
-                settle_position or None,
-                settle_position and leaf_index + index - first_index,
-            )
-        if settle_position:
-            counters.certified_count += request_count
-        else:
-            counters.refused_count += request_count
-    for position in effects.closed_accepts:
-        del tables.open_accepts[position]
-
-
-def compute_outcome_leaves(
-    effects: RoundEffects, read_entry: Callable[[int], Entry]
-) -> list[bytes]:
-    leaves, evidence_hashes = [], {}
-    for position, first_index, settle_position, leaf_index, request_count in effects.outcome_runs:
-        accept = read_entry(position)
-        assert isinstance(accept, Accept)
-        if settle_position and settle_position not in evidence_hashes:
-            settle = read_entry(settle_position)
-            assert isinstance(settle, Settle)
-            evidence_hashes[settle_position] = settle.evidence.compute_hash()
-        for index in range(first_index, first_index + request_count):
-            key, commitment = accept.request_keys[index], accept.input_commitments[index]
-            if settle_position:
-                leaf = compute_certified_leaf(
-                    request_key=key,
-                    input_commitment=commitment,
-                    evidence_hash=evidence_hashes[settle_position],
-                    leaf_index=leaf_index + index - first_index,
-                )
-            else:
-                leaf = compute_refused_leaf(request_key=key, input_commitment=commitment)
-            leaves.append(leaf)
-    return leaves

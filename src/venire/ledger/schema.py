@@ -3,7 +3,7 @@
 A version 1 header covers the encoded entries and state rows of its round. Later ones cover no row.
 """
 
-from typing import Final, Literal
+from typing import Final, Literal, cast
 
 import msgspec
 from msgspec import Struct
@@ -21,6 +21,7 @@ from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header
 
 _ENTRY_PREFIX: Final = b"e"
+_GAP_PREFIX: Final = b"G"
 
 
 class _Row(Struct, frozen=True, array_like=True, gc=False):
@@ -126,11 +127,21 @@ class Tables:
         # By log position.
         self.entries = Table(buffer, _ENTRY_PREFIX, LoggedEntry)
         self.payloads = Table(buffer, PAYLOAD_PREFIX, bytes)
+        # The bitmap of a payload's dropped items. See `venire.ledger.erasure`.
+        self.dropped_items = Table(buffer, b"D", bytes)
+        # Links a `Reseal` and its target both ways. The payload is stored at the target.
+        self.reseals = Table(buffer, b"S", int)
+        # Payloads that hold a dropped item until a gateway reseals them.
+        self.due_reseals = Table(buffer, b"U", bool)
+        # Payloads that a peer did not send in full, with the round to fetch again.
+        self.payload_gaps = Table(buffer, _GAP_PREFIX, int)
         self.settled_commits = Table(buffer, b"t", CommitLocation)
         # The log time of each `Accept` that has a pending request.
         self.open_accepts = Table(buffer, b"p", int)
-        # By request key.
-        self.outcomes = Table(buffer, OUTCOME_PREFIX, Outcome)
+        # By request key. See `OutcomeIndex`.
+        self.outcomes = Table(buffer, OUTCOME_PREFIX, cast("type[Outcome | int]", Outcome | int))
+        # By name: how far one of this replica's background scans has come.
+        self.cursors = Table(buffer, b"X", int)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
         # By gateway name: its part of `commits_this_second`.
@@ -159,7 +170,7 @@ class Tables:
 
     def encode_state_changes(self) -> bytes:
         """Return the open round's writes other than its entries and payloads, in key order."""
-        changes, prefixes = self.buffer.changes, _ENTRY_PREFIX + PAYLOAD_PREFIX
+        changes, prefixes = self.buffer.changes, _ENTRY_PREFIX + PAYLOAD_PREFIX + _GAP_PREFIX
         return msgspec.msgpack.encode(
             {key: changes[key] for key in sorted(changes) if key[0] not in prefixes}
         )

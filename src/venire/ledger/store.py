@@ -68,6 +68,16 @@ class Table(Generic[Row]):
     def __delitem__(self, key: bytes | int) -> None:
         self._changes[self.encode_key(key)] = None
 
+    def discard(self, key: bytes | int) -> None:
+        """Like `del`, but write no tombstone for an absent row."""
+        if self._store.get(full_key := self.encode_key(key)) is None:
+            self._changes.pop(full_key, None)
+        else:
+            self._changes[full_key] = None
+
+    def put_many(self, keys: Iterable[bytes], row: Row) -> None:
+        self._changes.update(dict.fromkeys(map(self._prefix.__add__, keys), self._encode(row)))
+
     def list_buffered_keys(self) -> list[bytes]:
         return [key[1:] for key in self._changes if key[0] == self._prefix[0]]
 

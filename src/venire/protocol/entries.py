@@ -21,6 +21,7 @@ from venire.protocol.encoding import (
 from venire.protocol.evidence import Draw, Evidence, Execution
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
+from venire.protocol.payloads import is_complete_payload
 from venire.protocol.policy import Policy
 from venire.protocol.requests import build_input_tree
 
@@ -341,7 +342,9 @@ def hash_payload(payload: bytes) -> bytes:
 
 def is_matching_payload(entry: Entry, payload: bytes) -> bool:
     if isinstance(entry, Accept | Settle | Reseal):
-        return entry.payload_hash == hash_payload(payload)
+        return entry.payload_hash == hash_payload(payload) and (
+            not entry.items_hash or is_complete_payload(payload, entry.items_hash)
+        )
     return not payload
 
 

@@ -38,9 +38,12 @@ class ItemizedPayload(Struct, frozen=True, array_like=True, forbid_unknown_field
         return ItemizedPayload(self.preamble, items, encode_mask(new_mask | self.erased_mask))
 
     def compute_items_hash(self) -> bytes:
-        """Return no bytes if an erased item is not a digest."""
-        digests = self.erase_items(-1).items
-        if set(map(len, digests)) != {HASH_SIZE_BYTES}:
+        """Return no bytes if an erased item is not a digest, or does not exist."""
+        if self.erased_bitmap:
+            digests = self.erase_items(-1).items
+        else:
+            digests = [sha256(item).digest() for item in self.items]
+        if set(map(len, digests)) != {HASH_SIZE_BYTES} or self.erased_mask >> len(digests):
             return b""
         return hash_fields("items", self.preamble, b"".join(digests))
 
@@ -70,3 +73,10 @@ def hash_items(payload: bytes) -> bytes:
     """Return the `items_hash` of the entry of `payload`, which is empty unless it is itemized."""
     itemized = decode_itemized_payload(payload)
     return itemized.compute_items_hash() if itemized else b""
+
+
+def is_complete_payload(payload: bytes, items_hash: bytes) -> bool:
+    itemized = decode_itemized_payload(payload)
+    return bool(
+        itemized and not itemized.erased_bitmap and itemized.compute_items_hash() == items_hash
+    )

@@ -1,6 +1,5 @@
 """Backups: independent copies of a replica's store, with a checksum for each file."""
 
-import asyncio
 import hashlib
 import os
 import shutil
@@ -15,11 +14,8 @@ from venire.errors import VenireError
 from venire.files import read_json, sync_directory, write_json
 from venire.ledger.rocks import RocksStore, StoreError
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.control import connect_to_replica
 from venire.replica.messages import SnapshotTaken, TakeSnapshot
-from venire.replica.peers import OutboundPeer, PeerBudget
-from venire.transport.dialing import parse_address
-from venire.transport.revocation import RevocationSet
-from venire.transport.tls import create_client_context, format_identity
 
 MANIFEST_NAME: Final = "backup.json"
 _SNAPSHOT_TIMEOUT_S: Final = 120.0
@@ -39,20 +35,12 @@ async def back_up_replica(config: ReplicaConfig, role: str, output_directory: Pa
     """Create `output_directory` as a consistent copy of the running replica's store."""
     if output_directory.exists():
         raise BackupError(f"output directory {output_directory} already exists")
-    _, peer = await asyncio.get_running_loop().create_connection(
-        lambda: OutboundPeer(lambda share: None, PeerBudget(), RevocationSet(config.tls.ca_path)),
-        *parse_address(config.peer_listen_address),
-        ssl=create_client_context(config.tls),
-        server_hostname=format_identity(role, config.name),
-    )
-    try:
+    async with connect_to_replica(config, role) as peer:
         response = await peer.send_query(TakeSnapshot(), timeout_s=_SNAPSHOT_TIMEOUT_S)
         if not isinstance(response, SnapshotTaken):
             raise BackupError(f"{config.name} took no snapshot; its log has the cause")
         snapshot_directory = config.data_directory / SNAPSHOT_DIRECTORY_NAME
         write_backup(snapshot_directory, output_directory)
-    finally:
-        peer.abort()  # The replica then deletes the snapshot.
 
 
 def write_backup(snapshot_directory: Path, output_directory: Path) -> None:

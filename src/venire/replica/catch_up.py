@@ -2,20 +2,22 @@
 
 import asyncio
 import logging
+import math
 import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from statistics import median_low
 from typing import Final
 
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import Ledger
 from venire.protocol import bls
-from venire.protocol.entries import ChangePolicy
 from venire.protocol.header import Header
 from venire.replica.messages import FetchRounds, Transfer
 from venire.replica.peers import OutboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
+from venire.replica.shares import RESENT_ROUND_COUNT
 from venire.replica.transfer import ChainChecker, list_uncovered_signatures
 from venire.runtime import BackgroundTasks, run_together, split_chunks
 
@@ -55,7 +57,6 @@ class _Fetch:
     round_numbers: range
     deadline_s: float
     rounds: list[StoredRound] = field(default_factory=list)
-    policy_change: ChangePolicy | None = None
     size_bytes: int = 0
     is_complete: bool = False
 
@@ -91,7 +92,12 @@ class CatchUp:
     async def _watch_peers(self) -> None:
         while True:
             peers = self._peers.get_live_peers()
-            await asyncio.sleep(FETCH_DELAY_S)
+            last_round = median_low(
+                [status.signed_round for _, status in peers.values()] or [math.inf]
+            )
+            # Signers resend the shares of only a few rounds, so a longer gap is not awaited.
+            is_far_behind = last_round - self._get_signed_header().round > RESENT_ROUND_COUNT
+            await asyncio.sleep(FETCH_DELAY_S / 8 if is_far_behind else FETCH_DELAY_S)
             self._due_rounds = {name: status.signed_round for name, (_, status) in peers.items()}
             self._start_fetches()
             self._completion_event.set()  # Shares may have closed the gap before a fetch.
@@ -170,7 +176,6 @@ class CatchUp:
                 self._demote_peer(fetch, "it did not send the rounds that it reported")
                 return
             fetch.rounds += transfer.rounds[: len(numbers)]
-            fetch.policy_change = transfer.policy_change
             fetch.size_bytes += peer.response_size_bytes
             round_count = len(fetch.rounds) * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
             self._sources[fetch.peer_name].round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
@@ -190,7 +195,7 @@ class CatchUp:
     async def _apply_rounds(
         self, fetch: _Fetch, previous: Header, rounds: list[StoredRound]
     ) -> None:
-        checker = ChainChecker(self._ledger, previous, fetch.policy_change)
+        checker = ChainChecker(self._ledger, previous)
         for chunk in split_chunks(rounds, _ROUNDS_PER_LOOP_ITERATION):
             if not all(map(checker.check_next_round, chunk)):
                 self._demote_peer(fetch, "its rounds do not match their headers")

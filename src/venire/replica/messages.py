@@ -58,7 +58,7 @@ class FetchRounds(Message, frozen=True):
 
 class Transfer(Message, frozen=True):
     rounds: Annotated[list[StoredRound], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
-    # The operator's consent to the omission of pruned payloads.
+    # A replica of version 1 accepts omitted payloads only with the policy that pruned them.
     policy_change: ChangePolicy | None
 
 
@@ -70,5 +70,19 @@ class SnapshotTaken(Message, frozen=True):
     pass
 
 
-Query: TypeAlias = Poll | FetchRounds | TakeSnapshot
-Response: TypeAlias = Status | Share | Transfer | SnapshotTaken
+class GetErasureProgress(Message, frozen=True):
+    """Honored only from a holder of the replica's own certificate."""
+
+    tenant_id: bytes
+
+
+class ErasureProgress(Message, frozen=True, kw_only=True):
+    header: Header
+    is_current: bool
+    erased_before_ms: Uint
+    # Whether rounds of version 1, whose payloads name no tenant, are still unpruned.
+    has_version_1_requests: bool
+
+
+Query: TypeAlias = Poll | FetchRounds | TakeSnapshot | GetErasureProgress
+Response: TypeAlias = Status | Share | Transfer | SnapshotTaken | ErasureProgress

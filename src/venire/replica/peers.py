@@ -64,6 +64,8 @@ class InboundPeer(MessageConnection[Query]):
             raise PeerError(f"a peer with role={self.role!r} is not a replica")
         self.budget = self._mesh.budgets[self.name]
         enable_keepalive(self.transport)
+        if self.name == self._mesh.name:
+            return  # Commands on this machine may run concurrently, and receive no shares.
         if previous := self._mesh.inbound.get(self.name):
             previous.abort()
         self._mesh.inbound[self.name] = self
@@ -92,6 +94,7 @@ class OutboundPeer(MessageConnection[Response]):
         self._budget = budget
         self._revocations = revocations
         self._response: asyncio.Future[Response | None] | None = None
+        self._query_lock = asyncio.Lock()
         self.status: Status | None = None
         self._unanswered_poll_count = 0
         self._frame_size_bytes = 0
@@ -114,6 +117,10 @@ class OutboundPeer(MessageConnection[Response]):
 
     async def send_query(self, query: Query, *, timeout_s: float) -> Response | None:
         """Return the response, or None if the connection ends or `timeout_s` passes first."""
+        async with self._query_lock:
+            return await self._exchange_query(query, timeout_s)
+
+    async def _exchange_query(self, query: Query, timeout_s: float) -> Response | None:
         if not self.send_message(query):
             return None
         self._response = self._loop.create_future()
@@ -158,6 +165,7 @@ class PeerMesh:
         handle_query: Callable[[InboundPeer, Query], None],
         handle_share: Callable[[str, Share], None],
     ) -> None:
+        self.name = config.name
         self._config = config
         self.handle_query = handle_query
         self._handle_share = handle_share

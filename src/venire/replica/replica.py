@@ -12,6 +12,7 @@ from itertools import islice
 from typing import Any, Final, NamedTuple
 
 from venire.errors import VenireError
+from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound
 from venire.log.client import LogClient
@@ -24,13 +25,15 @@ from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
-from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.config import ReplicaConfig
+from venire.replica.gaps import fill_payload_gaps
+from venire.replica.maintenance import ERASURE_DEADLINE_S, StoreMaintenance
 from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import ShareCollector
 from venire.replica.transfer import build_transfer
-from venire.runtime import BackgroundTasks, run_together, split_chunks
+from venire.runtime import run_together, split_chunks
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
@@ -45,9 +48,7 @@ _REPLAYED_ROUNDS_PER_LOOP_ITERATION: Final = 32
 _MAX_RECOVERED_ROUND_COUNT: Final = 8
 # Longer than the idle heartbeat plus an election of the log's leader.
 _STALL_TIMEOUT_S: Final = 2.5
-_SYNC_INTERVAL_S: Final = 2.0
-# Each slice takes about a millisecond.
-_SCRUB_INTERVAL_S: Final = 0.5
+_GAP_CHECK_INTERVAL_S: Final = 2.0
 # Small jobs, so that preloading delays a verification by about a millisecond at most.
 _PRELOAD_KEY_COUNT: Final = 16
 
@@ -82,10 +83,6 @@ class Replica(ABC):
         self.pools = pools
         genesis = decode_genesis(config.genesis_path.read_bytes())
         self._data_directory = config.data_directory
-        self._snapshot_directory = config.data_directory / SNAPSHOT_DIRECTORY_NAME
-        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
-        self._snapshot_lock = asyncio.Lock()
-        self._snapshot_tasks = BackgroundTasks()
         self.store, self.ledger = recovery.open_ledger(genesis, config.data_directory)
         tables = self.ledger.tables
         self.signed_header = tables.rounds[tables.signed_round.get(0) or 0].header
@@ -97,9 +94,11 @@ class Replica(ABC):
             self.ledger, self.peers, pools.general, lambda: self.signed_header, self._store_rounds
         )
         self._progress_event = asyncio.Event()
-        self._durable_position = 0
+        self._maintenance = StoreMaintenance(
+            self.store, self.ledger, config.data_directory, lambda: self.signed_header
+        )
+        self._last_current_s = -math.inf
         self._last_round_s = -math.inf
-        # A subclass sets this on reaching the end of the log.
         self._has_caught_up = False
 
     @abstractmethod
@@ -131,10 +130,9 @@ class Replica(ABC):
                 self._follow_log(),
                 self._follow_beacon(),
                 self._catch_up.run(),
-                self._maintain_store(),
-                self._scrub_store(),
+                self._maintenance.run(),
+                self._fill_gaps(),
                 self._delete_quarantined_stores(),
-                self._snapshot_tasks.run(),
                 self._preload_roster_keys(),
                 *coroutines,
             )
@@ -148,13 +146,20 @@ class Replica(ABC):
     def get_status(self) -> Status:
         return Status(
             signed_round=self.signed_header.round,
-            durable_position=self._durable_position,
+            durable_position=self._maintenance.durable_position,
             rules_version=RULES_VERSION,
             clock_ms=max(int(time.time() * 1000), self.ledger.time_ms),
         )
 
     def is_current(self) -> bool:
         return self._has_caught_up and self.is_beacon_advancing() and not self.store.corruption
+
+    def has_recent_erasures(self) -> bool:
+        """Return whether the ledger holds every erasure that is past its deadline."""
+        return (
+            self.is_current()
+            or self._loop.time() - self._last_current_s < ERASURE_DEADLINE_S - _STALL_TIMEOUT_S
+        )
 
     def is_beacon_advancing(self) -> bool:
         return self._loop.time() - self._last_round_s < _STALL_TIMEOUT_S
@@ -234,20 +239,20 @@ class Replica(ABC):
                 peer.is_transfer_pending = True
                 self._loop.call_at(peer.budget.next_transfer_s, self._send_transfer, peer, query)
             case messages.TakeSnapshot() if peer.name == self.name:
-                self._snapshot_tasks.start(self._hold_snapshot(peer))
+                self._maintenance.start_snapshot(peer)
+            case messages.GetErasureProgress() if peer.name == self.name:
+                peer.send_message(self._read_erasure_progress(query.tenant_id))
             case _:
                 raise PeerError(f"unexpected {type(query).__name__} from {peer.name}")
 
-    async def _hold_snapshot(self, peer: InboundPeer) -> None:
-        """A snapshot's hard links would keep erased payloads, so it ends with its connection."""
-        async with self._snapshot_lock:
-            await self.store.purge_in_thread()
-            try:
-                self.store.create_snapshot(self._snapshot_directory)
-                peer.send_message(messages.SnapshotTaken())
-                await peer.wait_closed()
-            finally:
-                shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+    def _read_erasure_progress(self, tenant_id: bytes) -> messages.ErasureProgress:
+        tables, policy = self.ledger.tables, self.ledger.membership.epoch.policy
+        return messages.ErasureProgress(
+            header=self.signed_header,
+            is_current=self.is_current(),
+            erased_before_ms=tables.cursors.get(compute_tenant_cursor_name(tenant_id)) or 0,
+            has_version_1_requests=tables.rounds[policy.pruned_round].header.rules_version == 1,
+        )
 
     def _send_transfer(self, peer: InboundPeer, query: messages.FetchRounds) -> None:
         if peer.is_open:
@@ -262,6 +267,8 @@ class Replica(ABC):
         while True:
             if self.store.corruption:
                 raise self.store.corruption  # A request handler may have met and handled it.
+            if self.is_current():
+                self._last_current_s = self._loop.time()
             self.peers.poll_peers(self._list_policies(), self.signed_header.round)
             self._progress_event.set()
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -319,26 +326,16 @@ class Replica(ABC):
             yield _AgreedRound(proposal.header, shares, entries)
             previous = proposal.header
 
-    async def _maintain_store(self) -> None:
-        pruned_round = 0
-        while True:
-            position = self.signed_header.log_position
-            await self.store.sync_in_thread()
-            self._durable_position = position
-            policy = self.ledger.epochs.get_epoch(self.signed_header.epoch).policy
-            if policy.pruned_round > pruned_round:
-                pruned_round, tables = policy.pruned_round, self.ledger.tables
-                stop = tables.rounds[pruned_round].header.log_position + 1
-                self.store.delete_range(
-                    tables.payloads.encode_key(0), tables.payloads.encode_key(stop)
-                )
-            await asyncio.sleep(_SYNC_INTERVAL_S)
+    async def _finish_catch_up(self) -> None:
+        """A subclass calls this on reaching the end of the log."""
+        await fill_payload_gaps(self.ledger, self.peers)
+        self._has_caught_up = True
 
-    async def _scrub_store(self) -> None:
-        """Find damage to old blocks while the other replicas still have intact copies."""
+    async def _fill_gaps(self) -> None:
         while True:
-            for _ in self.store.verify_checksums():
-                await asyncio.sleep(_SCRUB_INTERVAL_S)
+            await asyncio.sleep(_GAP_CHECK_INTERVAL_S)
+            if self.is_current():
+                await fill_payload_gaps(self.ledger, self.peers)
 
     async def _delete_quarantined_stores(self) -> None:
         for directory in recovery.list_quarantined_stores(self._data_directory):

@@ -9,6 +9,8 @@ from venire.replica.messages import Proposal, Share
 
 # Shares are sent and kept for this many rounds after the receiver's signed round.
 SHARE_WINDOW_ROUND_COUNT: Final = 512
+# Shares of this many signed rounds are resent, so catch-up can stop this near the end.
+RESENT_ROUND_COUNT: Final = 32
 # Finding an invalid share triples the cost of a round, so its sender is ignored for a while.
 _EXCLUSION_S: Final = 10.0
 

@@ -6,11 +6,10 @@ from collections.abc import Sequence
 import msgspec
 
 from venire.ledger import history
-from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredEntry, StoredRound
+from venire.ledger.erasure import is_authentic_payload
+from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredRound
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Tables
-from venire.protocol.authorization import verify_entry_signatures
-from venire.protocol.entries import ChangePolicy, is_matching_payload
 from venire.protocol.header import Header
 from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, TRANSFER_SIZE_BYTES, Transfer
 
@@ -39,11 +38,8 @@ class ChainChecker:
     The rounds are authentic once `list_uncovered_signatures` verifies too.
     """
 
-    def __init__(self, ledger: Ledger, previous: Header, change: ChangePolicy | None) -> None:
+    def __init__(self, ledger: Ledger, previous: Header) -> None:
         self._previous = previous
-        self._pruned_round = 0
-        if change and verify_entry_signatures(change, ledger.network_id, ledger.get_operator_key()):
-            self._pruned_round = change.policy.pruned_round
         self._lagged_signatures = deque(
             history.read_lagged_signature(ledger.tables, previous.round + 1 + offset)
             for offset in range(SIGNATURE_LAG_ROUND_COUNT)
@@ -55,10 +51,6 @@ class ChainChecker:
         self._lagged_signatures.append(stored.signature)
         return history.is_authentic_round(
             stored, previous, self._lagged_signatures.popleft()
-        ) and all(self._check_payload(entry, header.round) for entry in stored.entries)
-
-    def _check_payload(self, stored: StoredEntry, round_number: int) -> bool:
-        logged = stored.decode_entry()
-        if logged.is_valid and (stored.payload or round_number > self._pruned_round):
-            return is_matching_payload(logged.entry, stored.payload)
-        return not stored.payload
+        ) and all(
+            is_authentic_payload(entry.decode_entry(), entry.payload) for entry in stored.entries
+        )

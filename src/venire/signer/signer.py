@@ -20,7 +20,7 @@ from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Poll, Proposal, Query, Share
 from venire.replica.peers import InboundPeer
 from venire.replica.replica import LogContradictionError, Replica, VerifierPools
-from venire.replica.shares import SHARE_WINDOW_ROUND_COUNT
+from venire.replica.shares import RESENT_ROUND_COUNT, SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
 from venire.signer.clock import append_clock_readings, wait_for_confirmed_offset
 from venire.signer.config import SignerConfig, load_signer_keys
@@ -31,8 +31,6 @@ from venire.transport.messaging import encode_message
 logger = logging.getLogger(__name__)
 
 _MAX_QUEUED_ENTRY_COUNT: Final = 64
-# Shares of this many signed rounds are resent, so catch-up can stop this near the end.
-_RESENT_ROUND_COUNT: Final = 32
 
 
 class _QueuedEntry(NamedTuple):
@@ -147,7 +145,7 @@ class Signer(Replica):
 
         while True:
             await self.wait_until(has_reached_end)
-            self._has_caught_up = True
+            await self._finish_catch_up()
             await self.wait_until(lambda: not self.is_current())
             self._has_caught_up = False
             await self.wait_until(self.is_beacon_advancing)
@@ -201,7 +199,7 @@ class Signer(Replica):
     def _send_shares(self, peer: InboundPeer) -> None:
         if peer.signed_round is None:
             return
-        oldest_round = self.signed_header.round - _RESENT_ROUND_COUNT
+        oldest_round = self.signed_header.round - RESENT_ROUND_COUNT
         start = max(peer.last_shared_round, peer.signed_round, oldest_round)
         stop = min(self._synced_round, peer.signed_round + SHARE_WINDOW_ROUND_COUNT)
         for round_number in range(start + 1, stop + 1):

@@ -1,0 +1,205 @@
+"""Appends the entries that make every replica erase requests."""
+
+import asyncio
+import logging
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from itertools import islice
+from typing import Final, Protocol
+
+from venire.gateway.errors import ConflictError, UnavailableError, UnknownRequestError
+from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.store.follower import Follower
+from venire.ledger.erasure import compute_tenant_cursor_name
+from venire.ledger.ledger import Ledger
+from venire.protocol.encoding import HASH_SIZE_BYTES
+from venire.protocol.entries import (
+    Accept,
+    Entry,
+    Erase,
+    ErasureTarget,
+    Reseal,
+    Settle,
+    hash_payload,
+)
+from venire.protocol.payloads import encode_mask, hash_items
+from venire.runtime import run_together
+
+logger = logging.getLogger(__name__)
+
+_SWEEP_INTERVAL_S: Final = 2.0
+# Every gateway sweeps. Each waits this long per live gateway before it, and appends what is left.
+_TURN_DURATION_S: Final = 3.0
+# A replica's loop applies an entry for this many payloads within about 10 ms.
+_PAYLOADS_PER_STEP: Final = 128
+_RESEALS_PER_STEP: Final = 16
+_PEER_TIMEOUT_S: Final = 1.0
+
+
+class ErasureUnsupportedError(ConflictError):
+    """The network still follows version 1 of the rules."""
+
+
+class TenantRetention(Protocol):
+    tenant_id: bytes
+    retention_ms: int | None
+    erased_before_ms: int
+
+
+def build_reseal(
+    ledger: Ledger, keyring: Keyring, position: int, *, gateway: str
+) -> tuple[Reseal, bytes]:
+    """Encrypt the single ciphertext at `position` item by item, with the dropped items empty."""
+    entry, old_payload = ledger.tables.entries[position].entry, ledger.tables.payloads[position]
+    assert isinstance(entry, Accept | Settle)
+    mask, indices = ledger.erasures.get_dropped_mask(position), range(len(entry.request_keys))
+
+    def read_items(read_item: Callable[[int], bytes]) -> list[bytes]:
+        return [b"" if mask >> index & 1 else read_item(index) for index in indices]
+
+    if isinstance(entry, Accept):
+        texts = read_items(keyring.open_inputs(old_payload).read_text)
+        payload = keyring.encrypt_inputs((), texts, rules_version=2)
+    else:
+        outputs = keyring.open_outputs(old_payload, entry.request_keys)
+        payload = keyring.itemize_outputs(outputs.leaves, read_items(outputs.read_output))
+    reseal = Reseal(
+        gateway=gateway,
+        position=position,
+        payload_hash=hash_payload(payload),
+        items_hash=hash_items(payload),
+    )
+    return reseal, payload
+
+
+class Eraser:
+    def __init__(self, follower: Follower, keyring: Keyring) -> None:
+        self._follower = follower
+        self._ledger = follower.ledger
+        self._keyring = keyring
+
+    async def erase_request(self, request_key: bytes) -> None:
+        """Return once a signed round has erased the request, at every live gateway."""
+        follower, state = self._follower, self._ledger.requests.get_state(request_key)
+        if state is None:
+            raise UnknownRequestError("no request has been acknowledged under this ID")
+        if targets := self._select_targets([(state.accept_position, 1 << state.accept_index)]):
+            if follower.signed_header.rules_version == 1:
+                raise ErasureUnsupportedError(
+                    "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
+                )
+            await self._erase_targets(targets)
+        round_number = follower.signed_header.round
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_PEER_TIMEOUT_S):
+                await follower.wait_until(
+                    lambda: all(
+                        status.signed_round >= round_number
+                        for status in follower.get_gateway_statuses().values()
+                    )
+                )
+
+    async def run(self, list_tenants: Callable[[], Sequence[TenantRetention]]) -> None:
+        await run_together(self._sweep_tenants(list_tenants), self._reseal_payloads())
+
+    async def _wait_for_sweep(self) -> None:
+        while True:
+            await asyncio.sleep(_SWEEP_INTERVAL_S)
+            if self._follower.is_current() and self._follower.signed_header.rules_version > 1:
+                return
+
+    async def _wait_for_turn(self) -> None:
+        rank = sum(name < self._follower.name for name in self._follower.get_gateway_statuses())
+        await asyncio.sleep(rank * _TURN_DURATION_S)
+
+    async def _sweep_tenants(self, list_tenants: Callable[[], Sequence[TenantRetention]]) -> None:
+        while True:
+            await self._wait_for_sweep()
+            for tenant in list_tenants():
+                time_ms = self._ledger.time_ms
+                expiry_ms = 0 if tenant.retention_ms is None else time_ms - tenant.retention_ms
+                before_ms = min(max(expiry_ms, tenant.erased_before_ms), time_ms)
+                with suppress(UnavailableError):
+                    await self._erase_tenant(tenant.tenant_id, before_ms=before_ms)
+
+    async def _erase_tenant(self, tenant_id: bytes, *, before_ms: int) -> None:
+        ledger, cursor_name = self._ledger, compute_tenant_cursor_name(tenant_id)
+        if (erased_ms := ledger.tables.cursors.get(cursor_name) or 0) >= before_ms:
+            return
+        start, stop = self._find_position(erased_ms), self._find_position(before_ms)
+        while rows := list(
+            islice(ledger.tables.payloads.scan(range(start, stop)), _PAYLOADS_PER_STEP)
+        ):
+            masks = [
+                (int.from_bytes(key), self._read_tenant_mask(row, tenant_id)) for key, row in rows
+            ]
+            if self._select_targets(masks):
+                await self._wait_for_turn()
+                if targets := self._select_targets(masks):
+                    await self._erase_targets(targets)
+            start = masks[-1][0] + 1
+            await asyncio.sleep(0.001)
+        ledger.tables.cursors[cursor_name] = before_ms
+
+    def _find_position(self, time_ms: int) -> int:
+        """Return the first log position after the rounds that precede `time_ms`."""
+        rounds = self._ledger.tables.rounds
+        numbers = range(1, self._ledger.header.round + 1)
+        number = bisect_left(numbers, time_ms, key=lambda number: rounds[number].header.time_ms)
+        return rounds[number].header.log_position + 1
+
+    def _read_tenant_mask(self, payload: bytes, tenant_id: bytes) -> int:
+        with suppress(UnreadablePayloadError):  # The payload of a `Settle` lists no tenants.
+            return self._keyring.open_inputs(payload).tenant_masks.get(tenant_id, 0)
+        return 0
+
+    def _select_targets(self, masks: Iterable[tuple[int, int]]) -> tuple[ErasureTarget, ...]:
+        return tuple(
+            ErasureTarget(position, encode_mask(remaining_mask))
+            for position, mask in masks
+            if mask and (remaining_mask := mask & ~self._ledger.get_erased_mask(position))
+        )
+
+    async def _erase_targets(self, targets: tuple[ErasureTarget, ...]) -> None:
+        nonce = self._keyring.generate_bytes(HASH_SIZE_BYTES)
+        await self._append_entries(
+            [(Erase(gateway=self._follower.name, nonce=nonce, targets=targets), b"")]
+        )
+
+    async def _append_entries(self, records: Sequence[tuple[Entry, bytes]]) -> None:
+        follower = self._follower
+        if not all(await asyncio.gather(*(follower.append_entry(*record) for record in records))):
+            raise UnavailableError("the log did not confirm the erasure")
+        await follower.wait_for_barrier()
+        if all(
+            spec.name != follower.name for spec in self._ledger.membership.epoch.policy.gateways
+        ):
+            raise UnavailableError(f"the policy does not list {follower.name}, so it cannot erase")
+
+    async def _reseal_payloads(self) -> None:
+        while True:
+            await self._wait_for_sweep()
+            start = self._ledger.get_pruned_position() + 1
+            with suppress(UnavailableError):
+                while positions := self._list_due_reseals(start):
+                    await self._wait_for_turn()
+                    if records := self._build_reseals(positions):
+                        await self._append_entries(records)
+                    start = positions[-1] + 1
+
+    def _list_due_reseals(self, start: int) -> list[int]:
+        rows = self._ledger.tables.due_reseals.scan(range(start, self._ledger.position + 1))
+        return [int.from_bytes(key) for key, _ in islice(rows, _RESEALS_PER_STEP)]
+
+    def _build_reseals(self, positions: Iterable[int]) -> list[tuple[Reseal, bytes]]:
+        ledger, records = self._ledger, []
+        for position in positions:
+            if ledger.tables.due_reseals.get(position):
+                try:
+                    records.append(
+                        build_reseal(ledger, self._keyring, position, gateway=self._follower.name)
+                    )
+                except UnreadablePayloadError as error:
+                    logger.error("cannot reseal", extra={"position": position, "error": error})
+        return records

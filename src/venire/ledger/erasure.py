@@ -1,0 +1,200 @@
+"""Which items of the payloads a replica keeps. No header depends on this.
+
+An item is one request's text in an `Accept`, or its output in a `Settle`. It is dropped once its
+request is erased, and at once if it is a copy that no request refers to. The dropped items are a
+function of the ledger's state, so a catch-up may apply these steps after many rounds.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import cache
+from typing import NamedTuple
+
+from venire.ledger.outcomes import OutcomeIndex
+from venire.ledger.schema import Outcome, Tables
+from venire.protocol.effects import OutcomeRun
+from venire.protocol.encoding import hash_fields
+from venire.protocol.entries import Accept, Erase, LoggedEntry, Reseal, Settle, hash_payload
+from venire.protocol.payloads import decode_itemized_payload, decode_mask, encode_mask, hash_items
+
+
+class Arrival(NamedTuple):
+    """A valid entry that adds or drops items."""
+
+    round: int
+    position: int
+    entry: Accept | Settle | Erase | Reseal
+    payload: bytes
+
+
+def compute_tenant_cursor_name(tenant_id: bytes) -> bytes:
+    """Name the cursor that holds the log time before which a tenant's requests are erased."""
+    return hash_fields("tenant-cursor", tenant_id)
+
+
+def is_authentic_payload(logged: LoggedEntry, payload: bytes) -> bool:
+    """Return whether `payload` is that of `logged`, less any number of its items."""
+    entry = logged.entry
+    if not (payload and logged.is_valid and isinstance(entry, Accept | Settle | Reseal)):
+        return not payload
+    return entry.payload_hash == hash_payload(payload) or b"" != entry.items_hash == hash_items(
+        payload
+    )
+
+
+def get_absent_mask(entry: Accept | Settle | Reseal, payload: bytes) -> int:
+    """Return the bit mask of the items that an authentic `payload` lacks."""
+    itemized = decode_itemized_payload(payload) if entry.items_hash else None
+    return itemized.erased_mask if itemized else 0 if payload else -1
+
+
+class Erasures:
+    def __init__(self, tables: Tables, outcomes: OutcomeIndex) -> None:
+        self._tables = tables
+        self._outcomes = outcomes
+        self._has_buffered_deletions = False
+        # Whether the files may hold deleted items. A crash can precede the purge.
+        self.needs_purge = True
+
+    def get_dropped_mask(self, position: int) -> int:
+        return decode_mask(self._tables.dropped_items.get(position) or b"")
+
+    def apply_rounds(
+        self,
+        arrivals: Sequence[Arrival],
+        runs: Sequence[OutcomeRun],
+        count_pending: Callable[[int], int],
+        *,
+        pruned_position: int,
+    ) -> None:
+        """Apply completed rounds of version 2, given their entries and all their outcomes."""
+        used_counts: Counter[int] = Counter()
+        for run in runs:
+            used_counts[run.accept_position] += run.request_count
+            if not self.get_dropped_mask(run.accept_position):
+                used_counts[run.settle_position] += run.request_count
+        for round_number, position, entry, payload in arrivals:
+            if isinstance(entry, Erase):
+                self._erase_requests(entry)
+            elif isinstance(entry, Reseal):
+                if pruned_position < entry.position < position:
+                    self._reseal_payload(entry, payload, source=position, round_number=round_number)
+            elif used_counts[position] + count_pending(position) < len(entry.request_keys):
+                self.drop_unused_items(position)
+
+    def drop_pruned_outputs(self, round_number: int, *, pruned_position: int) -> None:
+        """The output of a pruned request can be in a round that is not pruned."""
+        leaf_masks: Counter[int] = Counter()
+        for run in self._outcomes.list_round_runs(round_number):
+            if run.settle_position and run.accept_position <= pruned_position:
+                leaf_masks[run.settle_position] |= (1 << run.request_count) - 1 << run.leaf_index
+        self._drop_outputs(leaf_masks)
+
+    def _drop_outputs(self, leaf_masks: dict[int, int]) -> None:
+        for position, mask in leaf_masks.items():
+            settle = self._read_batch(position)
+            assert settle is not None
+            self._drop_items(position, settle, mask)
+
+    def _erase_requests(self, entry: Erase) -> None:
+        for target in entry.targets:
+            position = target.accept_position
+            accept = self._read_batch(position)
+            if not isinstance(accept, Accept):
+                continue
+            mask = self._drop_items(position, accept, decode_mask(target.bitmap))
+            self._drop_outputs(self._outcomes.find_leaves(position, mask))
+
+    def drop_unused_items(self, position: int, *, pruned_position: int = 0) -> None:
+        """Examine each request of the entry at `position`, whose round is complete."""
+        if (entry := self._read_batch(position)) is None:
+            return
+        used_mask, get_dropped_mask = 0, cache(self.get_dropped_mask)
+        for index, state in enumerate(map(self._outcomes.get_state, entry.request_keys)):
+            if state is None or state.accept_position <= pruned_position:
+                continue
+            locations = [(state.accept_position, state.accept_index)]
+            if isinstance(state, Outcome):
+                locations.append((state.settle_position or 0, state.leaf_index))
+            is_erased = get_dropped_mask(state.accept_position) >> state.accept_index & 1
+            used_mask |= ((position, index) in locations and not is_erased) << index
+        self._drop_items(position, entry, ~used_mask)
+
+    def _reseal_payload(
+        self, entry: Reseal, payload: bytes, *, source: int, round_number: int
+    ) -> None:
+        """Only the first `Reseal` of a payload that is not itemized has an effect."""
+        tables, position = self._tables, entry.position
+        target = self._read_batch(position)
+        if target is None or target.items_hash or tables.reseals.get(position):
+            return
+        tables.reseals[position], tables.reseals[source] = source, position
+        del tables.payloads[position], tables.due_reseals[position]
+        if payload:
+            tables.payloads[position] = payload
+        self._has_buffered_deletions = True
+        self.check_completeness(position, round_number=round_number)
+
+    def check_completeness(self, position: int, *, round_number: int) -> None:
+        """Record a gap if a peer omitted an item that is not dropped, or not yet."""
+        entry = self._read_batch(position)
+        assert entry is not None
+        self._tables.payload_gaps[position] = round_number
+        self._rewrite_payload(position, entry)
+
+    def fill_gap(self, source_position: int, payload: bytes) -> None:
+        """Store a peer's `payload` of the entry at `source_position`, if it closes a gap."""
+        tables = self._tables
+        logged = tables.entries.get(source_position)
+        if not (logged and isinstance(source := logged.entry, Accept | Settle | Reseal)):
+            return
+        position = source.position if isinstance(source, Reseal) else source_position
+        if (
+            (round_number := tables.payload_gaps.get(position))
+            and (tables.reseals.get(position) or position) == source_position
+            and is_authentic_payload(logged, payload)
+            and not get_absent_mask(source, payload) & ~self.get_dropped_mask(position)
+        ):
+            tables.payloads[position] = payload
+            self.check_completeness(position, round_number=round_number)
+
+    def finish_round(self) -> None:
+        """The caller flushes the buffer before anything can purge."""
+        self.needs_purge |= self._has_buffered_deletions
+        self._has_buffered_deletions = False
+
+    def _read_batch(self, position: int) -> Accept | Settle | None:
+        logged = self._tables.entries.get(position)
+        if logged and logged.is_valid and isinstance(logged.entry, Accept | Settle):
+            return logged.entry
+        return None
+
+    def _drop_items(self, position: int, entry: Accept | Settle, mask: int) -> int:
+        """Return the mask of the items that were not dropped before."""
+        old_mask = self.get_dropped_mask(position)
+        if new_mask := mask & ~old_mask & _get_full_mask(entry):
+            self._tables.dropped_items[position] = encode_mask(old_mask | new_mask)
+            self._has_buffered_deletions = True
+            self._rewrite_payload(position, entry)
+        return new_mask
+
+    def _rewrite_payload(self, position: int, entry: Accept | Settle) -> None:
+        tables, mask = self._tables, self.get_dropped_mask(position)
+        if mask == _get_full_mask(entry):
+            del tables.payloads[position]
+            tables.due_reseals.discard(position)
+        elif (payload := tables.payloads.get(position)) is None:
+            return
+        elif entry.items_hash or tables.reseals.get(position):
+            itemized = decode_itemized_payload(payload)
+            assert itemized is not None
+            tables.payloads[position] = itemized.erase_items(mask).encode()
+            if itemized.erased_mask & ~mask:
+                return
+        elif mask:
+            tables.due_reseals[position] = True
+        tables.payload_gaps.discard(position)
+
+
+def _get_full_mask(entry: Accept | Settle) -> int:
+    return (1 << len(entry.request_keys)) - 1

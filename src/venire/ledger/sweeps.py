@@ -1,0 +1,46 @@
+"""Scans that drop the items which no single entry reveals as unused.
+
+They need version 2 of the rules, yield after each short step, and resume after a restart.
+"""
+
+from collections.abc import Iterator
+from typing import Final
+
+from venire.ledger.ledger import Ledger
+from venire.protocol.limits import MAX_DEADLINE_MS
+
+_VERSION_1_CURSOR: Final = b"version-1"
+_PRUNED_CURSOR: Final = b"pruned"
+_ROUNDS_PER_STEP: Final = 16
+
+
+def drop_version_1_copies(ledger: Ledger) -> Iterator[None]:
+    """Version 1 kept the text of a retried request, and the output of a repeated settlement."""
+    while True:
+        tables = ledger.tables
+        number = tables.cursors.get(_VERSION_1_CURSOR) or 0
+        number = max(number, ledger.membership.epoch.policy.pruned_round)
+        previous = tables.rounds[number].header
+        if previous.rules_version > 1:
+            return
+        stop = tables.rounds[number + 1].header.log_position + 1
+        for key, _ in tables.entries.scan_encoded(range(previous.log_position + 1, stop)):
+            ledger.erasures.drop_unused_items(int.from_bytes(key))
+        tables.cursors[_VERSION_1_CURSOR] = number + 1
+        if number % _ROUNDS_PER_STEP == 0:
+            yield
+
+
+def drop_pruned_outputs(ledger: Ledger) -> Iterator[None]:
+    """A pruned request may have been settled in any round before its deadline."""
+    number = pruned_round = ledger.membership.epoch.policy.pruned_round
+    if pruned_round == (ledger.tables.cursors.get(_PRUNED_CURSOR) or 0):
+        return
+    pruned, last_round = ledger.tables.rounds[pruned_round].header, ledger.header.round
+    end_time_ms = pruned.time_ms + 2 * MAX_DEADLINE_MS
+    while number < last_round and ledger.tables.rounds[number].header.time_ms <= end_time_ms:
+        number += 1
+        ledger.erasures.drop_pruned_outputs(number, pruned_position=pruned.log_position)
+        if number % _ROUNDS_PER_STEP == 0:
+            yield
+    ledger.tables.cursors[_PRUNED_CURSOR] = pruned_round

@@ -1,0 +1,53 @@
+"""Fetches payloads that a peer omitted from a transfer although they were never erased.
+
+An erasure follows its payload in the log, so only a replica that has caught up can tell.
+"""
+
+import logging
+import random
+from typing import Final
+
+from venire.ledger.ledger import Ledger
+from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, FetchRounds, Transfer
+from venire.replica.peers import PeerMesh
+
+logger = logging.getLogger(__name__)
+
+_QUERY_TIMEOUT_S: Final = 2.0
+
+
+async def fill_payload_gaps(ledger: Ledger, peers: PeerMesh) -> None:
+    """Ask the live peers in turn for each gap."""
+    start, sources = 0, [peer for peer, _ in peers.get_live_peers().values()]
+    random.shuffle(sources)
+    while sources and (gap := _find_gap(ledger, start)):
+        start, round_number = gap
+        if ledger.header.rules_version > 1:
+            # The sender may have finished a scan of `venire.ledger.sweeps` before this replica.
+            ledger.erasures.drop_unused_items(start, pruned_position=ledger.get_pruned_position())
+        query = FetchRounds(round_number, round_number + MAX_TRANSFER_ROUND_COUNT - 1)
+        for source in list(sources):
+            if not ledger.tables.payload_gaps.get(start):
+                break
+            transfer = await source.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
+            sources.remove(source)
+            if isinstance(transfer, Transfer):
+                sources.append(source)
+                for entry in (entry for stored in transfer.rounds for entry in stored.entries):
+                    if entry.payload and entry.position > ledger.get_pruned_position():
+                        ledger.erasures.fill_gap(entry.position, entry.payload)
+        if ledger.tables.payload_gaps.get(start):
+            logger.warning("no live peer has a payload", extra={"position": start})
+        start += 1
+
+
+def _find_gap(ledger: Ledger, start: int) -> tuple[int, int] | None:
+    """Return the first position from `start` with a gap, and the round that has its payload."""
+    gaps = ledger.tables.payload_gaps
+    for key, _ in gaps.scan(
+        range(max(start, ledger.get_pruned_position() + 1), ledger.position + 1)
+    ):
+        # A scan does not see the open round's deletions.
+        if round_number := gaps.get(key):
+            return int.from_bytes(key), round_number
+    return None

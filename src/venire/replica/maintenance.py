@@ -1,0 +1,114 @@
+"""Background work on a replica's files: syncing, pruning, purging and scrubbing."""
+
+import asyncio
+import random
+import shutil
+from collections.abc import Callable
+from itertools import chain
+from pathlib import Path
+from typing import Final
+
+from venire.ledger.ledger import Ledger
+from venire.ledger.rocks import RocksStore
+from venire.ledger.sweeps import drop_pruned_outputs, drop_version_1_copies
+from venire.protocol.header import Header
+from venire.replica.config import SNAPSHOT_DIRECTORY_NAME
+from venire.replica.messages import SnapshotTaken
+from venire.replica.peers import InboundPeer
+from venire.runtime import BackgroundTasks, run_together
+
+# Erased bytes leave the files of every current replica within this time.
+ERASURE_DEADLINE_S: Final = 60.0
+# A purge rewrites whole files, so the erasures of this interval share one.
+_PURGE_INTERVAL_S: Final = ERASURE_DEADLINE_S / 4
+_SYNC_INTERVAL_S: Final = 2.0
+# Each step of these two scans takes a few milliseconds at most.
+_SCRUB_INTERVAL_S: Final = 0.5
+_SWEEP_STEP_INTERVAL_S: Final = 0.005
+
+
+class StoreMaintenance:
+    def __init__(
+        self,
+        store: RocksStore,
+        ledger: Ledger,
+        data_directory: Path,
+        get_signed_header: Callable[[], Header],
+    ) -> None:
+        self._store = store
+        self._ledger = ledger
+        self._get_signed_header = get_signed_header
+        self._snapshot_directory = data_directory / SNAPSHOT_DIRECTORY_NAME
+        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+        self._snapshot_lock = asyncio.Lock()
+        self._tasks = BackgroundTasks()
+        self._pruned_round = 0
+        # Through this position, entries, payloads and beacon signatures are synced to disk.
+        self.durable_position = 0
+
+    async def run(self) -> None:
+        await run_together(
+            self._tasks.run(),
+            self._sync_store(),
+            self._purge_store(),
+            self._scrub_store(),
+            self._drop_old_items(),
+        )
+
+    def start_snapshot(self, peer: InboundPeer) -> None:
+        self._tasks.start(self._hold_snapshot(peer))
+
+    def prune_payloads(self) -> None:
+        ledger, tables = self._ledger, self._ledger.tables
+        policy = ledger.epochs.get_epoch(self._get_signed_header().epoch).policy
+        if policy.pruned_round > self._pruned_round:
+            self._pruned_round = policy.pruned_round
+            stop = tables.rounds[policy.pruned_round].header.log_position + 1
+            for table in (tables.payloads, tables.payload_gaps, tables.due_reseals):
+                self._store.delete_range(table.encode_key(0), table.encode_key(stop))
+            ledger.erasures.needs_purge = True
+
+    async def _hold_snapshot(self, peer: InboundPeer) -> None:
+        """A snapshot's hard links would keep erased payloads, so it ends with its connection."""
+        async with self._snapshot_lock:
+            self.prune_payloads()
+            await self._store.purge_in_thread()
+            try:
+                self._store.create_snapshot(self._snapshot_directory)
+                peer.send_message(SnapshotTaken())
+                await peer.wait_closed()
+            finally:
+                shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+
+    async def _sync_store(self) -> None:
+        while True:
+            self.prune_payloads()
+            position = self._get_signed_header().log_position
+            if gap := next(self._ledger.tables.payload_gaps.scan(), None):
+                position = min(position, int.from_bytes(gap[0]) - 1)
+            await self._store.sync_in_thread()
+            self.durable_position = position
+            await asyncio.sleep(_SYNC_INTERVAL_S)
+
+    async def _purge_store(self) -> None:
+        while True:
+            if self._ledger.erasures.needs_purge:
+                self._ledger.erasures.needs_purge = False
+                await self._store.purge_in_thread()
+                await asyncio.sleep(_PURGE_INTERVAL_S * random.uniform(0.5, 1))
+            await asyncio.sleep(_SYNC_INTERVAL_S)
+
+    async def _scrub_store(self) -> None:
+        """Find damage to old blocks while the other replicas still have intact copies."""
+        while True:
+            for _ in self._store.verify_checksums():
+                await asyncio.sleep(_SCRUB_INTERVAL_S)
+
+    async def _drop_old_items(self) -> None:
+        while True:
+            if self._get_signed_header().rules_version > 1:
+                for _ in chain(
+                    drop_pruned_outputs(self._ledger), drop_version_1_copies(self._ledger)
+                ):
+                    await asyncio.sleep(_SWEEP_STEP_INTERVAL_S)
+            await asyncio.sleep(_SYNC_INTERVAL_S)
