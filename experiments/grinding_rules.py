@@ -98,7 +98,9 @@ async def distribute_unlisted_model(gateway, model_directory):
     )
     deliver_message(directory, gateway.registrar.links.values())
     async with asyncio.timeout(120):
-        while gateway.registrar.count_serving_nodes(model.model_id) < len(gateway.roster):
+        while any(
+            model.model_id not in link.model_ids for link in gateway.registrar.links.values()
+        ):
             await asyncio.sleep(0.5)
     return model.model_id
 

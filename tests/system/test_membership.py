@@ -183,7 +183,7 @@ def test_removed_node_that_keeps_running_is_in_no_committee(cluster, run_admin, 
 def test_certificate_verifies_after_all_of_its_signers_left(cluster, tmp_path):
     reply = certify_clause(cluster.config_path)
     old_nodes = cluster.list_processes("node")
-    new_nodes = cluster.add_nodes(len(old_nodes))
+    new_nodes = cluster.add_nodes(len(old_nodes) + 4)  # Departed volunteers' invites count too.
     cluster.wait_until_serving([node.name for node in new_nodes])
     cluster.stop(old_nodes[0].name, signal_number=signal.SIGKILL)
     cluster.remove(*(node.name for node in old_nodes))

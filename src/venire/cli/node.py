@@ -160,7 +160,7 @@ def print_status(**location: Any) -> None:
 @command.command("leave")
 @_add_location_options
 def leave_network(**location: Any) -> None:
-    """Leave the network for good. Joining again takes a new invite and a new directory."""
+    """Leave the network. Starting the node again rejoins, unless its invite has been reissued."""
     config = replace(_load_node_config(**location), invite=None)
     if not config.identity_path.exists():
         raise click.ClickException(f"there is no node identity at {config.identity_path}")

@@ -118,7 +118,9 @@ class Driver:
                 continue
             if isinstance(message, _TASK_REPLY_TYPES):
                 results += self.executor.handle_reply(link.join.public_key, message, now_ms=now_ms)
-            elif isinstance(message, messages.Hello | messages.Ready | messages.Depart | None):
+            elif isinstance(
+                message, messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None
+            ):
                 self._registrar.handle_message(link, message)
                 self._update_connection(link.join.public_key, now_ms)
         self._perform_effects(results)

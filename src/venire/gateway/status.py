@@ -11,7 +11,7 @@ from venire.gateway.response_counts import ResponseCounts
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.follower import Follower
 from venire.protocol.api import GatewayStatus
-from venire.protocol.limits import SECURITY_BITS, SEGMENT_COUNT
+from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
 
 _YEARLY_RISK_BUDGET: Final = 1e-6
 
@@ -75,6 +75,8 @@ class StatusReporter:
             commit_count=counters.commit_count,
             risk_budget_share=capture_probability / _YEARLY_RISK_BUDGET,
             live_peers=sorted(live_peers),
+            replica_rules_versions={follower.name: RULES_VERSION}
+            | {name: status.rules_version for name, (_, status) in live_peers.items()},
             unreachable_peers=sorted(names - {follower.name, *live_peers}),
             serving_node_count=next(iter(node_counts.values())),
             model_node_counts=node_counts,
