@@ -3,6 +3,7 @@
 import pytest
 
 from tests.executor.stalls import LoadedCluster, count_certified
+from venire.gateway.errors import UnavailableError
 from venire.gateway.executor.effects import AppendEntry
 from venire.protocol.entries import Commit
 
@@ -26,7 +27,17 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
         operations = cluster.apply_load(duration_s=5)
         for process in cluster.nodes:
             process.resume()
-        cluster.apply_load(duration_s=1)
+        cluster.apply_load(duration_s=0.5)
+        # The first gateway to notice refers its clients to the others, and they retry.
+        gateway, start_operation = cluster.machines["gateway-0"], cluster.clients.start_operation
+        assert sum(item.error is UnavailableError for item in operations) <= 3
+        operations = [
+            start_operation(gateway, item.request_id, item.text)
+            if item.error is UnavailableError
+            else item
+            for item in operations
+        ]
+        cluster.apply_load(duration_s=0.5)
         assert count_certified(operations) == len(operations)
         assert cluster.list_eligible_counts() == [20] * 3
 
@@ -54,7 +65,7 @@ def test_slow_batch_is_not_abandoned_while_replies_arrive(create_network):
     assert sum(isinstance(item.entry, Commit) for item in network.list_effects(AppendEntry)) == 1
 
 
-@pytest.mark.parametrize(("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (800, 4_800)])
+@pytest.mark.parametrize(("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (800, 6_400)])
 def test_stall_timeout_follows_the_batch_duration(
     create_network, reply_delay_ms, expected_timeout_ms
 ):

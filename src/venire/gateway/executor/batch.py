@@ -145,26 +145,25 @@ class Batch:
 
     def has_timed_out(self, now_ms: float) -> bool:
         """Return whether nothing that this batch waits for can still be expected."""
-        commit, timeout_ms = self._commit, self._compute_check_ttl_ms()
+        commit, timeout_ms = self._commit, self._compute_check_ttl_ms() / 2
         if commit and not self.is_closed and not any(item.is_exhausted for item in commit.checks):
             timeout_ms = max(timeout_ms, _LOG_TIMEOUT_MS)
         return now_ms - self._progress_time_ms > timeout_ms and not self.is_awaiting_replies()
 
-    def measure_vote_ms(self) -> float | None:
-        """Return the mean of the committees' median service times, if any is known."""
+    def measure_times(self, now_ms: float) -> BatchTimes | None:
+        """Return the times of a batch that ends now, or None if it has had too few votes."""
         medians_ms = [check.estimate_median_ms() for check in self._checks.values()]
-        known_ms = [median_ms for median_ms in medians_ms if median_ms is not None]
-        return sum(known_ms) / len(known_ms) if known_ms else None
-
-    def measure_times(self, now_ms: float) -> BatchTimes:
-        """The batch must have settled at `now_ms`."""
-        commit, total_ms = self._commit, now_ms - self.start_time_ms
-        assert commit is not None
-        vote_ms = self.measure_vote_ms() or 0.0
+        if not (known_ms := [median_ms for median_ms in medians_ms if median_ms is not None]):
+            return None
+        claim_ms, vote_ms = self._pipeline.service_time_ms, sum(known_ms) / len(known_ms)
+        check_service_ms = latency.compute_timeout_ms(vote_ms)
+        if (commit := self._commit) is None or self._settlement is None:
+            # The timeouts of a failed batch say nothing about the next one.
+            return BatchTimes(claim_ms, vote_ms, *[claim_ms + check_service_ms] * 2)
         check_ms = max(check.quorum_time_ms for check in commit.checks) - commit.draw_time_ms
-        transit_ms = self._pipeline.transit_time_ms
-        transit_ms += max(check_ms - latency.compute_timeout_ms(vote_ms), 0)
-        return BatchTimes(self._pipeline.service_time_ms, vote_ms, total_ms - transit_ms, total_ms)
+        transit_ms = self._pipeline.transit_time_ms + max(check_ms - check_service_ms, 0)
+        total_ms = now_ms - self.start_time_ms
+        return BatchTimes(claim_ms, vote_ms, total_ms - transit_ms, total_ms)
 
     def advance(self, epoch: Epoch, now_ms: float) -> list[Effect]:
         """Ask the workers or checkers that are missing, or commit to the workers' claims."""
@@ -325,7 +324,7 @@ class Batch:
 
     def _compute_check_ttl_ms(self) -> int:
         """The workers' time shows a slow pool before any vote does."""
-        service_ms = max(self._expected_vote_ms, self._pipeline.service_time_ms / SEGMENT_COUNT)
+        service_ms = max(self._expected_vote_ms, self._pipeline.service_time_ms / 2)
         return latency.compute_ttl_ms(latency.compute_timeout_ms(service_ms))
 
     def _build_check_task(self, commit: _Commit, segments: range) -> Task:

@@ -147,7 +147,7 @@ class Check:
             return
         missing_share = 1 - len(self._reply_counts) / len(self.asked)
         if (median_ms := self.estimate_median_ms()) is None:
-            service_ms = self.task.ttl_ms / 2
+            service_ms = self.task.ttl_ms / latency.MAX_SLOWDOWN / 2
         else:
             excess_share = max(len(self._awaited) / len(self.asked) - 1 / DISHONEST_DIVISOR, 0)
             service_ms = max(median_ms, self._expected_service_ms)

@@ -14,7 +14,7 @@ from venire.gateway.executor.congestion import CongestionWindow
 from venire.gateway.executor.effects import AppendEntry, Effect, FlushAccepts, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.lane import Lane
-from venire.gateway.executor.latency import MAX_SLOWDOWN, MIN_TTL_MS
+from venire.gateway.executor.latency import MAX_SLOWDOWN, MIN_TTL_MS, compute_ttl_ms
 from venire.gateway.executor.signatures import verify_eviction
 from venire.gateway.executor.workers import WorkerPool
 from venire.protocol.encoding import HASH_SIZE_BYTES
@@ -74,7 +74,7 @@ class Executor:
         """Return whether requests have waited far longer than usual for any settlement."""
         lanes = [lane for lane in self.admission.lanes.values() if lane.queue or lane.batches]
         duration_ms = max(map(self._estimate_lane_duration_ms, lanes), default=0.0)
-        timeout_ms = (MAX_SLOWDOWN - 1) * max(duration_ms, MIN_TTL_MS)
+        timeout_ms = compute_ttl_ms(duration_ms)
         return bool(lanes) and now_ms - self._progress_time_ms > timeout_ms
 
     def estimate_batch_duration_ms(self, model_id: bytes) -> float:
@@ -148,7 +148,7 @@ class Executor:
         effects: list[Effect] = []
         while now_ms >= self._retry_time_ms and (lane := self._choose_lane(now_ms)):
             requests, share = lane.take_requests(
-                self.window, log_time_ms=now_ms + self._log_clock_offset_ms, now_ms=now_ms
+                self.window, log_time_ms=now_ms + self._log_clock_offset_ms
             )
             batch_id = next(self._batch_ids)
             batch = self._batches[batch_id] = Batch(
@@ -200,7 +200,6 @@ class Executor:
         if logged.is_valid and isinstance(logged.entry, Settle):
             self._progress_time_ms, self._retry_delay_ms = now_ms, MAINTENANCE_INTERVAL_MS
             report = batch.handle_settlement(logged.entry.evidence, logged.position, now_ms)
-            self._timed_batches[batch].record_settlement(batch, now_ms)
             self._collect_evictions(batch, now_ms)
             self._close_batch(batch, now_ms)
             return [report]
@@ -235,16 +234,19 @@ class Executor:
         # Without the pause, a spent draw budget would make rejected commits spin.
         if now_ms >= self._retry_time_ms:
             self._retry_time_ms = now_ms + self._retry_delay_ms
-            self._retry_delay_ms = min(2 * self._retry_delay_ms, MIN_TTL_MS // 2)
+            self._retry_delay_ms = min(
+                2 * self._retry_delay_ms, MAX_SLOWDOWN * MAINTENANCE_INTERVAL_MS
+            )
         self._close_batch(batch, now_ms)
 
     def _close_batch(self, batch: Batch, now_ms: float) -> None:
         lane = self._timed_batches[batch]
-        if (vote_ms := batch.measure_vote_ms()) is not None:
+        if times := batch.measure_times(now_ms):
+            lane.record_times(batch, times)
             self.window.record_batch(
                 lane.model_id,
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),
-                vote_ms=vote_ms,
+                vote_ms=times.vote_ms,
                 share=lane.batches[batch],
                 is_limited=lane.is_batch_due(self.window, now_ms)
                 and sum(item.compute_occupancy() for item in self.admission.lanes.values())

@@ -9,7 +9,6 @@ from dataclasses import dataclass, replace
 from enum import Enum
 from typing import Final
 
-from venire.gateway.executor.latency import MIN_TTL_MS
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_COMMITTEE_SIZE
@@ -17,12 +16,13 @@ from venire.protocol.quorum import get_quorum_rule
 
 # A timeout adds up to 1 to a node's penalty, and this many timely votes take 1 off.
 VOTES_PER_PENALTY: Final = 12
-# A penalty of up to 1 has no back-off. At 2 it is MIN_TTL_MS, and each further 1 doubles it.
+# A penalty of up to 1 has no back-off. At 2 it is _BASE_BACKOFF_MS, and each further 1 doubles it.
+_BASE_BACKOFF_MS: Final = 1_000
 _MAX_PENALTY: Final = 11
 # One node in back-off returns per this many timely votes, which bounds the share of tasks that
 # repeat offenders can miss.
 _VOTES_PER_READMISSION: Final = 64
-_MAX_PROBE_INTERVAL_MS: Final = 4 * MIN_TTL_MS
+_MAX_PROBE_INTERVAL_MS: Final = 4 * _BASE_BACKOFF_MS
 # How long an invalid or forged signature excludes its sender, and a former member is remembered.
 _QUARANTINE_MS: Final = 3_600_000
 
@@ -178,7 +178,7 @@ class FailureDetector:
             # TCP needs about three round trips to replace a lost packet.
             loss_delay_ms = 3 * record.connection.round_trip_ms
             record.penalty_time_ms = now_ms + loss_delay_ms if is_at_fault else math.inf
-            record.timeout_ms, record.probe_time_ms = timeout_ms, now_ms + MIN_TTL_MS
+            record.timeout_ms, record.probe_time_ms = timeout_ms, now_ms + _BASE_BACKOFF_MS
             self._update_state(record)
 
     def record_cached_timeout(self, record: NodeRecord) -> None:
@@ -243,7 +243,7 @@ class FailureDetector:
     def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:
         record.penalty = min(record.penalty + increase, _MAX_PENALTY)
         if record.penalty > 1:
-            backoff_ms = MIN_TTL_MS * 2 ** (record.penalty - 2)
+            backoff_ms = _BASE_BACKOFF_MS * 2 ** (record.penalty - 2)
             record.release_time_ms = max(record.release_time_ms, failure_time_ms + backoff_ms)
 
     def _expire_records(self, now_ms: float) -> None:

@@ -2,11 +2,11 @@
 
 import math
 
-from venire.gateway.executor.batch import Batch
+from venire.gateway.executor.batch import Batch, BatchTimes
 from venire.gateway.executor.congestion import CongestionWindow
 from venire.gateway.executor.fair_queue import FairQueue
-from venire.gateway.executor.latency import LatencyEstimates
-from venire.gateway.executor.request import FULL_BATCH_COST_MS, Request
+from venire.gateway.executor.latency import MAX_SLOWDOWN, LatencyEstimates
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS, Request
 from venire.protocol.limits import SEGMENT_COUNT
 
 
@@ -21,7 +21,6 @@ class Lane:
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
         self.min_duration_ms = math.inf
-        self._last_start_time_ms = -math.inf
 
     def compute_occupancy(self) -> float:
         return sum(self.batches.values())
@@ -43,17 +42,22 @@ class Lane:
             return False
         if not self.batches or self.queue.cost_ms >= window.get_batch_cost_limit_ms():
             return True
-        return now_ms - self._last_start_time_ms >= self.estimates.batch_service.estimate_ms(0)
+        # The estimates follow a slowdown only once its batches end, so each overdue batch
+        # multiplies the wait.
+        ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
+        overdue_count = sum(age_ms > 2 * self.estimate_duration_ms(0) for age_ms in ages_ms)
+        return (
+            ages_ms[-1] >= self.estimates.batch_service.estimate_ms(0) * MAX_SLOWDOWN**overdue_count
+        )
 
     def take_requests(
-        self, window: CongestionWindow, *, log_time_ms: float, now_ms: float
+        self, window: CongestionWindow, *, log_time_ms: float
     ) -> tuple[list[Request], float]:
         """Remove the requests of the next batch, and return them with its share of `window`.
 
         A backlog leaves to their refusal the requests that can no longer finish in time.
         Otherwise it would fill every batch with requests that expire during it.
         """
-        self._last_start_time_ms = now_ms
         limit_ms, min_deadline_ms = window.get_batch_cost_limit_ms(), -math.inf
         if self.queue.cost_ms > limit_ms:
             min_deadline_ms = log_time_ms + self.estimates.batch_total.median_ms
@@ -66,10 +70,10 @@ class Lane:
             if request.deadline_ms >= min_deadline_ms or len(self.queue) == 1:
                 requests.append(request)
                 cost_ms += request.cost_ms
-        return requests, min(cost_ms / FULL_BATCH_COST_MS, 1.0)
+        return requests, min((cost_ms + TASK_OVERHEAD_MS) / FULL_BATCH_COST_MS, 1.0)
 
-    def record_settlement(self, batch: Batch, now_ms: float) -> None:
-        times, estimates = batch.measure_times(now_ms), self.estimates
+    def record_times(self, batch: Batch, times: BatchTimes) -> None:
+        estimates = self.estimates
         self.min_duration_ms = min(self.min_duration_ms, times.total_ms)
         for estimate, duration_ms in (
             (estimates.claim, times.claim_ms),

@@ -14,11 +14,12 @@ from venire.gateway.executor.request import TASK_OVERHEAD_MS
 
 # Added to every timeout, for the scheduling jitter of three processes.
 TIMEOUT_MARGIN_MS: Final = 8.0
-# A task's shortest time to live, and the wait for a committee of which few members reply.
-MIN_TTL_MS: Final = 1_000
+# A task's shortest time to live. A committee of which few members reply is awaited for a quarter
+# of its task's, and an exhausted one for a further half.
+MIN_TTL_MS: Final = 3_000
 # A node may be this much slower than the reference core before its time counts as queueing.
 MAX_SLOWDOWN: Final = 4
-_SAMPLE_COUNT: Final = 9
+_SAMPLE_COUNT: Final = 5
 # RFC 6928. A connection is idle between tasks, so each transfer is in slow start.
 _INITIAL_TCP_WINDOW_BYTES: Final = 14_600
 
