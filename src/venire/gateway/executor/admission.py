@@ -1,6 +1,7 @@
 """Decides whether a request can finish by its deadline, and in which lane it waits."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Final
@@ -25,7 +26,10 @@ class _Tenant:
     # The cost of its recent interactive requests, admitted or not, with exponential decay.
     offered_cost_ms: float = 0.0
     offer_time_ms: float = 0.0
-    is_overloaded: bool = False
+    rejection_time_ms: float = -math.inf
+
+    def is_overloaded(self) -> bool:
+        return self.offer_time_ms - self.rejection_time_ms < _OVERLOAD_WAIT_MS
 
     def add_offer(self, cost_ms: float, now_ms: float) -> None:
         decay = math.exp(4 * min(self.offer_time_ms - now_ms, 0) / _OVERLOAD_WAIT_MS)
@@ -37,7 +41,7 @@ class Admission:
     def __init__(self, window: CongestionWindow) -> None:
         self._window = window
         self._manifests: Mapping[bytes, ModelManifest] = {}
-        self._tenants: dict[bytes, _Tenant] = {}
+        self._tenants: dict[bytes, _Tenant] = defaultdict(_Tenant)
         self._size_bytes = 0
         # The requests without an outcome, by key, and the lanes by model ID and `is_background`.
         self.requests: dict[bytes, Request] = {}
@@ -72,7 +76,7 @@ class Admission:
         """Return None to admit a request, or else how long its client should wait."""
         if model_id not in self._manifests or not self.requests:
             return None
-        tenant = self._tenants.get(tenant_id) or _Tenant()
+        tenant = self._tenants[tenant_id]
         cost_ms = estimate_cost_ms(self._manifests[model_id], text_size_bytes)
         tenant.add_offer(0.0, now_ms)
         lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=is_bulk)
@@ -87,10 +91,8 @@ class Admission:
         batch_cost_ms = min(lane.queue.cost_ms, self._window.get_batch_cost_limit_ms())
         # Half of the slack is a reserve for new tenants and for errors of the estimate.
         max_wait_ms = (timeout_ms - lane.estimate_duration_ms(max(batch_cost_ms, cost_ms))) / 2
-        if not is_bulk:
-            tenant.is_overloaded &= own_cost_ms > 0
-            if tenant.is_overloaded:
-                max_wait_ms = min(max_wait_ms, _OVERLOAD_WAIT_MS)
+        if not is_bulk and tenant.is_overloaded():
+            max_wait_ms = min(max_wait_ms, _OVERLOAD_WAIT_MS)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
@@ -99,7 +101,7 @@ class Admission:
         ):
             return None
         if not is_bulk:
-            tenant.is_overloaded = True
+            tenant.rejection_time_ms = now_ms
             tenant.add_offer(cost_ms, now_ms)
         return max(wait_ms - max(max_wait_ms, 0), _OVERLOAD_WAIT_MS)
 
@@ -112,7 +114,7 @@ class Admission:
         request.arrival_time_ms, request.is_active = now_ms, True
         request.cost_ms = estimate_cost_ms(self._manifests[model_id], len(request.text))
         self.requests[request.key] = request
-        tenant = self._tenants.get(tenant_id) or self._tenants.setdefault(tenant_id, _Tenant())
+        tenant = self._tenants[tenant_id]
         self._add_size(tenant, len(request.text) + _REQUEST_SIZE_BYTES)
         tenant.add_offer(0.0 if request.is_bulk else request.cost_ms, now_ms)
         lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=request.is_bulk)
@@ -130,8 +132,6 @@ class Admission:
                     self.lanes[request.model_id, is_background].queue.discard(request)
                 tenant = self._tenants[request.tenant_id]
                 self._add_size(tenant, -len(request.text) - _REQUEST_SIZE_BYTES)
-                if not tenant.size_bytes:
-                    del self._tenants[request.tenant_id]
 
     def _add_size(self, tenant: _Tenant, size_bytes: int) -> None:
         tenant.size_bytes += size_bytes
@@ -148,7 +148,10 @@ class Admission:
         background = self.lanes[model_id, True]
         if is_bulk or (
             self._is_heavy(tenant)
-            and background.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False)
+            and (
+                tenant.is_overloaded()
+                or background.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False)
+            )
         ):
             return background
         return self.lanes[model_id, False]

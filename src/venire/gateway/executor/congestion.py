@@ -30,15 +30,15 @@ class CongestionWindow:
     def record_batch(
         self, model_id: bytes, *, cost_ms: float, vote_ms: float, share: float, is_limited: bool
     ) -> None:
-        """Adjust the size by at most half of `share`, the part of it that the batch occupied.
+        """Adjust the size after a batch that occupied `share` of it.
 
         `cost_ms` and `vote_ms` are the cost and the median service time of a checker's task.
         `is_limited` tells whether requests are waiting for the window.
         """
         ratio = vote_ms / (cost_ms + TASK_OVERHEAD_MS)
         base_ratio = min(self._base_ratios.get(model_id, ratio), ratio)
-        if vote_ms > _MAX_QUEUEING_MS + MAX_SLOWDOWN * cost_ms:
-            self.size = max(self.size - share / 4, _MIN_SIZE)
+        if vote_ms > (limit_ms := _MAX_QUEUEING_MS + MAX_SLOWDOWN * cost_ms):
+            self.size = max(self.size * (1 + limit_ms / vote_ms) / 2, _MIN_SIZE)
         elif self.size < 1:
             self.size = min(self.size + share / 4, 1.0)
         elif vote_ms <= compute_timeout_ms(base_ratio * (cost_ms + TASK_OVERHEAD_MS)):

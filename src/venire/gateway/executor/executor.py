@@ -150,6 +150,8 @@ class Executor:
             requests, share = lane.take_requests(
                 self.window, log_time_ms=now_ms + self._log_clock_offset_ms
             )
+            if not requests:
+                continue
             batch_id = next(self._batch_ids)
             batch = self._batches[batch_id] = Batch(
                 requests,
@@ -253,10 +255,7 @@ class Executor:
                 >= self.window.size,
             )
         batch.is_closed = True
-        del lane.batches[batch]
-        for request in batch.requests:
-            if request.is_active:
-                lane.queue.push(request)
+        lane.remove_batch(batch)
 
     def _create_probes(self, now_ms: float) -> list[Effect]:
         public_keys: dict[bytes, list[bytes]] = {}

@@ -21,6 +21,7 @@ class Lane:
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
         self.min_duration_ms = math.inf
+        self._deferred_requests: list[Request] = []
 
     def compute_occupancy(self) -> float:
         return sum(self.batches.values())
@@ -46,8 +47,8 @@ class Lane:
         # multiplies the wait.
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         overdue_count = sum(age_ms > 2 * self.estimate_duration_ms(0) for age_ms in ages_ms)
-        return (
-            ages_ms[-1] >= self.estimates.batch_service.estimate_ms(0) * MAX_SLOWDOWN**overdue_count
+        return ages_ms[-1] >= self.estimates.batch_service.estimate_ms(0) * math.pow(
+            MAX_SLOWDOWN, overdue_count
         )
 
     def take_requests(
@@ -55,22 +56,40 @@ class Lane:
     ) -> tuple[list[Request], float]:
         """Remove the requests of the next batch, and return them with its share of `window`.
 
-        A backlog leaves to their refusal the requests that can no longer finish in time.
-        Otherwise it would fill every batch with requests that expire during it.
+        Requests that are unlikely to finish in time are deferred while the lane has other work,
+        so the result may be empty. Otherwise a backlog fills every batch with expiring requests.
         """
-        limit_ms, min_deadline_ms = window.get_batch_cost_limit_ms(), -math.inf
-        if self.queue.cost_ms > limit_ms:
-            min_deadline_ms = log_time_ms + self.estimates.batch_total.median_ms
+        limit_ms = window.get_batch_cost_limit_ms()
         requests: list[Request] = []
-        cost_ms = 0.0
+        cost_ms, max_duration_ms = 0.0, math.inf
         for request in self.queue.iterate_requests():
             if requests and cost_ms + request.cost_ms > limit_ms:
                 cost_ms = max(cost_ms, limit_ms)
                 break
-            if request.deadline_ms >= min_deadline_ms or len(self.queue) == 1:
-                requests.append(request)
-                cost_ms += request.cost_ms
+            duration_ms = self.estimate_duration_ms(cost_ms + request.cost_ms)
+            if duration_ms > max_duration_ms:
+                break
+            if (remaining_ms := request.deadline_ms - log_time_ms) < duration_ms:
+                self._deferred_requests.append(request)
+                continue
+            requests.append(request)
+            cost_ms += request.cost_ms
+            max_duration_ms = min(max_duration_ms, remaining_ms)
+        if not requests and not self.batches:
+            while self._deferred_requests and (
+                not requests or cost_ms + self._deferred_requests[-1].cost_ms <= TASK_OVERHEAD_MS
+            ):
+                requests.append(self._deferred_requests.pop())
+                cost_ms += requests[-1].cost_ms
         return requests, min((cost_ms + TASK_OVERHEAD_MS) / FULL_BATCH_COST_MS, 1.0)
+
+    def remove_batch(self, batch: Batch) -> None:
+        """Queue anew those of its requests, and of the deferred ones, that have no outcome."""
+        del self.batches[batch]
+        for request in (*batch.requests, *self._deferred_requests):
+            if request.is_active:
+                self.queue.push(request)
+        self._deferred_requests.clear()
 
     def record_times(self, batch: Batch, times: BatchTimes) -> None:
         estimates = self.estimates

@@ -221,12 +221,13 @@ class Pipeline:
         round_trip_count = latency.count_round_trips(sum(map(len, stage.inputs)))
         round_trip_count += latency.count_round_trips(len(segments) * activation_size) - 1
         for worker in workers:
-            timeout_ms = 2**self._timeout_count * latency.compute_timeout_ms(
+            base_timeout_ms = latency.compute_timeout_ms(
                 2 * self._expected_service_ms,
                 round_trip_ms=worker.connection.round_trip_ms,
                 round_trip_count=round_trip_count,
             )
-            ttl_ms = max(ttl_ms, latency.compute_ttl_ms(timeout_ms))
+            ttl_ms = max(ttl_ms, latency.compute_ttl_ms(base_timeout_ms))
+            timeout_ms = min(base_timeout_ms * latency.MAX_SLOWDOWN**self._timeout_count, ttl_ms)
             assignment = self._assignments[task_id, worker] = _Assignment(
                 worker=worker,
                 segments=segments,
