@@ -55,12 +55,10 @@ class Admission:
             [key for key, request in self.requests.items() if request.model_id not in manifests]
         )
         self._manifests = manifests
-        self.lanes = {
-            (model_id, is_background): self.lanes.get((model_id, is_background))
-            or Lane(model_id, is_background=is_background)
-            for is_background in (False, True)
-            for model_id in manifests
-        }
+        self.lanes = {key: lane for key, lane in self.lanes.items() if lane.model_id in manifests}
+        for model_id in manifests:
+            foreground = self.lanes.setdefault((model_id, False), Lane(model_id))
+            self.lanes.setdefault((model_id, True), Lane(model_id, foreground))
 
     def compute_retry_delay_ms(
         self,
@@ -81,16 +79,16 @@ class Admission:
         tenant.add_offer(0.0, now_ms)
         lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=is_bulk)
         own_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=is_bulk)
-        wait_ms = self._estimate_wait_ms(
-            lane,
-            own_cost_ms
-            + lane.queue.compute_cost_ahead_ms(
-                tenant_id, cost_ms=own_cost_ms + cost_ms, weight=weight
-            ),
-        )
-        batch_cost_ms = min(lane.queue.cost_ms, self._window.get_batch_cost_limit_ms())
+        # The other tenants are served meanwhile, and those in the background replace what is.
+        other_cost_ms = (own_cost_ms + cost_ms) * lane.queue.sum_other_weights(tenant_id) / weight
+        if not lane.is_background:
+            other_cost_ms = min(other_cost_ms, lane.queue.cost_ms - own_cost_ms)
+        cost_ahead_ms = own_cost_ms + other_cost_ms
+        wait_ms = self._estimate_wait_ms(lane, cost_ahead_ms)
+        batch_cost_ms = max(min(cost_ahead_ms, self._window.get_batch_cost_limit_ms()), cost_ms)
+        duration_ms = lane.estimate_duration_ms(batch_cost_ms) * (1 + lane.is_background)
         # Half of the slack is a reserve for new tenants and for errors of the estimate.
-        max_wait_ms = (timeout_ms - lane.estimate_duration_ms(max(batch_cost_ms, cost_ms))) / 2
+        max_wait_ms = (timeout_ms - duration_ms) / 2
         if not is_bulk and tenant.is_overloaded():
             max_wait_ms = min(max_wait_ms, _OVERLOAD_WAIT_MS)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
@@ -164,7 +162,7 @@ class Admission:
         batch_cost_ms = max(
             FULL_BATCH_COST_MS * min(size, 1.0), lane.estimates.batch_total.median_cost_ms
         )
-        wait_ms = cost_ahead_ms / batch_cost_ms * lane.estimate_duration_ms(batch_cost_ms)
+        wait_ms = cost_ahead_ms // batch_cost_ms * lane.estimate_duration_ms(batch_cost_ms)
         if lane.batches:
-            wait_ms += lane.estimates.batch_service.median_ms / 2
-        return wait_ms / batch_count
+            wait_ms += lane.estimate_duration_ms(next(reversed(lane.batches)).cost_ms) / 2
+        return wait_ms / max(batch_count, len(lane.batches) * (not lane.is_background))

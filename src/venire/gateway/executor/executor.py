@@ -169,7 +169,14 @@ class Executor:
         return effects
 
     def _estimate_lane_duration_ms(self, lane: Lane) -> float:
-        return lane.estimate_duration_ms(max((item.cost_ms for item in lane.batches), default=0.0))
+        return lane.estimate_duration_ms(
+            max(
+                [
+                    lane.estimates.batch_total.median_cost_ms,
+                    *(item.cost_ms for item in lane.batches),
+                ]
+            )
+        )
 
     def _choose_lane(self, now_ms: float) -> Lane | None:
         """Each lane may run one batch. Beyond that, the background gets what the others leave."""

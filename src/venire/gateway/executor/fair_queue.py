@@ -42,13 +42,8 @@ class FairQueue:
             return flow.cost_ms
         return 0.0 if self._peek_flow(flow).is_bulk else flow.cost_ms - flow.bulk_cost_ms
 
-    def compute_cost_ahead_ms(self, tenant_id: bytes, *, cost_ms: float, weight: float) -> float:
-        """Return the other tenants' cost that is served while `tenant_id` is served `cost_ms`."""
-        return sum(
-            min(flow.cost_ms, cost_ms * flow.weight / weight)
-            for flow_id, flow in self._flows.items()
-            if flow_id != tenant_id
-        )
+    def sum_other_weights(self, tenant_id: bytes) -> float:
+        return sum([flow.weight for key, flow in self._flows.items() if key != tenant_id])
 
     def push(self, request: Request) -> None:
         flow = self._flows.get(request.tenant_id)

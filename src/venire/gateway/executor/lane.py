@@ -13,9 +13,11 @@ from venire.protocol.limits import SEGMENT_COUNT
 class Lane:
     """Background lanes hold bulk requests and backlogs, which no other request waits behind."""
 
-    def __init__(self, model_id: bytes, *, is_background: bool) -> None:
+    def __init__(self, model_id: bytes, foreground: "Lane | None" = None) -> None:
+        """A background lane uses the durations of `foreground` until it has its own."""
+        self._foreground = foreground
         self.model_id = model_id
-        self.is_background = is_background
+        self.is_background = foreground is not None
         self.queue = FairQueue()
         self.estimates = LatencyEstimates()
         # Each with its share of the congestion window.
@@ -28,9 +30,11 @@ class Lane:
 
     def estimate_duration_ms(self, cost_ms: float) -> float:
         """Return the time from the start of a batch of `cost_ms` to its settlement."""
-        return self.estimates.batch_total.estimate_ms(cost_ms) * (
-            1 if self.min_duration_ms < math.inf else SEGMENT_COUNT / 2
-        )
+        if self.min_duration_ms < math.inf:
+            return self.estimates.batch_total.estimate_ms(cost_ms, min_ms=self.min_duration_ms)
+        if self._foreground is not None:
+            return self._foreground.estimate_duration_ms(cost_ms)
+        return self.estimates.batch_total.estimate_ms(cost_ms) * SEGMENT_COUNT / 2
 
     def is_batch_due(self, window: CongestionWindow, now_ms: float) -> bool:
         """Return whether to start a batch if the window allows it.
@@ -46,7 +50,8 @@ class Lane:
         # The estimates follow a slowdown only once its batches end, so each overdue batch
         # multiplies the wait.
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
-        overdue_count = sum(age_ms > 2 * self.estimate_duration_ms(0) for age_ms in ages_ms)
+        overdue_ms = 2 * self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
+        overdue_count = sum(age_ms > overdue_ms for age_ms in ages_ms)
         return ages_ms[-1] >= self.estimates.batch_service.estimate_ms(0) * math.pow(
             MAX_SLOWDOWN, overdue_count
         )

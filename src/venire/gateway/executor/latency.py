@@ -38,11 +38,12 @@ class DurationEstimate:
         self.median_cost_ms = median_low(self._costs_ms)
         self.median_ms = median_low(self._durations_ms)
 
-    def estimate_ms(self, cost_ms: float) -> float:
+    def estimate_ms(self, cost_ms: float, *, min_ms: float = math.inf) -> float:
+        """Cheaper work is scaled down too, as far as `min_ms`."""
         if not self._costs_ms:
             return MAX_SLOWDOWN * (cost_ms + TIMEOUT_MARGIN_MS)
         ratio = (cost_ms + TASK_OVERHEAD_MS) / (self.median_cost_ms + TASK_OVERHEAD_MS)
-        return self.median_ms * max(ratio, 1.0)
+        return max(self.median_ms * ratio, min(self.median_ms, min_ms))
 
 
 @dataclass(frozen=True, slots=True)
