@@ -90,7 +90,9 @@ class Admission:
         # Half of the slack is a reserve for new tenants and for errors of the estimate.
         max_wait_ms = (timeout_ms - duration_ms) / 2
         if not is_bulk and tenant.is_overloaded():
-            max_wait_ms = min(max_wait_ms, _OVERLOAD_WAIT_MS)
+            max_wait_ms = min(
+                max_wait_ms, max(_OVERLOAD_WAIT_MS, 2 * lane.estimates.batch_total.median_ms)
+            )
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
@@ -162,7 +164,8 @@ class Admission:
         batch_cost_ms = max(
             FULL_BATCH_COST_MS * min(size, 1.0), lane.estimates.batch_total.median_cost_ms
         )
-        wait_ms = cost_ahead_ms // batch_cost_ms * lane.estimate_duration_ms(batch_cost_ms)
+        ahead_count = cost_ahead_ms // batch_cost_ms + lane.is_background * others
+        wait_ms = ahead_count * lane.estimate_duration_ms(batch_cost_ms)
         if lane.batches:
             wait_ms += lane.estimate_duration_ms(next(reversed(lane.batches)).cost_ms) / 2
         return wait_ms / max(batch_count, len(lane.batches) * (not lane.is_background))

@@ -150,7 +150,8 @@ class Check:
             service_ms = self.task.ttl_ms / latency.MAX_SLOWDOWN / 2
         else:
             excess_share = max(len(self._awaited) / len(self.asked) - 1 / DISHONEST_DIVISOR, 0)
-            service_ms = max(median_ms, self._expected_service_ms)
+            # The committee that is sent first is fast, but shares the nodes with the others.
+            service_ms = max(median_ms, min(self._expected_service_ms, 2 * median_ms))
             service_ms *= 1 + DISHONEST_DIVISOR * excess_share
         if next(iter(self._awaited.values())) + latency.compute_timeout_ms(service_ms) > cutoff_ms:
             return
