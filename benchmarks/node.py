@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from tests.delivery.harness import Network, wait_until
 from venire.cluster.forked_node import prepare_parent
+from venire.cluster.layout import Layout
 from venire.gateway.delivery.relay import fork_relays
 from venire.node.engines import load_shipped_engine
 from venire.node.main import run_node
@@ -98,7 +99,7 @@ def main(**arguments):
             network.create_node_config(is_cache=index < options.caches)
             for index in range(options.nodes)
         ]
-        prepare_parent(is_dishonest=False)
+        prepare_parent(Layout(Path(directory)), is_dishonest=False)
         try:
             for config in configs:
                 fork_child(partial(serve_node, config), name="node")

@@ -32,10 +32,12 @@ _REQUEST_DECODER: Final = msgspec.json.Decoder(Spawn | HoldPort)
 
 
 @cache
-def _prepare_node_runner(*, is_dishonest: bool) -> Callable[[Layout, ProcessSpec], None]:
+def _prepare_node_runner(
+    layout: Layout, *, is_dishonest: bool
+) -> Callable[[Layout, ProcessSpec], None]:
     from venire.cluster import forked_node
 
-    forked_node.prepare_parent(is_dishonest=is_dishonest)
+    forked_node.prepare_parent(layout, is_dishonest=is_dishonest)
     return forked_node.run_forked_node
 
 
@@ -48,10 +50,10 @@ def _execute_role(layout: Layout, spec: ProcessSpec) -> NoReturn:
     os.execvp(command[0], [*command, spec.role, "--config", str(layout.get_config_path(spec.name))])
 
 
-def _prepare_runner(spec: ProcessSpec) -> Callable[[Layout, ProcessSpec], None]:
+def _prepare_runner(layout: Layout, spec: ProcessSpec) -> Callable[[Layout, ProcessSpec], None]:
     if spec.role != "node":
         return _execute_role
-    return _prepare_node_runner(is_dishonest=spec.strategy is not None)
+    return _prepare_node_runner(layout, is_dishonest=spec.strategy is not None)
 
 
 class ForkServer:
@@ -88,7 +90,7 @@ class ForkServer:
             return
         try:
             for spec in request.specs:
-                _prepare_runner(spec)
+                _prepare_runner(self._layout, spec)
         except VenireError as error:
             connection.sendall(msgspec.json.encode(str(error)))
             return
@@ -120,7 +122,7 @@ class ForkServer:
             inherited_socket.close()
 
     def _spawn_process(self, spec: ProcessSpec, connection: socket.socket) -> None:
-        run_process = _prepare_runner(spec)
+        run_process = _prepare_runner(self._layout, spec)
         if os.fork():
             return
         exit_code = 1

@@ -5,13 +5,19 @@ import gc
 import importlib
 import ssl
 from contextlib import suppress
+from typing import Final
 
 import msgspec
 import uvloop
 
 from venire.cluster.layout import Layout, ProcessSpec
+from venire.cluster.ports import format_cache_address
+from venire.cluster.settings import ClusterSettings
+from venire.cluster.slow_node import SlowNode
+from venire.files import read_json
+from venire.model.weights import InvalidModelError
 from venire.node.config import Identity, NodeConfig
-from venire.node.engines import load_shipped_engine
+from venire.node.engines import load_shipped_engine, preload_model
 from venire.node.main import run_node
 from venire.node.node import Node
 from venire.node.status import StatusReport
@@ -21,12 +27,19 @@ from venire.runtime import tune_garbage_collector
 from venire.transport.authority import create_authority
 from venire.transport.tls import create_anonymous_client_context
 
+# Its multiples spread the slow nodes evenly, whatever period other properties of nodes have.
+_GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 
-def prepare_parent(*, is_dishonest: bool) -> None:
+
+def prepare_parent(layout: Layout, *, is_dishonest: bool) -> None:
     """Load everything that the nodes can share, before the first of them is forked."""
     if is_dishonest:
         importlib.import_module("venire.cluster.dishonest.strategies")
     load_shipped_engine()
+    for path in layout.model_directory.glob("*.model"):
+        # Nodes report an invalid file if the policy lists it.
+        with suppress(InvalidModelError):
+            preload_model(path)
     _initialize_libraries()
     gc.collect()
     tune_garbage_collector()
@@ -39,20 +52,28 @@ def _initialize_libraries() -> None:
         context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="venire").do_handshake()
     ed25519.sign_message(ed25519.generate_secret_key(), b"")
     uvloop.run(asyncio.sleep(0))
-    for record_type in (Identity, Invitation, StatusReport):
+    for record_type in (ClusterSettings, Identity, Invitation, StatusReport):
         msgspec.json.Decoder(record_type)
 
 
 def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
+    network = read_json(layout.settings_path, ClusterSettings).network
+    node_index, cache_address = int(spec.name.removeprefix("node-")), None
+    if network and node_index < network.cache_count:
+        cache_address = format_cache_address(network.first_port, node_index)
     config = NodeConfig(
         identity_path=layout.get_identity_path(spec.name),
         data_directory=layout.get_data_directory(spec.name),
         invite=spec.invite,
+        cache_listen_address=cache_address,
+        allows_private_caches=True,
     )
-    if spec.strategy is None:
-        node = Node(config)
-    else:
+    if spec.strategy is not None:
         from venire.cluster.dishonest import create_dishonest_node
 
         node = create_dishonest_node(config, spec.strategy, switch_path=layout.switch_path)
+    elif network and node_index * _GOLDEN_RATIO % 1 < network.slow_share:
+        node = SlowNode(config)
+    else:
+        node = Node(config)
     run_node(node, name=spec.name)

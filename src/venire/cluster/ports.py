@@ -7,6 +7,7 @@ below the ephemeral range, so no outgoing connection takes the port of a stopped
 import random
 import socket
 from collections.abc import Iterator
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Final
 
@@ -26,6 +27,8 @@ _OFFSETS: Final = {
     "gateway-peer": range(76, 101),
     "gateway-node": range(101, 126),
 }
+_CACHE_OFFSET: Final = 126
+_FIRST_NODE_HOST: Final = IPv4Address("127.1.0.0")
 _EPHEMERAL_RANGE_PATH: Final = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _DEFAULT_FIRST_EPHEMERAL_PORT: Final = 32768
 
@@ -35,6 +38,15 @@ def format_address(first_port: int, purpose: str, process_index: int) -> str:
     if process_index >= len(offsets):
         raise ClusterError(f"a local cluster has only {len(offsets)} {purpose} ports")
     return f"{HOST}:{first_port + offsets[process_index]}"
+
+
+def get_node_host(node_index: int) -> str:
+    """Return a loopback address of the node's own. Only Linux routes it without set-up."""
+    return str(_FIRST_NODE_HOST + node_index)
+
+
+def format_cache_address(first_port: int, node_index: int) -> str:
+    return f"{get_node_host(node_index)}:{first_port + _CACHE_OFFSET}"
 
 
 def bind_port(port: int) -> socket.socket:

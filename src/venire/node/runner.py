@@ -38,7 +38,7 @@ class TaskRunner:
         self._decline_task = decline_task
         self._charge_cpu_time = charge_cpu_time
         self._queue: list[_Job] = []
-        self._is_thread_busy = False
+        self.is_busy = False
 
     def submit_task(self, session: Session, task: Task, engine: BaseEngine) -> None:
         first_index = task.segment_index if type(task.inputs) is bytes else task.input_segment_index
@@ -54,17 +54,17 @@ class TaskRunner:
         self._start_next_job()
 
     def _start_next_job(self) -> None:
-        while self._queue and not self._is_thread_busy:
+        while self._queue and not self.is_busy:
             job = self._queue.pop(0)
             if not job.session.is_open or job.session.compute_remaining_ms(job.task) < 0:
                 self._decline_task(job.session, job.task)
                 continue
-            self._is_thread_busy = True
+            self.is_busy = True
             future = asyncio.get_running_loop().run_in_executor(None, _run_timed_job, job)
             future.add_done_callback(partial(self._finish_job, job))
 
     def _finish_job(self, job: _Job, future: asyncio.Future[tuple[TaskResult, float]]) -> None:
-        self._is_thread_busy = False
+        self.is_busy = False
         try:
             result, cpu_time_s = future.result()
         except VenireError as error:
