@@ -13,6 +13,7 @@ import signal
 import tempfile
 import time
 from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -45,7 +46,7 @@ async def send_tasks(network, options, duration_s):
     inputs = [[b" ".join(random.choices(WORDS, k=90)) for _ in range(options.batch_size)]]
     for segment_index in range(5):
         inputs.append(engine.run_segment(segment_index, inputs[-1]))
-    public_keys, scheduled_s = list(network.links), time.monotonic()
+    public_keys, scheduled_s = cycle(list(network.links)), time.monotonic()
     network.replies.clear()
     for index in range(round(duration_s * options.rate / COMMITTEE_SIZE)):
         scheduled_s += COMMITTEE_SIZE / options.rate
@@ -58,7 +59,7 @@ async def send_tasks(network, options, duration_s):
             inputs=tuple(inputs[index % 6]),
         )
         network.replies[task.task_id] = []
-        network.sender.send_task(task, random.sample(public_keys, COMMITTEE_SIZE))
+        network.sender.send_task(task, islice(public_keys, COMMITTEE_SIZE))
     await wait_until(lambda: min(map(len, network.replies.values())) == COMMITTEE_SIZE)
     return len(network.replies) * COMMITTEE_SIZE
 
@@ -77,7 +78,7 @@ async def run_benchmark(network, relay_socket, cache_urls, pids_by_role, options
         )
         for role, pids in pids_by_role.items()
     }
-    memory = psutil.Process(pids_by_role["node"][-1]).memory_full_info()
+    memory = psutil.Process().children()[-1].memory_full_info()
     await cancel_tasks(*network.tasks.values())
     return report | {"node_private_mib": round(memory.uss / 2**20, 1)}
 

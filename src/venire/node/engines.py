@@ -15,6 +15,7 @@ from venire.model.weights import (
     decode_model,
     get_model_path,
 )
+from venire.node.hashing import compile_hash_kernel
 
 _PRELOADED_ENGINES: Final[dict[bytes, Engine]] = {}
 
@@ -22,6 +23,7 @@ _PRELOADED_ENGINES: Final[dict[bytes, Engine]] = {}
 def _create_engine(model: Model) -> Engine:
     engine = Engine(model)
     check_known_answers(engine)
+    compile_hash_kernel()
     return engine
 
 

@@ -5,13 +5,13 @@ from typing import NamedTuple
 
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
+from venire.node.hashing import compute_activation_root
 from venire.protocol import bls
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
 from venire.protocol.requests import (
-    build_activation_tree,
     build_input_tree,
     compute_input_commitment,
     split_activations,
@@ -42,7 +42,7 @@ def run_task(engine: BaseEngine, task: Task) -> TaskResult:
 
 def compute_root(root_index: int, keyed_salts: Sequence[bytes], values: Sequence[bytes]) -> bytes:
     if root_index > 0:
-        return build_activation_tree(keyed_salts=keyed_salts, activations=values).root
+        return compute_activation_root(keyed_salts, values)
     return build_input_tree(
         request_keys=[keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts],
         input_commitments=[
