@@ -4,7 +4,7 @@ import click
 
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.settings import MAX_LOCAL_GATEWAY_COUNT
-from venire.protocol.limits import MAX_SIGNER_COUNT
+from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
 
 add_gateway_count_option = click.option(
     "--gateways",
@@ -26,6 +26,13 @@ add_span_option = click.option(
     type=click.Choice([1, 2, 3, 6]),
     default=1,
     help="Consecutive segments that one committee runs.",
+)
+add_cache_count_option = click.option(
+    "--caches",
+    "cache_count",
+    type=click.IntRange(0, MAX_CACHE_COUNT),
+    default=0,
+    help="Nodes that are also activation caches. `--set max_direct_mbit_s=0` forces their use.",
 )
 add_strategy_option = click.option(
     "--strategy",

@@ -13,9 +13,11 @@ import msgspec
 from click.core import ParameterSource
 
 from venire.cli._cluster_options import (
+    add_cache_count_option,
     add_gateway_count_option,
     add_gateway_overrides_option,
     add_signer_count_option,
+    add_span_option,
     add_strategy_option,
 )
 from venire.cli._signals import interrupt_on_termination
@@ -183,6 +185,8 @@ _add_client_config = click.option(
     help="The share of nodes that is dishonest.",
 )
 @add_strategy_option
+@add_span_option
+@add_cache_count_option
 @add_gateway_overrides_option
 @click.option(
     "--set-signer",
@@ -232,6 +236,7 @@ def command(
         return
     from venire.cluster.bench.local import run_benchmark
 
+    is_varied = options["is_varied"]
     workload = _pop_workload(options)
     faults = _pop_fault_config(options, workload)
     if cluster_directory:
@@ -242,7 +247,7 @@ def command(
         workload,
         faults,
         cluster_directory=cluster_directory,
-        cluster_options=options,
+        cluster_options=options | {"slow_share": 1 / 3 if is_varied else 0.0},
         output_directory=output_directory,
     )
     _print_report(report, is_json=is_json, include_timeline=include_timeline)

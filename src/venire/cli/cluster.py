@@ -8,6 +8,7 @@ import click
 import msgspec
 
 from venire.cli._cluster_options import (
+    add_cache_count_option,
     add_gateway_count_option,
     add_gateway_overrides_option,
     add_signer_count_option,
@@ -62,6 +63,7 @@ def command() -> None:
 @add_gateway_count_option
 @add_signer_count_option
 @add_span_option
+@add_cache_count_option
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option(
     "--log-members", "log_member_count", type=click.Choice([3, 5]), default=3, help="etcd members."

@@ -69,6 +69,8 @@ class ClusterDirectory:
         signer_overrides: Sequence[str] = (),
         is_https: bool = False,
         segments_per_committee: int = 1,
+        cache_count: int = 0,
+        slow_share: float = 0.0,
     ) -> None:
         """Write the keys and configuration of a new network. `LocalCluster.up` starts it.
 
@@ -80,6 +82,8 @@ class ClusterDirectory:
         from venire.log.etcd.install import find_or_install_etcd
 
         strategies = assign_strategies(node_count, dishonest_share, strategy)
+        if cache_count > node_count:
+            raise ClusterError(f"{cache_count=} exceeds {node_count=}; every cache is a node")
         fields = {
             "first_port": 0,
             "planned_size": planned_size or max(node_count, 2),
@@ -94,6 +98,8 @@ class ClusterDirectory:
             "signer_overrides": signer_overrides,
             "is_https": is_https,
             "segments_per_committee": segments_per_committee,
+            "cache_count": cache_count,
+            "slow_share": slow_share,
         }
         try:
             network = msgspec.convert(fields, NetworkSettings)

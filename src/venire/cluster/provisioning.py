@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from venire.cluster.layout import ClusterError, Layout, ProcessSpec
-from venire.cluster.ports import HOST, format_address
+from venire.cluster.ports import HOST, format_address, format_cache_address
 from venire.cluster.settings import NetworkSettings
 from venire.config import load_config, write_config
 from venire.deploy.ceremony import Ceremony
@@ -37,6 +37,10 @@ class Provisioner:
             sequence=0,
             models=(manifest,),
             model_settings=(ModelSettings(manifest.compute_model_id(), None, span),),
+            caches=tuple(
+                f"http://{format_cache_address(settings.first_port, index)}"
+                for index in range(settings.cache_count)
+            ),
             planned_size=settings.planned_size,
             epoch_duration_ms=settings.epoch_duration_ms,
             signers=transcript.signers,

@@ -4,7 +4,7 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct
 
-from venire.protocol.limits import MAX_SIGNER_COUNT
+from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
 
 # A cluster's block of ports has no room for more.
 MAX_LOCAL_GATEWAY_COUNT: Final = 25
@@ -25,6 +25,10 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     signer_overrides: tuple[str, ...]
     is_https: bool = False
     segments_per_committee: Literal[1, 2, 3, 6] = 1
+    # The first nodes also serve as activation caches.
+    cache_count: Annotated[int, Meta(ge=0, le=MAX_CACHE_COUNT)] = 0
+    # The share of the honest nodes that run as a `SlowNode`.
+    slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.0
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):

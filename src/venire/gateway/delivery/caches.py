@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from hashlib import sha256
 from typing import Final
 
 import msgspec
@@ -69,14 +70,16 @@ class CachePool:
     def set_urls(self, urls: Sequence[str], *, gateway_index: int, gateway_count: int) -> None:
         previous, self._caches = {cache.url: cache for cache in self._caches}, []
         self._gateway_count = gateway_count
-        for index, text in enumerate(urls):
+        # The order of the list may follow the caches' locations, and their hashes do not.
+        indexed_urls = sorted(enumerate(urls), key=lambda item: sha256(item[1].encode()).digest())
+        for rank, (index, text) in enumerate(indexed_urls):
             try:
                 url = parse_cache_url(text)
             except CacheUrlError as error:
                 logger.warning("ignoring a cache", extra={"error": error})
                 continue
             cache = previous.pop(url, None) or Cache(url)
-            cache.index, cache.is_assigned = index, index % gateway_count == gateway_index
+            cache.index, cache.is_assigned = index, rank % gateway_count == gateway_index
             self._caches.append(cache)
         for cache in previous.values():
             cache.excluded_until_s = float("inf")
