@@ -41,9 +41,9 @@ def measure_median_us(function, create_arguments, repeat_count, eviction_buffer=
     return statistics.median(durations) * 1e6
 
 
-def measure_roofline_us(backend_type, repeat_count):
-    """Return the time of one segment's dot product instructions on register operands."""
-    tile_size = backend_type.tile_size
+def measure_peak_macs_per_s(backend_type, repeat_count):
+    """Return the rate of the back end's dot product instructions on register operands."""
+    tile_size = min(backend_type.tile_size, 16)
 
     @define_intrinsic
     def repeat_dot_products(builder, buffer):
@@ -63,7 +63,7 @@ def measure_roofline_us(backend_type, repeat_count):
         kernel, lambda: [bytearray(tile_size * VECTOR_SIZE_BYTES)], repeat_count
     )
     mac_count = ROOFLINE_ITERATION_COUNT * tile_size * LANE_COUNT * backend_type.group_size
-    return duration_us * LAYERS_PER_SEGMENT * MACS_PER_LAYER / mac_count
+    return mac_count / duration_us * 1e6
 
 
 def measure_segment_us(engine, texts, segment_index, batch_size, repeat_count, eviction_buffer):
@@ -93,7 +93,8 @@ def main():
     engine = Engine(load_model())
     check_known_answers(engine)
     print(f"{engine.backend.name}: load, compile and self-test {time.perf_counter() - start:.2f} s")
-    print(f"roofline {measure_roofline_us(engine.backend, arguments.repeat_count):.1f} us")
+    peak_rate = measure_peak_macs_per_s(engine.backend, arguments.repeat_count)
+    print(f"dot products alone {LAYERS_PER_SEGMENT * MACS_PER_LAYER / peak_rate * 1e6:.1f} us")
     print(f"median us per request at batch sizes {BATCH_SIZES}")
     for cache_state, buffer in (("hot", None), ("cold", np.ones(EVICTION_SIZE_BYTES, np.uint8))):
         for segment_index in SEGMENT_INDICES:

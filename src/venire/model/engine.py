@@ -9,7 +9,12 @@ from venire.model.kernels.backends import Backend, list_supported_backends
 from venire.model.kernels.embedding import compile_embedding_kernel
 from venire.model.kernels.head import compile_head_kernel
 from venire.model.kernels.layers import compile_layer_kernel
-from venire.model.kernels.layout import copy_to_huge_pages, pack_head, pack_layers
+from venire.model.kernels.layout import (
+    choose_run_lengths,
+    copy_to_huge_pages,
+    pack_head,
+    pack_segments,
+)
 from venire.model.transformer.engine import TunedEncoder
 from venire.model.weights import Model, Weights
 from venire.protocol.limits import SEGMENT_COUNT
@@ -41,15 +46,12 @@ class Engine(BaseEngine):
 class TunedMixer:
     def __init__(self, weights: Weights, backend: type[Backend]) -> None:
         self._embed_text = compile_embedding_kernel()
-        self._run_layers = compile_layer_kernel(backend)  # type: ignore[arg-type]
+        run_lengths = choose_run_lengths(weights, backend)
+        self._run_layers = compile_layer_kernel(backend, run_lengths)  # type: ignore[arg-type]
         self._run_head = compile_head_kernel()
 
         self._embeddings = copy_to_huge_pages(weights.embeddings.tobytes())
-        layers = copy_to_huge_pages(pack_layers(weights, backend))
-        segment_size = len(layers) // SEGMENT_COUNT
-        self._segments = [
-            layers[start : start + segment_size] for start in range(0, len(layers), segment_size)
-        ]
+        self._segments = pack_segments(weights, backend, run_lengths)
         self._head = pack_head(weights)
         self._logits_size_bytes = weights.head_bias.nbytes
 

@@ -4,6 +4,7 @@ A 32-bit word packs `group_size` operands that are consecutive on the reduction 
 """
 
 from collections.abc import Sequence
+from functools import partial
 from typing import ClassVar, Final
 
 from llvmlite import ir
@@ -15,6 +16,8 @@ from venire.model.kernels.vectors import (
     INT32,
     INT64,
     LANE_COUNT,
+    SHORT_LANE_COUNT,
+    VECTOR,
     WORD_SIZE_BYTES,
     VectorBuilder,
 )
@@ -36,6 +39,7 @@ class Backend(VectorBuilder):
     # The int32 lanes of one register.
     register_lane_count: ClassVar[int]
     fraction_intrinsic_name: ClassVar[str | None] = None
+    pack_intrinsic_name: ClassVar[str | None] = None
 
     def multiply_fractions(self, left: ir.Value, right: ir.Value) -> ir.Value:
         """Return `left * right / 2**15` in int16 lanes, rounded. `right` must not be -2**15."""
@@ -73,37 +77,58 @@ class Backend(VectorBuilder):
         """Return, for each accumulator of a tile, the activations that it multiplies."""
         return [activations] * self.tile_size
 
-    def collect_channels(self, totals: list[ir.Value]) -> list[ir.Value]:
-        """Convert the accumulators of a tile to one vector of tokens per output channel."""
-        return totals
+    def collect_pairs(self, totals: Sequence[ir.Value], shift: int) -> list[ir.Value]:
+        """Like `shift_to_pairs`, for the accumulators of a tile."""
+        return self.shift_to_pairs(totals, shift)
+
+    def shift_to_pairs(self, channels: Sequence[ir.Value], shift: int) -> list[ir.Value]:
+        """Shift int32 `channels` into the int16 range, and return pairs: int16 [token, channel]."""
+        lanes = [lane + lane % 2 * SHORT_LANE_COUNT for lane in range(SHORT_LANE_COUNT)]
+        return [
+            self.shuffle_lanes(
+                self.cast_lanes(self.shift_right(low, shift), INT16),
+                self.cast_lanes(self.builder.shl(high, VECTOR(16 - shift)), INT16),
+                lanes,
+            )
+            for low, high in zip(channels[::2], channels[1::2], strict=True)
+        ]
 
     def pack_operands(
-        self, vectors: Sequence[ir.Value], *, rectify: bool, interleave: bool
+        self, pairs: Sequence[ir.Value], *, rectify: bool, interleave: bool
     ) -> ir.Value:
-        """Narrow `group_size` vectors into one.
+        """Narrow the `group_size` channels of `pairs` into one vector.
 
         With `rectify` the values are clamped to [0, 127]; otherwise they are clamped to
-        [-128, 127] and offset by `zero_point`. With `interleave` a word holds the same lane of
-        every vector; otherwise it holds consecutive lanes of one vector.
+        [-128, 127] and offset by `zero_point`. With `interleave` the result is [token, channel];
+        otherwise it is [token group, channel, token].
         """
-        order = [(index, lane) for index in range(self.group_size) for lane in range(LANE_COUNT)]
-        if interleave:
-            order.sort(key=lambda pair: pair[1])
-        narrowed = self.narrow_vectors(vectors, rectify=rectify)
-        if not rectify:
-            zero_points = narrowed.type([self.zero_point] * narrowed.type.count)
-            narrowed = self.builder.add(narrowed, zero_points)
-        indices = [self.locate_operand(index, lane) for index, lane in order]
+        narrowed = self.saturate_pairs(pairs)
+        if rectify:
+            narrowed = self.call_generic("smax", narrowed, 0)
+        else:
+            narrowed = self.builder.add(narrowed, narrowed.type(self.zero_point))
+        token_count = 1 if interleave else self.group_size
+        indices = [
+            self.locate_operand(channel // 2, 2 * token + channel % 2)
+            for start in range(0, LANE_COUNT, token_count)
+            for channel in range(self.group_size)
+            for token in range(start, start + token_count)
+        ]
         return self.cast_lanes(self.shuffle_lanes(narrowed, narrowed, indices), INT32)
 
-    def narrow_vectors(self, vectors: Sequence[ir.Value], *, rectify: bool) -> ir.Value:
-        clamped = [self.clamp_vector(vector, 0 if rectify else -128, 127) for vector in vectors]
-        packed_type = ir.VectorType(ir.IntType(32 // self.group_size), LANE_COUNT * self.group_size)
-        return self.builder.trunc(self.concatenate_vectors(clamped), packed_type)
+    def saturate_pairs(self, pairs: Sequence[ir.Value]) -> ir.Value:
+        if (name := self.pack_intrinsic_name) is None:
+            clamped = self.clamp_vector(self.concatenate_vectors(pairs), -128, 127)
+            return self.resize_lanes(clamped, ir.IntType(32 // self.group_size))
+        result_type = ir.VectorType(INT8, WORD_SIZE_BYTES * self.register_lane_count)
+        pack_registers = partial(self.call_intrinsic, name, result_type)
+        return self.map_registers(pack_registers, 2 * self.register_lane_count, *pairs)
 
-    def locate_operand(self, vector_index: int, lane: int) -> int:
-        """Return the index that `narrow_vectors` gives to `vectors[vector_index][lane]`."""
-        return vector_index * LANE_COUNT + lane
+    def locate_operand(self, pair_index: int, lane: int) -> int:
+        """Return the index that `saturate_pairs` gives to `pairs[pair_index][lane]`."""
+        # The pack instructions operate within each 128-bit block.
+        block_size = 8 if self.pack_intrinsic_name else SHORT_LANE_COUNT
+        return (2 * (lane // block_size) + pair_index) * block_size + lane % block_size
 
 
 class Avx2Backend(Backend):
@@ -122,6 +147,23 @@ class Avx2Backend(Backend):
             return self.call_intrinsic("llvm.x86.avx2.pmadd.wd", left.type, *operands)
 
         return self.builder.add(total, self.map_registers(multiply_pairs, 8, activations, weights))
+
+
+class Avx2ByteBackend(Backend):
+    """Uses `vpmaddubsw` on the matrices of a mixer, which `byte_schedule` has made safe for it."""
+
+    group_size = 4
+    tile_size = 4
+    zero_point = 128
+    register_lane_count = 8
+    pack_intrinsic_name = "llvm.x86.avx2.packsswb"
+
+    def multiply_bytes(self, activations: ir.Value, weights: ir.Value) -> ir.Value:
+        """Return, in each int16 lane, the sum of two products."""
+        result_type = ir.VectorType(INT16, 16)
+        multiply_registers = partial(self.call_intrinsic, "llvm.x86.avx2.pmadd.ub.sw", result_type)
+        operands = self.cast_lanes(activations, INT8), self.cast_lanes(weights, INT8)
+        return self.map_registers(multiply_registers, 32, *operands)
 
 
 class ByteDotProductBackend(Backend):
@@ -161,6 +203,7 @@ class AvxVnniBackend(ByteDotProductBackend):
     register_lane_count = 8
     tile_row_count = 6
     fraction_intrinsic_name = Avx2Backend.fraction_intrinsic_name
+    pack_intrinsic_name = Avx2ByteBackend.pack_intrinsic_name
 
 
 class Avx512VnniBackend(ByteDotProductBackend):
@@ -173,13 +216,14 @@ class Avx512VnniBackend(ByteDotProductBackend):
 
     name = "avx512-vnni"
     required_features = ("avx512vnni", "avx512bw")
-    tile_size = 16
+    tile_size = 24
     zero_point = 128
     intrinsic_name = "llvm.x86.avx512.vpdpbusd.512"
     register_lane_count = 16
     tile_row_count = 8
     panel_vector_count = 2
     fraction_intrinsic_name = "llvm.x86.avx512.pmul.hr.sw.512"
+    pack_intrinsic_name = "llvm.x86.avx512.packsswb.512"
 
     def broadcast_row(self, row: ir.Value) -> list[ir.Value]:
         vectors = []
@@ -194,31 +238,15 @@ class Avx512VnniBackend(ByteDotProductBackend):
         )
         return [activations, swapped] * (self.tile_size // 2)
 
-    def collect_channels(self, totals: list[ir.Value]) -> list[ir.Value]:
-        masks = [
-            [
-                token if token % 2 == parity else LANE_COUNT + (token ^ 1)
-                for token in range(LANE_COUNT)
-            ]
-            for parity in range(2)
+    def collect_pairs(self, totals: Sequence[ir.Value], shift: int) -> list[ir.Value]:
+        lanes = [
+            2 * (token - token % 2 + channel) + (token + channel) % 2
+            for token in range(LANE_COUNT)
+            for channel in range(2)
         ]
-        pairs = zip(totals[::2], totals[1::2], strict=True)
         return [
-            self.shuffle_lanes(direct, swapped, mask) for direct, swapped in pairs for mask in masks
+            self.shuffle_lanes(pair, pair, lanes) for pair in self.shift_to_pairs(totals, shift)
         ]
-
-    def narrow_vectors(self, vectors: Sequence[ir.Value], *, rectify: bool) -> ir.Value:
-        int16_type, int8_type = ir.VectorType(INT16, 32), ir.VectorType(INT8, 64)
-        low = self.call_intrinsic("llvm.x86.avx512.packssdw.512", int16_type, *vectors[:2])
-        high = self.call_intrinsic("llvm.x86.avx512.packssdw.512", int16_type, *vectors[2:])
-        packed = self.call_intrinsic("llvm.x86.avx512.packsswb.512", int8_type, low, high)
-        if rectify:
-            return self.call_intrinsic("llvm.smax.v64i8", int8_type, packed, int8_type(None))
-        return packed
-
-    def locate_operand(self, vector_index: int, lane: int) -> int:
-        # The pack instructions operate within each 128-bit block.
-        return lane // 4 * 16 + vector_index * 4 + lane % 4
 
 
 # In descending order of speed.

@@ -2,18 +2,28 @@
 
 import mmap
 from contextlib import suppress
-from typing import Final
+from itertools import accumulate, pairwise
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from venire.model.architecture import CHANNEL_COUNT, TOKEN_COUNT
-from venire.model.kernels.backends import Backend
+from venire.model.kernels.backends import Avx2Backend, Avx2ByteBackend, Backend
+from venire.model.kernels.byte_schedule import choose_run_length, schedule_tiles
 from venire.model.kernels.vectors import WORD_SIZE_BYTES
 from venire.model.weights import Weights
+from venire.protocol.limits import SEGMENT_COUNT
 
 HUGE_PAGE_SIZE_BYTES: Final = 2 << 20
 HEAD_ROW_SIZE_BYTES: Final = CHANNEL_COUNT + WORD_SIZE_BYTES
+
+
+class RunLengths(NamedTuple):
+    """The `run_length` of `byte_schedule` for each matrix, or 0 if the back end needs none."""
+
+    expand: int
+    project: int
 
 
 def pack_tiles(
@@ -38,23 +48,45 @@ def pack_tiles(
     return tiles.reshape(layer_count, -1)
 
 
-def pack_layers(weights: Weights, backend: type[Backend]) -> bytes:
-    """Return, for each layer, the tiles of its token, expand and project matrices."""
-    parts = [
-        pack_tiles(
-            matrices,
-            # The biases cancel the `zero_point` of the inputs.
-            bias[:, None] - zero_point * matrices.sum(axis=1, keepdims=True, dtype=np.int32),
-            group_size=backend.group_size,
-            tile_size=tile_size,
-        )
-        for matrices, bias, tile_size, zero_point in (
-            (weights.token_weights, weights.token_bias, TOKEN_COUNT, backend.zero_point),
-            (weights.expand_weights, weights.expand_bias, backend.tile_size, backend.zero_point),
-            (weights.project_weights, weights.project_bias, backend.tile_size, 0),
-        )
-    ]
-    return np.concatenate(parts, axis=1).tobytes()
+def choose_run_lengths(weights: Weights, backend: type[Backend]) -> RunLengths:
+    if backend is not Avx2Backend:
+        return RunLengths(0, 0)
+    return RunLengths(*map(choose_run_length, (weights.expand_weights, weights.project_weights)))
+
+
+def pack_segments(
+    weights: Weights, backend: type[Backend], run_lengths: RunLengths
+) -> list[memoryview]:
+    """Return, for each segment, the tiles of its layers' token, expand and project matrices."""
+    channel_backend = Avx2ByteBackend if run_lengths.expand else backend
+
+    def pack_layers(
+        name: str, group_size: int, tile_size: int, zero_point: int, run_length: int
+    ) -> list[bytes]:
+        matrices, bias = getattr(weights, f"{name}_weights"), getattr(weights, f"{name}_bias")
+        # The biases cancel the `zero_point` of the inputs.
+        headers = bias[:, None] - zero_point * matrices.sum(axis=1, keepdims=True, dtype=np.int32)
+        layers = pack_tiles(matrices, headers, group_size=group_size, tile_size=tile_size)
+        if not run_length:
+            return [layer.tobytes() for layer in layers]
+        tiles = layers.reshape(-1, 1 + matrices.shape[1] // group_size, tile_size)
+        return _join_groups(schedule_tiles(tiles, run_length), len(layers))
+
+    tile_shape = channel_backend.group_size, channel_backend.tile_size
+    layers = zip(
+        pack_layers("token", backend.group_size, TOKEN_COUNT, backend.zero_point, 0),
+        pack_layers("expand", *tile_shape, channel_backend.zero_point, run_lengths.expand),
+        pack_layers("project", *tile_shape, 0, run_lengths.project),
+        strict=True,
+    )
+    segments = _join_groups(list(map(b"".join, layers)), SEGMENT_COUNT)
+    memory = copy_to_huge_pages(b"".join(segments))
+    return [memory[start:end] for start, end in pairwise(accumulate(map(len, segments), initial=0))]
+
+
+def _join_groups(parts: list[bytes], group_count: int) -> list[bytes]:
+    size = len(parts) // group_count
+    return [b"".join(parts[start : start + size]) for start in range(0, len(parts), size)]
 
 
 def pack_head(weights: Weights) -> bytes:

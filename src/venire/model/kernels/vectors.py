@@ -49,14 +49,14 @@ class VectorBuilder:
 
     @contextmanager
     def emit_loop(self, iteration_count: ir.Value | int) -> Iterator[ir.Value]:
-        """Yield the index of a loop that LLVM does not unroll, which keeps cold code small."""
+        """Yield the index of a loop that LLVM neither unrolls nor vectorizes, for small code."""
         if isinstance(iteration_count, int):
             iteration_count = INT64(iteration_count)
         with cgutils.for_range(self.builder, iteration_count) as loop:
             yield loop.index
             latch_block = self.builder.block
         module = self.builder.module
-        option = module.add_metadata(["llvm.loop.unroll.disable"])
+        option = module.add_metadata(["llvm.loop.disable_nonforced"])
         # LLVM requires a loop's metadata to be a distinct node whose first operand is itself.
         node = ir.MDValue(module, [], name=str(len(module.metadata)))
         node.operands = (node, option)

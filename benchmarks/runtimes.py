@@ -1,0 +1,137 @@
+"""Time an imported encoder on one core, beside ONNX Runtime and OpenVINO.
+
+Usage: python -m benchmarks.runtimes SOURCE MODEL_FILE TEXTS.jsonl EXPORT_DIRECTORY
+
+It needs torch, transformers, onnx, onnxruntime, openvino and nncf, which the lock file omits.
+Each runtime gets one unpadded text at a time. Only venire's time includes tokenization and pooling.
+"""
+
+import argparse
+import statistics
+import time
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.engine import measure_peak_macs_per_s
+from venire.model.datasets import TextRecord, read_records
+from venire.model.engine import Engine
+from venire.model.transformer.tokenizer import Tokenizer
+from venire.model.weights import load_model
+from venire.protocol.limits import SEGMENT_COUNT
+
+CALIBRATION_TEXT_COUNT = 32
+
+
+def export_models(source, directory, calibration_inputs):
+    import nncf
+    import onnx
+    import openvino
+    import torch
+    import transformers
+    from onnxruntime.quantization import quantize_dynamic
+    from onnxruntime.transformers.optimizer import optimize_model
+
+    class Encoder(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.model = transformers.AutoModel.from_pretrained(source, attn_implementation="eager")
+
+        def forward(self, input_ids):
+            return self.model(input_ids=input_ids).last_hidden_state
+
+    directory.mkdir(parents=True, exist_ok=True)
+    float_path, fused_path = str(directory / "float.onnx"), str(directory / "float-fused.onnx")
+    torch.onnx.export(
+        Encoder().eval(),
+        (torch.tensor(calibration_inputs[0]["input_ids"]),),
+        float_path,
+        input_names=["input_ids"],
+        dynamic_axes={"input_ids": {0: "batch", 1: "tokens"}},
+        opset_version=17,
+        dynamo=False,
+    )
+    fused = optimize_model(float_path, "bert")
+    print({name: count for name, count in fused.get_fused_operator_statistics().items() if count})
+    fused.save_model_to_file(fused_path)
+    options = {"DefaultTensorType": onnx.TensorProto.FLOAT}
+    for path, name in ((float_path, "int8"), (fused_path, "int8-fused")):
+        quantize_dynamic(path, directory / f"{name}.onnx", extra_options=options)
+    quantized = nncf.quantize(
+        openvino.Core().read_model(float_path),
+        nncf.Dataset(calibration_inputs),
+        model_type=nncf.ModelType.TRANSFORMER,
+        subset_size=len(calibration_inputs),
+    )
+    openvino.save_model(quantized, directory / "int8.xml")
+
+
+def load_runtimes(directory):
+    import onnxruntime
+    import openvino
+
+    runtimes = {}
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = options.inter_op_num_threads = 1
+    for name in ("int8", "int8-fused"):
+        session = onnxruntime.InferenceSession(directory / f"{name}.onnx", options)
+        runtimes[f"ONNX Runtime {name}"] = partial(session.run, None)
+    for name, hints in (("default", {}), ("f32", {"INFERENCE_PRECISION_HINT": "f32"})):
+        hints |= {"INFERENCE_NUM_THREADS": 1, "ENABLE_CPU_PINNING": False}
+        compiled = openvino.Core().compile_model(directory / "int8.xml", "CPU", hints)
+        infer = compiled.create_infer_request().infer
+        runtimes[f"OpenVINO int8, {name} precision"] = partial(infer, share_outputs=True)
+    return runtimes
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("source")
+    for name in ("model_path", "texts_path", "export_directory"):
+        parser.add_argument(name, type=Path)
+    parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--repeat-count", type=int, default=5)
+    arguments = parser.parse_args()
+    model = load_model(arguments.model_path)
+    config, engine = model.weights.config, Engine(model)
+    tokenizer = Tokenizer(model.weights.tokenizer)
+    texts = [record.text.encode() for record in read_records(arguments.texts_path, TextRecord)]
+    np.random.default_rng(0).shuffle(texts)
+    texts = [text for text in texts if len(tokenizer.encode_text(text)) <= config.max_token_count]
+    inputs = [{"input_ids": np.array([tokenizer.encode_text(text)])} for text in texts]
+    if not (arguments.export_directory / "int8.xml").exists():
+        export_models(
+            arguments.source, arguments.export_directory, inputs[-CALIBRATION_TEXT_COUNT:]
+        )
+    texts, inputs = texts[: arguments.count], inputs[: arguments.count]
+
+    def run_engine(data):
+        for segment_index in range(SEGMENT_COUNT):
+            (data,) = engine.run_segment(segment_index, [data])
+
+    runtimes = {"venire": run_engine} | load_runtimes(arguments.export_directory)
+    durations = {name: [0] * (1 + arguments.repeat_count) for name in runtimes}
+    # Runtimes alternate every 20 texts, so that they see the same load. The first pass warms up.
+    for pass_index in range(1 + arguments.repeat_count):
+        for start in range(0, len(texts), 20):
+            for name, run in runtimes.items():
+                start_time = time.process_time()
+                for item in (texts if name == "venire" else inputs)[start : start + 20]:
+                    run(item)
+                durations[name][pass_index] += (time.process_time() - start_time) * 1e3 / len(texts)
+
+    counts = np.array([item["input_ids"].size for item in inputs])
+    weight_count = sum(map(config.count_block_weights, range(config.block_count)))
+    macs = np.mean(counts * (weight_count + counts * config.block_count * config.channel_count))
+    roofline_ms = macs / measure_peak_macs_per_s(engine.backend, 1001) * 1e3
+    print(f"{arguments.source}, {engine.backend.name}: {counts.mean():.0f} tokens per text")
+    print(f"{macs / 1e6:.0f} million multiply-accumulates, roofline {roofline_ms:.2f} ms")
+    for name, (_, *values) in durations.items():
+        median = statistics.median(values)
+        ratio = median / statistics.median(durations["venire"][1:])
+        print(f"{name:34} {median:6.2f} CPU ms, worst {max(values):6.2f}, {ratio:.2f} times")
+
+
+if __name__ == "__main__":
+    main()
