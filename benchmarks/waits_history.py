@@ -1,42 +1,54 @@
-"""Creates a stopped local cluster whose replicas hold a long history, for `benchmarks.waits`.
+"""Creates a stopped local cluster whose replicas hold a long history.
 
 python -m benchmarks.waits_history DIR [--answers 1000000] [--batch-size 20] [--nodes 4000]
 
 The production ledger writes the stores. Every signature is valid and every reply verifies, but
-the logits are random and no process runs the roster's nodes. Log time and churn are those of
-30,000 requests a minute under the standard fault mix. Request IDs are "0", "1" and so on.
+the logits are random. Log time and churn are those of 30,000 requests a minute under the standard
+fault mix. Request IDs are "0", "1" and so on. The replicas share their table files as hard links.
+
+With `--strategy`, node processes replace the history's roster, for `venire bench --dir DIR`.
 """
 
+import asyncio
 import time
-from contextlib import closing
+from contextlib import AsyncExitStack, aclosing, closing
 from functools import partial
+from itertools import islice
+from multiprocessing import Pool
 from pathlib import Path
 from random import Random
 
 import click
+from msgspec.structs import replace
 
-from benchmarks.audit import ANSWERS_PER_TICK, TICK_INTERVAL_MS, append_batch
+from benchmarks.audit import ANSWERS_PER_TICK, TICK_INTERVAL_MS
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
+from venire.gateway.config import GatewayConfig
 from venire.gateway.keyring import Keyring
 from venire.gateway.store.answers import commit_input
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
-from venire.log.config import LogMemberConfig
-from venire.log.embedded.store import LogStore
-from venire.protocol import bls, requests
+from venire.log.client import LogClient
+from venire.log.messages import MAX_WRITE_RECORD_COUNT
+from venire.protocol import bls, entries, requests
 from venire.protocol.api import parse_tenant_id
-from venire.protocol.entries import encode_record
+from venire.protocol.committee import encode_bitmap
+from venire.protocol.eligibility import EligibleSet
+from venire.protocol.evidence import Draw, Evidence
+from venire.protocol.limits import MAX_BATCH_SIZE, SEGMENT_COUNT
 from venire.protocol.manifest import LOGIT_SIZE_BYTES
+from venire.protocol.payloads import hash_items
 from venire.protocol.threshold import compute_lagrange_coefficient
 from venire.replica.config import STORE_DIRECTORY_NAME
-from venire.signer.config import load_signer_keys
+from venire.runtime import cancel_tasks, split_chunks
+from venire.signer.config import SignerConfig, load_signer_keys
 
-ABSENT_SHARE = 0.24
+DISHONEST_SHARE, PAUSED_SHARE, UNKNOWN_ABSENT_SHARE = 0.2, 0.04, 0.01
 # One join and one leave at this interval make 200 changes a minute.
 TICKS_PER_REPLACEMENT = 3
 
@@ -65,15 +77,88 @@ class ClusterKeys(NetworkKeys):
         self.beacon_secret = sum(terms) % bls.GROUP_ORDER
 
 
+class BatchFactory:
+    """Prepares what precedes a batch's draw, in any process."""
+
+    def __init__(self, cluster, keys, workers):
+        self._keys, self._workers = keys, workers
+        self._tenant_id = parse_tenant_id(cluster.api_key)
+        self._texts = generate_texts()
+        self._keyring = Keyring(keys.gateway_secret)
+
+    def prepare_batch(self, numbers):
+        """Return the fields and payload of the `Accept` and of the `Settle`, and the evidence."""
+        random, keyring, request_ids = Random(numbers.start), self._keyring, list(map(str, numbers))
+        keys = tuple(requests.compute_request_key(self._tenant_id, item) for item in request_ids)
+        texts = [derive_text(self._texts, item).encode() for item in request_ids]
+        _, salts, commitments = zip(*map(partial(commit_input, keyring), keys, texts), strict=True)
+        label_count = len(self._keys.genesis.policy.models[0].labels)
+        outputs = [random.randbytes(LOGIT_SIZE_BYTES * label_count) for _ in keys]
+        keyed_salts = [key + salt for key, salt in zip(keys, salts, strict=True)]
+        leaves = {"request_keys": keys, "input_commitments": commitments}
+        evidence = Evidence(
+            nonce=random.randbytes(32),
+            model_id=self._keys.model_id,
+            roots=(
+                requests.build_input_tree(**leaves).root,
+                *(random.randbytes(32) for _ in range(SEGMENT_COUNT - 1)),
+                requests.build_activation_tree(keyed_salts=keyed_salts, activations=outputs).root,
+            ),
+            workers=tuple(range(SEGMENT_COUNT)),
+            worker_signatures=(),
+            bitmaps=(b"",) * SEGMENT_COUNT,
+            aggregates=(b"",) * SEGMENT_COUNT,
+        )
+        signatures = tuple(
+            sign_segment(self._keys, evidence, index, None, [worker.public_key])
+            for index, worker in enumerate(self._workers)
+        )
+        records = [
+            (
+                leaves
+                | {"payload_hash": entries.hash_payload(data), "items_hash": hash_items(data)},
+                data,
+            )
+            for data in (
+                keyring.encrypt_inputs([self._tenant_id] * len(keys), texts, rules_version=2),
+                keyring.encrypt_outputs(keys, salts, outputs, rules_version=2),
+            )
+        ]
+        return *records, replace(evidence, worker_signatures=signatures)
+
+
+def sign_segment(keys, evidence, index, draw, public_keys):
+    secret_key = sum(keys.nodes[key].secret_key for key in public_keys) % bls.GROUP_ORDER
+    message = evidence.get_execution(index).compute_message(keys.network_id, draw)
+    return bls.sign_message(secret_key, message)
+
+
+def set_factory(factory):
+    global _factory
+    _factory = factory
+
+
+def prepare_batch(numbers):
+    return _factory.prepare_batch(numbers)
+
+
 class History(SignedLog):
     """A signed log that neither validates nor retains its records. An audit validates them."""
 
-    def __init__(self, cluster, store):
-        self.keys, self.round_listeners = ClusterKeys(cluster), []
-        self.ledger = Ledger(self.keys.genesis, store)
-        self._tenant_id = parse_tenant_id(cluster.api_key)
-        self._texts = generate_texts()
-        self._keyring = Keyring(self.keys.gateway_secret)
+    def __init__(self, keys, store, *, start_time_ms):
+        self.keys, self.round_listeners = keys, []
+        self.ledger = Ledger(keys.genesis, store)
+        self.nodes = list(keys.nodes.values())
+        self.set_time(start_time_ms)
+        for node in self.nodes:
+            self.append_entry(node.join)
+        self.advance_epoch()
+        self._checker_indices = range(SEGMENT_COUNT, len(self.nodes))
+        self._dishonest_indices = self._sample_checkers(DISHONEST_SHARE)
+        self._excluded = b""
+
+    def _sample_checkers(self, share):
+        return set(self.keys.random.sample(self._checker_indices, int(share * len(self.nodes))))
 
     def append_entry(self, entry, payload=b""):
         self.apply_entry(entry, payload)
@@ -84,68 +169,121 @@ class History(SignedLog):
             self.append_tick(signer_index, time_ms)
 
     def replace_node(self):
-        public_key = self.keys.random.choice(list(self.ledger.membership.members))
-        self.append_entry(self.keys.sign_leave(self.keys.nodes[public_key]))
-        self.append_entry(self.keys.create_node().join)
-
-    def append_answers(self, request_ids):
-        random, labels = self.keys.random, self.keys.genesis.policy.models[0].labels
-        keys = tuple(requests.compute_request_key(self._tenant_id, item) for item in request_ids)
-        texts = [derive_text(self._texts, item).encode() for item in request_ids]
-        _, salts, commitments = zip(
-            *map(partial(commit_input, self._keyring), keys, texts), strict=True
-        )
-        outputs = random.randbytes(LOGIT_SIZE_BYTES * len(labels) * len(keys))
-        keyed_salts = [key + salt for key, salt in zip(keys, salts, strict=True)]
-        tree = requests.build_activation_tree(keyed_salts=keyed_salts, activations=outputs)
-        append_batch(
-            self,
-            output_root=tree.root,
-            live_ranks=[rank for rank in range(256) if random.random() > ABSENT_SHARE],
-            payloads=[self._keyring.encrypt_items(items) for items in (texts, [outputs, *salts])],
-            request_keys=keys,
-            input_commitments=commitments,
+        index = self.keys.random.choice(self._checker_indices)
+        self.append_entry(self.keys.sign_leave(self.nodes[index]))
+        self.nodes[index] = self.keys.create_node(replaced=self.nodes[index])
+        self.append_entry(self.nodes[index].join)
+        self._excluded = encode_bitmap(
+            self._dishonest_indices | self._sample_checkers(PAUSED_SHARE)
         )
 
+    def append_batch(self, accept, settle, evidence):
+        ledger, random = self.ledger, self.keys.random
+        evidence = replace(evidence, excluded=self._excluded)
+        deadlines_ms = tuple(
+            ledger.time_ms + 10_000 + index for index in range(len(accept[0]["request_keys"]))
+        )
+        fields = {"gateway": "gateway-0", "model_id": evidence.model_id, **accept[0]}
+        self.append_entry(entries.Accept(deadlines_ms=deadlines_ms, **fields), accept[1])
+        self.append_entry(self.build_commit(evidence.compute_commitment()))
+        draw = Draw(evidence.compute_commitment(), ledger.tables.signatures[ledger.header.round])
+        eligible = EligibleSet(ledger.membership.epoch, ledger.header, evidence.excluded)
+        ranks = eligible.rule.find_quorum(
+            [rank for rank in range(128) if random.random() > UNKNOWN_ABSENT_SHARE]
+        )
+        aggregates = []
+        for index in range(SEGMENT_COUNT):
+            members = list(islice(eligible.rank_committee(draw, index), ranks[-1] + 1))
+            voters = [members[rank] for rank in ranks]
+            aggregates.append(sign_segment(self.keys, evidence, index, draw, voters))
+        bitmaps = (encode_bitmap(ranks),) * SEGMENT_COUNT
+        evidence = replace(evidence, bitmaps=bitmaps, aggregates=tuple(aggregates))
+        entry = entries.Settle(evidence=evidence, randomness=draw.randomness, **settle[0])
+        self.append_entry(entry, settle[1])
 
-def write_trimmed_log(cluster, ledger):
-    """Leave the embedded log with only the ledger's last record, which signers read again."""
-    config = load_config(LogMemberConfig, cluster.layout.get_config_path("log-0"))
-    path = config.data_directory / "log.sqlite"
-    with closing(LogStore(path, quota_size_bytes=config.quota_size_bytes)) as store:
-        store.end_position = ledger.position - 1
-        record = encode_record(ledger.tables.entries[ledger.position].entry)
-        store.append_records([(None, [record])])
-        store.trim_records(ledger.position - 1)
+
+async def advance_log(cluster, position, record):
+    """Leave the log trimmed, with `record` last and beyond `position`. Return its position."""
+
+    async def read_records(client):
+        async with aclosing(client.subscribe(0)) as batches:
+            async for _ in batches:
+                pass
+
+    async with AsyncExitStack() as stack:
+
+        def connect(config_type, name):
+            config = load_config(config_type, cluster.layout.get_config_path(name))
+            client = LogClient(replace(config.log, operation_timeout_s=120), config.tls)
+            stack.push_async_callback(client.close)
+            return client
+
+        gateway = connect(GatewayConfig, "gateway-0")
+        signers = [connect(SignerConfig, item.name) for item in cluster.list_processes("signer")]
+        # A log member admits only a few records that the signers have not read.
+        readers = [asyncio.create_task(read_records(signer)) for signer in signers]
+        while (
+            end_position := await gateway.get_end_position()
+        ) <= position + MAX_WRITE_RECORD_COUNT:
+            await asyncio.gather(*(gateway.append(record) for _ in range(MAX_WRITE_RECORD_COUNT)))
+        await cancel_tasks(*readers)
+        await asyncio.gather(*(signer.trim(end_position - 1) for signer in signers))
+    return end_position
+
+
+def write_answers(history, pool, *, answer_count, batch_size):
+    tick_count = 0
+    for chunk in split_chunks(range(answer_count), 1024 * batch_size):
+        ranges = list(split_chunks(chunk, batch_size))
+        for numbers, batch in zip(ranges, pool.imap(prepare_batch, ranges, 8), strict=True):
+            history.append_batch(*batch)
+            while tick_count < numbers.stop // ANSWERS_PER_TICK:
+                tick_count += 1
+                history.advance_time(TICK_INTERVAL_MS)
+                if tick_count % TICKS_PER_REPLACEMENT == 0:
+                    history.replace_node()
 
 
 @click.command(help=__doc__)
 @click.argument("directory", type=Path)
 @click.option("--answers", "answer_count", default=1_000_000)
-@click.option("--batch-size", type=click.IntRange(4, ANSWERS_PER_TICK), default=20)
+@click.option("--batch-size", type=click.IntRange(4, MAX_BATCH_SIZE), default=20)
 @click.option("--nodes", "node_count", type=click.IntRange(512), default=4000)
-def main(directory, answer_count, batch_size, node_count):
+@click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
+@click.option("--strategy", help="That of the dishonest fifth of the node processes.")
+@click.option("--processes", "process_count", default=3)
+def main(directory, answer_count, batch_size, node_count, log_backend, strategy, process_count):
     cluster = LocalCluster(directory)
-    cluster.create(0, planned_size=node_count)
-    cluster.down()
+    if strategy:
+        options = {"dishonest_share": DISHONEST_SHARE, "starts_honest": True, "is_https": True}
+        cluster.create(node_count, log_backend=log_backend, strategy=strategy, **options)
+    else:
+        cluster.create(0, log_backend=log_backend, planned_size=node_count)
     first_directory, *other_directories = (
         status.data_directory / STORE_DIRECTORY_NAME
         for status in cluster.list_processes()
-        if status.role != "log"
+        if status.role in ("gateway", "signer")
     )
-    with closing(RocksStore(first_directory)) as store:
-        history = History(cluster, store)
+    keys = ClusterKeys(cluster)
+    workers = [keys.create_node() for _ in range(node_count)][:SEGMENT_COUNT]
+    with (
+        Pool(process_count, set_factory, (BatchFactory(cluster, keys, workers),)) as pool,
+        closing(RocksStore(first_directory)) as store,
+    ):
         duration_ms = answer_count * TICK_INTERVAL_MS // ANSWERS_PER_TICK
-        history.set_time(int(time.time() - 10) * 1000 - duration_ms)
-        history.add_nodes(node_count)
-        for start in range(0, answer_count, batch_size):
-            history.append_answers(list(map(str, range(start, answer_count)[:batch_size])))
-            if start % ANSWERS_PER_TICK < batch_size:
-                history.advance_time(TICK_INTERVAL_MS)
-            if start % (ANSWERS_PER_TICK * TICKS_PER_REPLACEMENT) < batch_size:
-                history.replace_node()
+        history = History(keys, store, start_time_ms=int(time.time() - 10) * 1000 - duration_ms)
+        write_answers(history, pool, answer_count=answer_count, batch_size=batch_size)
+        for node in history.nodes if strategy else ():
+            history.append_entry(keys.sign_revocation(node))
+        try:
+            cluster.start(*(status.name for status in cluster.list_processes("log")))
+            record = entries.encode_record(entries.Sync(bytes(32)))
+            end_position = asyncio.run(advance_log(cluster, history.ledger.position, record))
+        finally:
+            cluster.down()
+        history.ledger.position = end_position - 1
         header = history.cut_round()
-        write_trimmed_log(cluster, history.ledger)
+        asyncio.run(store.purge_in_thread())
         for output_directory in other_directories:
             store.create_snapshot(output_directory)
     click.echo(f"{answer_count} answers in {header.round} rounds and {header.epoch + 1} epochs")
