@@ -1,4 +1,4 @@
-"""CPU time and memory of one ledger, scheduler and verifier on a large simulated pool.
+"""CPU time and memory of one ledger, executor and verifier on a large simulated pool.
 
     python -m benchmarks.large_pools 40000
 
@@ -21,11 +21,12 @@ from pyblst import BlstP2Element
 from tests.support.fakes import FakeEngine
 from tests.support.network import InMemoryNetwork
 from tests.support.signed_log import is_valid_entry
-from venire.gateway.scheduling.effects import AppendEntry, BatchReport, RunJob
+from venire.gateway.executor.effects import AppendEntry, BatchReport, RunJob
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.protocol import bls
 from venire.protocol.entries import Settle
+from venire.protocol.limits import RULES_VERSION
 from venire.runtime import tune_garbage_collector
 
 CHURN_PER_MINUTE = 0.05
@@ -37,13 +38,17 @@ class Experiment:
     def __init__(self, node_count, directory):
         self._node_count = node_count
         self._network = network = InMemoryNetwork(
-            node_count=0, planned_size=node_count, engine=FakeEngine(), store=RocksStore(directory)
+            node_count=0,
+            planned_size=node_count,
+            engine=FakeEngine(),
+            rules_version=RULES_VERSION,
+            store=RocksStore(directory),
         )
         self._calls_ms = defaultdict(list)
         self.samples = defaultdict(list)
         self._time_calls(network.ledger, "apply_entry")
         for name in ("handle_round", "handle_timer", "handle_reply", "handle_job_result"):
-            self._time_calls(network.scheduler, name)
+            self._time_calls(network.executor, name)
         network.filter_effect = self._time_signature_checks
 
     def fill_pool(self):
@@ -54,16 +59,19 @@ class Experiment:
         for index in range(1, self._node_count + 1):
             point += generator
             public_key = bytes(point.compress())
-            node = template._replace(secret_key=template.secret_key + index, public_key=public_key)
+            invite = replace(template.join.invite, invite_key=index.to_bytes(32))
+            join = replace(template.join, public_key=public_key, invite=invite)
+            node = template._replace(
+                secret_key=template.secret_key + index, public_key=public_key, join=join
+            )
             network.keys.nodes[public_key] = node
             network.nodes.append(node)
         with self._measure_memory("memory: ledger and RocksDB buffers, MiB"):
-            for index, node in enumerate(network.nodes):
-                invite = replace(template.join.invite, invite_key=index.to_bytes(32))
+            for node in network.nodes:
                 own_key = bytes(bytearray(node.public_key))
-                network.log.apply_entry(replace(template.join, public_key=own_key, invite=invite))
+                network.log.apply_entry(replace(node.join, public_key=own_key))
                 self._calls_ms.clear()
-        with self._measure_memory("memory: scheduler, MiB"):
+        with self._measure_memory("memory: executor, MiB"):
             for node in network.nodes:
                 network.connect_node(node)
         network.log.advance_epoch()
@@ -81,11 +89,11 @@ class Experiment:
             calls_ms.clear()
             network.add_nodes(leave_count)
             self.samples["epoch: ledger, ms"].append(max(calls_ms["apply_entry"]))
-            self.samples["epoch: scheduler, ms"].append(max(calls_ms["handle_round"]))
+            self.samples["epoch: executor, ms"].append(max(calls_ms["handle_round"]))
             with self._measure_time("epoch: rebuild in EpochHistory, ms"):
                 network.ledger.epochs.get_epoch(network.ledger.header.epoch)
             network.run_for(1_100)
-            self.samples["absence scan: scheduler, ms"].append(max(calls_ms["handle_timer"]))
+            self.samples["absence scan: executor, ms"].append(max(calls_ms["handle_timer"]))
             for batch_index in range(4):
                 reply = self._run_batch()
                 cache_miss = "batch" if batch_index else "epoch" if epoch_index else "verifier"
@@ -108,9 +116,9 @@ class Experiment:
         self._calls_ms.clear()
         reply = self._network.infer_many([str(index) for index in range(BATCH_SIZE)])[0]
         totals_ms = {name: sum(values) for name, values in self._calls_ms.items()}
-        scheduler_ms = sum(value for name, value in totals_ms.items() if name.startswith("handle"))
+        executor_ms = sum(value for name, value in totals_ms.items() if name.startswith("handle"))
         report = self._network.list_effects(BatchReport)[-1]
-        self.samples["batch: scheduler, ms"].append(scheduler_ms)
+        self.samples["batch: executor, ms"].append(executor_ms)
         for name in ("jobs with new keys", "jobs with cached keys", "validation by a signer"):
             self.samples[f"batch: {name}, ms"].append(totals_ms[name])
         self.samples["batch: signers per segment"] += report.signer_counts

@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
-from venire.gateway.gateway import Gateway
+from venire.gateway.driver import Driver
 from venire.gateway.main import run_gateway
 from venire.protocol.committee import rank_committee
 
@@ -32,29 +32,27 @@ def draw_by_rendezvous(keys, randomness, commitment):
     )
 
 
-class RecordingGateway(Gateway):
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self.follower.round_listeners.append(self._record_committees)
-
-    def _record_committees(self, completed):
-        ledger, links = self.follower.ledger, self.dispatcher.registrar.links
-        for commitment in completed.commitments:
-            seed = ledger.tables.signatures[completed.header.round], commitment
+class RecordingDriver(Driver):
+    def handle_round(self, summary):
+        super().handle_round(summary)
+        links = self._registrar.links
+        for commitment in summary.commitments:
+            seed = summary.signed_header.signature, commitment
             own_view = sorted(key for key, link in links.items() if link.model_ids)
             committees = {
                 "own view, shuffled": draw_by_shuffle(own_view, *seed),
                 "own view, rendezvous hashing": draw_by_rendezvous(own_view, *seed),
-                "pinned roster": draw_by_shuffle(ledger.membership.epoch.roster, *seed),
+                "pinned roster": draw_by_shuffle(summary.epoch.roster, *seed),
             }
             hashes = {
                 name: sha256(b"".join(sorted(keys))).hexdigest()
                 for name, keys in committees.items()
             }
-            with (self.config.data_directory / RECORD_FILE_NAME).open("a") as file:
+            with (config.data_directory / RECORD_FILE_NAME).open("a") as file:
                 file.write(json.dumps([commitment.hex(), hashes]) + "\n")
 
 
 if __name__ == "__main__":
-    with patch("venire.gateway.main.Gateway", RecordingGateway):
-        run_gateway(load_config(GatewayConfig, Path(sys.argv[1])))
+    config = load_config(GatewayConfig, Path(sys.argv[1]))
+    with patch("venire.gateway.gateway.Driver", RecordingDriver):
+        run_gateway(config)

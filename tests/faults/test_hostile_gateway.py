@@ -10,6 +10,7 @@ import pytest
 @pytest.mark.parametrize(
     ("arguments", "expected_texts"),
     [
+        ("churn --nodes 30 --duration 3", ["pinned roster: 0 of"]),
         ("capture --nodes 50 --commits 300", ["25 eligible", "The audit passed", "audit failed"]),
         (
             "grinding --nodes 40 --draws 20 --budget 10",

@@ -1,9 +1,5 @@
 """The registrar's incremental state equals what the roster and the links imply."""
 
-import pytest
-
-from venire.gateway import registrar
-from venire.protocol import epochs
 from venire.protocol.authorization import sign_join
 from venire.protocol.entries import encode_record
 
@@ -18,12 +14,6 @@ def wait_for_roster_size(cluster, roster_size):
         return cluster.read_header().roster_size == roster_size
 
     assert cluster.loop.run_until(check_registrars, timeout_s=120)
-
-
-@pytest.fixture(params=[2, epochs.CHECKPOINT_INTERVAL], autouse=True)
-def checkpoint_interval(request, monkeypatch):
-    for module in (epochs, registrar):
-        monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", request.param)
 
 
 def test_registrar_follows_a_join_and_revocations(cluster):

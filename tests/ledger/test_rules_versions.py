@@ -13,7 +13,7 @@ from tests.support.signed_log import create_log
 from tests.support.store import MemoryStore
 from venire.ledger import history
 from venire.ledger.ledger import READING_LIFETIME_MS, Ledger
-from venire.protocol import entries
+from venire.protocol import entries, limits
 from venire.protocol.epochs import EpochHistory
 from venire.protocol.errors import UnsupportedRulesError
 
@@ -118,6 +118,21 @@ def test_gateway_cannot_use_the_draw_budget_of_the_others():
             commits = [log.build_commit(log.keys.random.randbytes(32), name) for _ in range(8)]
             assert sum(map(log.append_entry, commits)) == expected_count
         log.advance_time(1_000)
+
+
+def test_gateway_cannot_fill_the_memory_of_the_replicas(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_PENDING_PER_GATEWAY", 2)
+    monkeypatch.setattr(limits, "MAX_RECORD_BYTES_PER_GATEWAY", limits.MIN_SHARED_RECORD_SIZE_BYTES)
+    log = create_log(rules_version=2)
+    first, second = ManualBatch(log, ["a", "b"]), ManualBatch(log, ["c"])
+    record = entries.PutRecord(gateway="gateway-0", key=bytes(32), version=1, value=b"")
+    assert first.accept() and first.commit() and log.append_entry(record)
+    log.ledger = Ledger(log.keys.genesis, log.store)
+    assert not second.accept() and ManualBatch(log, ["d"]).accept(gateway="gateway-1")
+    assert first.settle() and second.accept()
+    log.assert_rejected(replace(record, key=b"\1" * 32))
+    assert log.append_entry(replace(record, key=b"\1" * 32, gateway="gateway-1"))
+    assert log.append_entry(replace(record, version=2))
 
 
 def test_shared_record_is_set_only_at_its_next_version_by_a_listed_gateway():

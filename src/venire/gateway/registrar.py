@@ -14,7 +14,6 @@ from venire.gateway.store.follower import Follower
 from venire.ledger.validation import build_signature_check
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
-from venire.protocol.epochs import CHECKPOINT_INTERVAL
 from venire.protocol.messages import MembershipUpdate
 from venire.runtime import BackgroundTasks
 
@@ -153,21 +152,13 @@ class Registrar:
             return
         if self._epoch.policy != previous.policy:
             deliver_message(self._build_directory(), self.links.values())
-        changed_keys = self._find_changed_keys(previous.number)
+        changed_keys = self._epoch.find_changed_keys(previous)
         self._roster_keys ^= changed_keys
         for public_key in sorted(changed_keys):
             if link := self.links.get(public_key):
                 for model_id in link.model_ids:
                     self._serving_counts[model_id] += 1 if public_key in self._roster_keys else -1
                 self._update_link(link)
-
-    def _find_changed_keys(self, previous_number: int) -> set[bytes]:
-        """Return the keys that entered or left the roster since epoch `previous_number`."""
-        number = self._epoch.number
-        if number != previous_number + 1 or number % CHECKPOINT_INTERVAL == 0:
-            return self._roster_keys.symmetric_difference(self._epoch.roster)
-        record = self._ledger.tables.epochs[number]
-        return set(record.added_keys).difference(self._roster_keys).union(record.removed_keys)
 
     def _schedule_append(self, link: Link) -> None:
         gateways = self._epoch.policy.gateways

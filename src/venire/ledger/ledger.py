@@ -310,7 +310,9 @@ class Ledger:
                     self.tables.clock_times[entry.clock_key] = self.time_ms
                 self._advance_time()
             case entries.PutRecord():
-                self.tables.records[entry.key] = SharedRecord(entry.version, entry.value)
+                self.tables.records[entry.key] = SharedRecord(
+                    entry.version, entry.value, entry.gateway
+                )
                 self._is_round_requested = True
             case entries.Join():
                 self.membership.add_member(entry, self.position)

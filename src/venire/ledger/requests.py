@@ -32,13 +32,19 @@ class RequestRegistry:
         self._deadlines: list[tuple[int, bytes]] = []
         # By log position, in ascending order. Read-only for callers.
         self.open_accepts: OrderedDict[int, OpenAccept] = OrderedDict()
+        self.gateway_pending_counts: Counter[str] = Counter()
         self.open_round()
         self.reload_pending([int.from_bytes(key) for key, _ in tables.open_accepts.scan()])
 
     def reload_pending(self, new_positions: list[int]) -> None:
         """Derive the pending requests from the rows of the open accepts and of `new_positions`."""
         positions = [*self.open_accepts, *new_positions]
-        for collection in (self.pending, self.open_accepts, self._deadlines):
+        for collection in (
+            self.pending,
+            self.open_accepts,
+            self.gateway_pending_counts,
+            self._deadlines,
+        ):
             collection.clear()
         for position in positions:
             if (time_ms := self._accept_times.get(position)) is not None:
@@ -116,6 +122,7 @@ class RequestRegistry:
             keys.append(key)
         if keys:
             self.open_accepts[position] = OpenAccept(entry.gateway, entry.model_id, len(keys))
+            self.gateway_pending_counts[entry.gateway] += len(keys)
         return keys
 
     def certify_requests(self, entry: Settle, *, position: int) -> None:
@@ -149,6 +156,7 @@ class RequestRegistry:
         position = request.accept_position
         open_accept = self.open_accepts[position]
         open_accept.pending_count -= 1
+        self.gateway_pending_counts[open_accept.gateway] -= 1
         if not open_accept.pending_count:
             del self.open_accepts[position], self._accept_times[position]
             self._closed_accepts.append(position)

@@ -86,6 +86,7 @@ class InviteState(_Row, frozen=True):
 class SharedRecord(_Row, frozen=True):
     version: int
     value: bytes
+    gateway: str  # Its last writer.
 
 
 class Departure(_Row, frozen=True):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from venire.ledger.ledger import Ledger
-from venire.protocol import bls, entries
+from venire.protocol import bls, entries, limits
 from venire.protocol.authorization import (
     SignedEntry,
     verify_entry_signatures,
@@ -36,16 +36,18 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
     match entry:
         case entries.Settle():
             return _list_settle_checks(ledger, entry)
-        case entries.Accept() | entries.Sync():
+        case entries.Accept():
+            pending_count = ledger.requests.gateway_pending_counts[entry.gateway]
+            is_full = policy.rules_version > 1 and pending_count >= limits.MAX_PENDING_PER_GATEWAY
+            return None if is_full else []
+        case entries.Sync():
             return []
         case entries.Commit():
             return [] if _can_commit(ledger, entry) else None
         case entries.ReportAbsence() | entries.Ban() | entries.Erase() | entries.Reseal():
             return [] if _is_listed(policy, entry.gateway) else None
         case entries.PutRecord():
-            stored = ledger.tables.records.rows.get(entry.key)
-            is_next = entry.version == (stored.version if stored else 0) + 1
-            return [] if is_next and _is_listed(policy, entry.gateway) else None
+            return [] if _can_put_record(ledger, entry) else None
         case entries.Malformed():
             return None
         case entries.Tick():
@@ -104,6 +106,21 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
 
 def _is_listed(policy: Policy, gateway_name: str | None) -> bool:
     return any(spec.name == gateway_name for spec in policy.gateways)
+
+
+def _can_put_record(ledger: Ledger, entry: entries.PutRecord) -> bool:
+    records = ledger.tables.records.rows
+    stored = records.get(entry.key)
+    other_size_bytes = sum(
+        max(len(record.value), limits.MIN_SHARED_RECORD_SIZE_BYTES)
+        for record in records.values()
+        if record.gateway == entry.gateway and record is not stored
+    )
+    return (
+        _is_listed(ledger.membership.epoch.policy, entry.gateway)
+        and entry.version == (stored.version if stored else 0) + 1
+        and other_size_bytes < limits.MAX_RECORD_BYTES_PER_GATEWAY
+    )
 
 
 def _can_commit(ledger: Ledger, entry: entries.Commit) -> bool:

@@ -109,6 +109,19 @@ class Epoch:
         indices.pop(b"", None)
         return indices
 
+    def find_changed_keys(self, previous: "Epoch") -> set[bytes]:
+        """Return the keys that only one of the rosters has. This also derives `indices` cheaply."""
+        old, new = previous.keys_by_index, self.keys_by_index
+        changed_indices = _list_changed_indices(old, new)
+        removed_keys = set(_select_members(old, changed_indices))
+        added = _select_members(new, changed_indices)
+        if "indices" not in vars(self):
+            self.indices = previous.indices.copy()
+            for public_key in removed_keys:
+                del self.indices[public_key]
+            self.indices.update(added)
+        return removed_keys.symmetric_difference(added)
+
     def encode_excluded(self, public_keys: Iterable[bytes]) -> bytes:
         """Return the bitmap that excludes the members among `public_keys` from a draw."""
         if self.policy.rules_version == 1:
@@ -125,16 +138,11 @@ class Epoch:
             return EpochRecord(self.number, *compare_rosters(old=old, new=new), policy)
         changed_indices: Sequence[int] = range(max(len(old), len(new)))
         if previous and previous.policy.rules_version > 1:
-            pairs = zip_longest(_split_indices(old), _split_indices(new), fillvalue=())
-            changed_indices = [
-                index
-                for start, pair in zip(count(0, _CHUNK_SIZE), pairs)
-                if pair[0] != pair[1]
-                for index in compress(count(start), starmap(ne, zip_longest(*pair)))
-            ]
-        added = {new[index]: index for index in changed_indices if index < len(new) and new[index]}
-        old_keys = (old[index] for index in changed_indices if index < len(old))
-        removed_keys = tuple(key for key in old_keys if key and key not in added)
+            changed_indices = _list_changed_indices(old, new)
+        added = _select_members(new, changed_indices)
+        removed_keys = tuple(
+            key for key in _select_members(old, changed_indices) if key not in added
+        )
         return EpochRecord(
             self.number,
             tuple(added),
@@ -157,6 +165,20 @@ class _Chunk(NamedTuple):
 def _split_indices(keys_by_index: tuple[bytes, ...]) -> Iterator[tuple[bytes, ...]]:
     starts = range(0, len(keys_by_index), _CHUNK_SIZE)
     return (keys_by_index[start : start + _CHUNK_SIZE] for start in starts)
+
+
+def _select_members(keys: tuple[bytes, ...], indices: Iterable[int]) -> dict[bytes, int]:
+    return {keys[index]: index for index in indices if index < len(keys) and keys[index]}
+
+
+def _list_changed_indices(old: tuple[bytes, ...], new: tuple[bytes, ...]) -> list[int]:
+    pairs = zip_longest(_split_indices(old), _split_indices(new), fillvalue=())
+    return [
+        index
+        for start, pair in zip(count(0, _CHUNK_SIZE), pairs)
+        if pair[0] != pair[1]
+        for index in compress(count(start), starmap(ne, zip_longest(*pair)))
+    ]
 
 
 @lru_cache(maxsize=_CACHED_CHUNK_COUNT)

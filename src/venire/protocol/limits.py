@@ -30,6 +30,12 @@ MAX_BATCH_SIZE: Final = 256
 # Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
 
+# Replicas hold pending requests and shared records in memory, so a gateway's further entries are
+# invalid once it has this many. An honest gateway queues at most a quarter as many requests.
+MAX_PENDING_PER_GATEWAY: Final = 2**18
+MAX_RECORD_BYTES_PER_GATEWAY: Final = 32 * 1024 * 1024
+# A smaller record counts as this size, which also bounds the number of records.
+MIN_SHARED_RECORD_SIZE_BYTES: Final = 4096
 # A larger `PutRecord` does not decode.
 MAX_SHARED_RECORD_SIZE_BYTES: Final = 512 * 1024
 

@@ -84,7 +84,8 @@ class FailureDetector:
         # The roster members in each state, in a deterministic order.
         self._members: dict[NodeState, dict[NodeRecord, None]] = {key: {} for key in NodeState}
         self._excluded_keys: dict[bytes, set[bytes]] = {}  # By model ID.
-        self._roster: frozenset[bytes] = frozenset()
+        self._epoch = epoch
+        self._roster = epoch.indices.keys()
         self._readmission_credit = 0.0
         self._sweep_time_ms = 0.0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
@@ -123,11 +124,11 @@ class FailureDetector:
         self._dishonest_count = dishonest_count
         # Rules version 1 has no reference size in its epochs, and draws from the whole roster.
         self._min_set_size = compute_eligible_floor(epoch.reference_size) or len(epoch.roster)
-        previous_roster, self._roster = self._roster, frozenset(epoch.roster)
-        changed_keys = previous_roster ^ self._roster
+        changed_keys = epoch.find_changed_keys(self._epoch)
+        self._epoch, self._roster = epoch, epoch.indices.keys()
         if self._excluded_keys.keys() != epoch.manifests.keys():
             self._excluded_keys = {model_id: set() for model_id in epoch.manifests}
-            changed_keys |= self._roster
+            changed_keys.update(self._roster)
         for public_key in sorted(changed_keys):
             record = self.get_record(public_key)
             record.is_member = public_key in self._roster
