@@ -112,16 +112,32 @@ async def inject_fault(cluster, fault):
     return {}
 
 
-async def describe_members(cluster, duration_s):
+def read_cpu_times_s(cluster):
+    """Return the CPU time of each member's first process, and of its monitor."""
+    members = [psutil.Process(process.pid) for process in cluster.processes.values()]
+    monitors = [child for member in members for child in member.children()]
+    return {
+        name: {process.pid: sum(process.cpu_times()[:2]) for process in processes}
+        for name, processes in (("member_cores", members), ("monitor_cores", monitors))
+    }
+
+
+def compute_core_counts(start_times_s, end_times_s, duration_s):
+    """A process that was killed is not counted."""
+    return {
+        name: round(
+            sum(time_s - start_times_s[name].get(pid, 0) for pid, time_s in times_s.items())
+            / duration_s,
+            3,
+        )
+        for name, times_s in end_times_s.items()
+    }
+
+
+async def describe_members(cluster):
     members = [psutil.Process(process.pid) for process in cluster.processes.values()]
     paths = cluster.configs[0].data_directory.rglob("*")
     report = {
-        "member_cores": [round(sum(member.cpu_times()[:2]) / duration_s, 2) for member in members],
-        "monitor_cores": [
-            round(sum(child.cpu_times()[:2]) / duration_s, 2)
-            for member in members
-            for child in member.children()
-        ],
         "member_rss_mib": [member.memory_info().rss >> 20 for member in members],
         "disk_mib": sum(path.stat().st_size for path in paths) >> 20,
     }
@@ -146,13 +162,19 @@ async def run_benchmark(directory, options):
             )
             if options.fault == "catch-up":
                 trimmer.cancel()
+            await asyncio.sleep(start_s - time.monotonic())
+            start_times_s = read_cpu_times_s(cluster)
             await asyncio.sleep(start_s + options.duration / 2 - time.monotonic())
             report = await inject_fault(cluster, options.fault)
-            await asyncio.sleep(start_s + options.duration + 2 - time.monotonic())
+            await asyncio.sleep(start_s + options.duration - time.monotonic())
+            report |= compute_core_counts(
+                start_times_s, read_cpu_times_s(cluster), options.duration
+            )
+            await asyncio.sleep(2)
             await cluster.log.append(END_RECORD)
             latencies, cpu_times_s, digests = zip(*await asyncio.gather(*clients), strict=True)
             trimmer.cancel()
-        report |= await describe_members(cluster, options.duration)
+        report |= await describe_members(cluster)
     if len(set(digests)) != 1:
         raise click.ClickException("the subscribers received different sequences")
     latencies_s = sorted(itertools.chain(*latencies))

@@ -35,6 +35,10 @@ class Backend(ABC):
     def describe_failure(self) -> str:
         """Return the most likely cause of a timeout."""
 
+    def is_responsive(self) -> bool:
+        """Return False while clients should prefer another member."""
+        return True
+
     def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
         return iterate_batches(
             after_position, lambda buffer: asyncio.create_task(self.fill_buffer(buffer))

@@ -111,7 +111,7 @@ class LogServer:
 
     async def _send_heartbeats(self) -> None:
         while True:
-            for connection in self.connections:
+            for connection in self.connections if self._backend.is_responsive() else ():
                 if not self.fanout.is_subscriber(connection):
                     connection.send_message(self._build_heartbeat(connection.access))
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)

@@ -5,6 +5,7 @@ from typing import TextIO
 
 import click
 
+from venire.cli._client_options import add_gateway_options
 from venire.cli._options import add_genesis_option
 from venire.cli._types import DIRECTORY, EXISTING_FILE
 from venire.cli.admin import _options
@@ -60,16 +61,13 @@ def create_genesis(
 
 
 @click.command("client-config")
+@add_gateway_options
 @add_genesis_option
-@click.option("--url", "gateway_urls", required=True, multiple=True, help="Repeatable.")
 @click.option(
     "--api-key-file",
     required=True,
     type=click.File(encoding="utf-8-sig", errors="replace"),
     help="Holds the output of `venire admin key create`; - is standard input.",
-)
-@click.option(
-    "--ca", "ca_path", type=EXISTING_FILE, help="The HTTPS authority, unless systems trust it."
 )
 @click.option("--output", "output_directory", required=True, type=DIRECTORY)
 def write_client_config(

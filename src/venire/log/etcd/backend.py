@@ -77,6 +77,9 @@ class EtcdBackend(Backend):
     async def fill_buffer(self, buffer: RecordBuffer) -> None:
         await Subscription(self._etcd, buffer).fill_buffer()
 
+    def is_responsive(self) -> bool:
+        return self._etcd.is_responsive()
+
     def describe_failure(self) -> str:
         return self._etcd.failure
 

@@ -6,6 +6,7 @@ another member's etcd.
 
 import asyncio
 import contextlib
+import math
 import ssl
 from typing import Any, Final
 
@@ -35,8 +36,12 @@ class LocalEtcd:
         self.failure = "no reply from etcd"
         self._loop = asyncio.get_running_loop()
         self._calls: set[asyncio.Task[Any]] = set()
+        self._probe_start_s = math.inf
         # Completes, and is replaced, when a leader of a new term is known.
         self._leader_change: asyncio.Future[None] = self._loop.create_future()
+
+    def is_responsive(self) -> bool:
+        return self._loop.time() < self._probe_start_s + self.poll_interval_s
 
     async def watch_leader(self) -> None:
         """etcd drops a proposal silently when its leader fails, so a new leader repeats calls.
@@ -46,10 +51,12 @@ class LocalEtcd:
         term = 0
         with contextlib.closing(self.channel):
             while True:
+                self._probe_start_s = math.inf
                 earlier_calls = set(self._calls)
                 await asyncio.sleep(self.poll_interval_s)
                 if term and earlier_calls.isdisjoint(self._calls):
                     continue
+                self._probe_start_s = self._loop.time()
                 with contextlib.suppress(*CALL_ERRORS):
                     status = await self.channel.send_request(messages.StatusRequest())
                     if status.errors:
