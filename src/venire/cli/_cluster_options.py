@@ -2,6 +2,7 @@
 
 import click
 
+from venire.cli._types import EXISTING_FILE
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.settings import MAX_LOCAL_GATEWAY_COUNT
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
@@ -19,6 +20,13 @@ add_signer_count_option = click.option(
     type=click.IntRange(1, MAX_SIGNER_COUNT),
     default=5,
     help="Signer processes.",
+)
+add_model_option = click.option(
+    "--model",
+    "model_paths",
+    type=EXISTING_FILE,
+    multiple=True,
+    help="A model to serve, named after its file. Repeatable; the first one is the default.",
 )
 add_span_option = click.option(
     "--span",

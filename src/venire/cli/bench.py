@@ -16,6 +16,7 @@ from venire.cli._cluster_options import (
     add_cache_count_option,
     add_gateway_count_option,
     add_gateway_overrides_option,
+    add_model_option,
     add_signer_count_option,
     add_span_option,
     add_strategy_option,
@@ -185,6 +186,7 @@ _add_client_config = click.option(
     help="The share of nodes that is dishonest.",
 )
 @add_strategy_option
+@add_model_option
 @add_span_option
 @add_cache_count_option
 @add_gateway_overrides_option

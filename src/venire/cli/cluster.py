@@ -11,6 +11,7 @@ from venire.cli._cluster_options import (
     add_cache_count_option,
     add_gateway_count_option,
     add_gateway_overrides_option,
+    add_model_option,
     add_signer_count_option,
     add_span_option,
     add_strategy_option,
@@ -62,6 +63,7 @@ def command() -> None:
 @_add_node_count
 @add_gateway_count_option
 @add_signer_count_option
+@add_model_option
 @add_span_option
 @add_cache_count_option
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")

@@ -71,19 +71,21 @@ class ClusterDirectory:
         segments_per_committee: int = 1,
         cache_count: int = 0,
         slow_share: float = 0.0,
+        model_paths: Sequence[Path] = (),
     ) -> None:
         """Write the keys and configuration of a new network. `LocalCluster.up` starts it.
 
         With `starts_honest`, dishonest nodes behave honestly until `switch_path` exists. Overrides
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
         """
-        from venire.cluster.provisioning import Provisioner
+        from venire.cluster.provisioning import Provisioner, load_named_models
         from venire.gateway.tenants import create_api_key
         from venire.log.etcd.install import find_or_install_etcd
 
         strategies = assign_strategies(node_count, dishonest_share, strategy)
         if cache_count > node_count:
             raise ClusterError(f"{cache_count=} exceeds {node_count=}; every cache is a node")
+        models = load_named_models(model_paths)
         fields = {
             "first_port": 0,
             "planned_size": planned_size or max(node_count, 2),
@@ -100,6 +102,7 @@ class ClusterDirectory:
             "segments_per_committee": segments_per_committee,
             "cache_count": cache_count,
             "slow_share": slow_share,
+            "model_ids": [model.model_id.hex() for model in models.values()],
         }
         try:
             network = msgspec.convert(fields, NetworkSettings)
@@ -113,7 +116,7 @@ class ClusterDirectory:
         with self._initialize_directory(starts_honest=starts_honest):
             network = replace(network, first_port=self._reserve_ports())
             provisioner = Provisioner(self.layout, network)
-            write_json(self.genesis_path, provisioner.create_genesis(), is_public=True)
+            write_json(self.genesis_path, provisioner.create_genesis(models), is_public=True)
             for spec in provisioner.configure_roles():
                 self.processes.register_process(spec)
             self._write_settings(

@@ -3,7 +3,8 @@
 import os
 import subprocess
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from venire.cluster.layout import ClusterError, Layout, ProcessSpec
@@ -15,11 +16,29 @@ from venire.deploy.dkg import Transcript
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.gateway.config import GatewayConfig, HttpsFiles
 from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
-from venire.model.weights import load_model
+from venire.model.weights import (
+    DEFAULT_MODEL_PATH,
+    Model,
+    derive_model_name,
+    install_model,
+    load_model,
+)
+from venire.protocol.limits import MAX_MODEL_COUNT
 from venire.protocol.policy import GatewaySpec, Genesis, ModelSettings
 from venire.signer.config import SignerConfig
 from venire.transport.authority import issue_tls_files
 from venire.transport.tls import TlsFiles
+
+
+def load_named_models(paths: Sequence[Path]) -> dict[str, Model]:
+    models = {derive_model_name(path): load_model(path) for path in paths}
+    if len({model.model_id for model in models.values()}) < len(paths):
+        raise ClusterError("two --model files have the same name or the same content")
+    if len(models) >= MAX_MODEL_COUNT:
+        raise ClusterError(
+            f"got {len(models)} --model files, expected at most {MAX_MODEL_COUNT - 1}"
+        )
+    return models
 
 
 class Provisioner:
@@ -28,15 +47,23 @@ class Provisioner:
         self._settings = settings
         self._operator = OperatorDirectory(layout.operator_directory)
 
-    def create_genesis(self) -> Genesis:
+    def create_genesis(self, models: Mapping[str, Model] | None = None) -> Genesis:
+        """List `models` under their names, and then the shipped model."""
         settings = self._settings
         self._operator.create_keys()
         transcript = self._run_ceremony()
-        manifest, span = load_model().manifest, settings.segments_per_committee
+        models, shipped = dict(models or {}), load_model()
+        for model in models.values():
+            install_model(model, self._layout.model_directory)
+        if all(model.model_id != shipped.model_id for model in models.values()):
+            models.setdefault(derive_model_name(DEFAULT_MODEL_PATH), shipped)
         policy = build_policy(
             sequence=0,
-            models=(manifest,),
-            model_settings=(ModelSettings(manifest.compute_model_id(), None, span),),
+            models=tuple(model.manifest for model in models.values()),
+            model_settings=tuple(
+                ModelSettings(model.model_id, name, settings.segments_per_committee)
+                for name, model in models.items()
+            ),
             caches=tuple(
                 f"http://{format_cache_address(settings.first_port, index)}"
                 for index in range(settings.cache_count)

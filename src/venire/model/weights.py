@@ -4,6 +4,7 @@ A file is `FILE_HEADER` (magic, format version, manifest size), the manifest as 
 weights. A mixer's are the tensors of `describe_tensors`; `transformer.weights` has an encoder's.
 """
 
+import re
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from venire.files import write_file_atomically
 from venire.model.architecture import ACTIVATION_SIZE_BYTES as ACTIVATION_SIZE_BYTES
 from venire.model.architecture import (
     ARCHITECTURE,
@@ -147,6 +149,16 @@ def decode_model(data: bytes) -> Model:
 
 def get_model_path(model_directory: Path, model_id: bytes) -> Path:
     return model_directory / f"{model_id.hex()}.model"
+
+
+def install_model(model: Model, model_directory: Path) -> None:
+    path = get_model_path(model_directory, model.model_id)
+    write_file_atomically(path, encode_model(model), mode=0o644)
+
+
+def derive_model_name(path: Path) -> str:
+    """Return the file's stem in the form that a policy accepts as a name."""
+    return "-".join(re.findall("[a-z0-9]+", path.stem.lower()))[:63] or "model"
 
 
 def load_model(path: Path = DEFAULT_MODEL_PATH) -> Model:

@@ -7,7 +7,6 @@ import click
 
 from venire.cli._types import DIRECTORY, EXISTING_FILE
 from venire.cli.admin import _options
-from venire.files import write_file_atomically
 from venire.protocol.policy import Policy
 
 if TYPE_CHECKING:
@@ -29,11 +28,10 @@ def command() -> None:
 )
 def install_model(model_path: Path | None, model_directory: Path) -> None:
     """Store a model, by default the shipped one, on a gateway's machine, and print its ID."""
-    from venire.model.weights import DEFAULT_MODEL_PATH, encode_model, get_model_path, load_model
+    from venire.model import weights
 
-    model = load_model(model_path or DEFAULT_MODEL_PATH)
-    path = get_model_path(model_directory, model.model_id)
-    write_file_atomically(path, encode_model(model), mode=0o644)
+    model = weights.load_model(model_path or weights.DEFAULT_MODEL_PATH)
+    weights.install_model(model, model_directory)
     click.echo(model.model_id.hex())
 
 
@@ -45,6 +43,15 @@ def add_model(administrator: "Administrator", model_path: Path) -> Policy:
     from venire.model.weights import load_model
 
     return administrator.add_model(load_model(model_path).manifest)
+
+
+@command.command("set-name")
+@click.argument("model_id")
+@click.argument("name")
+@_options.pass_administrator
+def set_model_name(administrator: "Administrator", model_id: str, name: str) -> Policy:
+    """Let requests select a listed model by NAME: lowercase letters, digits and hyphens."""
+    return administrator.change_model_settings(model_id, name=name)
 
 
 @command.command("set-default")
