@@ -23,8 +23,9 @@ demo: install
 
 verifier: install
 	$(BIN)/python web/build.py
+	$(BIN)/venire verifier --output dist/verifier.html
 
-test: install verifier
+test: install
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy

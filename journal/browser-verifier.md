@@ -30,3 +30,17 @@ mutated replies, 232 mutated genesis files and, in a single run, 179 mutated bun
 A batch costs 18 Miller loops, 4 final exponentiations, 14 hashes to the curve and 14 signature
 decodings. Under Node.js 20 on a loaded machine these took 12, 10, 4.6 and 3.0 ms of CPU each, and
 decoding a key took 5.7 ms. Chromium took 0.11 to 0.23 s per batch in total.
+
+## Version 2, and the report's findings
+
+Version 2 was ported from the Python source before its specification existed, so it is less
+independent than version 1. It agreed with the 38 new vectors. Of 679 mutated replies, 2 failed at
+another step, because the certificate's version was checked after the signature.
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| Verify again on `cancel` | Only on `change` | Chromium fires `cancel` when the same path is chosen again, which left a green verdict on an edited file. |
+| A hidden copy of all rows for print | Render them on `beforeprint` and on the print media query | Tried first: the printouts of both browsers lacked rows. |
+| One block per printed row | One table | Firefox did not print 1,162 rows within 120 s on a loaded machine. |
+| Commit the built page | A build hook | Every installation from git, a volunteer's too, would need Node.js and npm. |
+| Puppeteer | Playwright | It drives the distribution's Firefox through WebDriver BiDi. |

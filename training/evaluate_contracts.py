@@ -9,11 +9,9 @@ import argparse
 from pathlib import Path
 from typing import NamedTuple
 
-from venire.cli._review_options import DEFAULT_MIN_CONFIDENCE
 from venire.model.datasets import TextRecord, read_records
 from venire.model.engine import Engine
 from venire.model.weights import DEFAULT_MODEL_PATH, load_model
-from venire.review.findings import compute_confidence
 from venire.review.structure import is_heading
 
 
@@ -57,10 +55,10 @@ def main():
     manifest = engine.model.manifest
     clauses = list(read_records(arguments.clauses_path, Clause))
     predictions = [
-        Prediction(clause, manifest.select_label(logits), compute_confidence(logits))
+        Prediction(clause, output.label, output.confidence)
         for clause in clauses
         if not is_heading(clause.text)
-        for logits in engine.run_model([clause.text.encode()])
+        for output in engine.compute_outputs([clause.text])
     ]
     print("| Threshold or label | Reported | Precision | Recall of clauses | Of categories |")
     for threshold in (0.5, 0.6, 0.7, 0.8, 0.9, 1):
@@ -68,7 +66,7 @@ def main():
             threshold, predictions, clauses, set(manifest.labels), min_confidence=threshold
         )
     for label in manifest.labels:
-        print_scores(label, predictions, clauses, {label}, min_confidence=DEFAULT_MIN_CONFIDENCE)
+        print_scores(label, predictions, clauses, {label}, min_confidence=manifest.min_confidence)
 
 
 if __name__ == "__main__":

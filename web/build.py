@@ -1,5 +1,6 @@
 """Build the browser verifier, after installing Node.js and the locked packages if necessary."""
 
+import fcntl
 import functools
 import os
 import shutil
@@ -10,6 +11,8 @@ from typing import Final
 from venire.conda import install_executable
 
 WEB_DIRECTORY: Final = Path(__file__).resolve().parent
+# It is committed, so that installing the package needs no Node.js. A test keeps it current.
+PACKAGED_PAGE_PATH: Final = WEB_DIRECTORY.parent / "src" / "venire" / "review" / "verifier.html"
 # The oldest release that @noble/curves supports.
 MIN_NODE_VERSION: Final = (20, 19)
 NODE_REQUIREMENT: Final = "nodejs >=24.11,<25"
@@ -37,9 +40,12 @@ def run_node_command(*command: str | Path, input_text: str = "") -> str:
 def install_packages() -> None:
     lock = (WEB_DIRECTORY / "package-lock.json").read_bytes()
     installed_lock_path = WEB_DIRECTORY / "node_modules" / ".installed-lock.json"
-    if not installed_lock_path.exists() or installed_lock_path.read_bytes() != lock:
-        run_node_command("npm", "ci")
-        installed_lock_path.write_bytes(lock)
+    with (WEB_DIRECTORY / "package.json").open() as file:
+        # Concurrent test processes share the directory.
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if not installed_lock_path.exists() or installed_lock_path.read_bytes() != lock:
+            run_node_command("npm", "ci")
+            installed_lock_path.write_bytes(lock)
 
 
 def build_page(output_path: Path) -> Path:
@@ -50,4 +56,4 @@ def build_page(output_path: Path) -> Path:
 
 
 if __name__ == "__main__":
-    print(build_page(WEB_DIRECTORY.parent / "dist" / "verifier.html"))
+    print(build_page(PACKAGED_PAGE_PATH))

@@ -1,26 +1,41 @@
 """Bundles certified by the in-memory network.
 
-`python -m tests.review.bundles` regenerates the test vectors.
+`python -m tests.review.bundles` regenerates the version 2 vectors. Those of version 1 are frozen.
 """
 
+import json
 from pathlib import Path
 
+import jsonpatch
 import msgspec
-from msgspec.structs import replace
 
 from tests.support.network import InMemoryNetwork
-from venire.review.bundle import build_bundle, compute_review_id, format_request_id
+from venire.review.bundle import Bundle, build_bundle, compute_review_id, format_request_id
 from venire.review.document import read_document
+from venire.review.redaction import Redaction, Replacement, redact_texts
 
 VECTOR_DIRECTORY = Path(__file__).parents[1] / "vectors" / "bundles"
+V2_DIRECTORY = VECTOR_DIRECTORY / "v2"
 NONCE = bytes(range(32))
 
 
-def certify_document(network, document):
-    review_id = compute_review_id(NONCE, document.identity, document.clauses)
-    request_ids = [format_request_id(review_id, index) for index in range(len(document.clauses))]
-    replies = network.infer_many(document.clauses, request_ids)
-    return build_bundle(document.identity, NONCE, replies, network.ledger.tables.epochs.get)
+def certify_document(network, document, clauses=None, submitted_texts=None):
+    clauses = clauses or redact_texts(document.clauses)
+    review_id = compute_review_id(NONCE, document.identity, clauses)
+    request_ids = [format_request_id(review_id, index) for index in range(len(clauses))]
+    texts = submitted_texts or [clause.redacted_text for clause in clauses]
+    replies = network.infer_many(texts, request_ids)
+    return build_bundle(
+        document.identity, NONCE, clauses, replies, network.ledger.tables.epochs.get
+    )
+
+
+def build_redaction(text, *parts):
+    """Replace the first occurrence of each `(part, kind)`."""
+    replacements = (
+        Replacement(text.index(part), text.index(part) + len(part), kind) for part, kind in parts
+    )
+    return Redaction(text, tuple(replacements))
 
 
 def build_operation(name, path, value):
@@ -43,9 +58,10 @@ def transfer_value(name, source_path, path):
     return [{"op": name, "from": source_path, "path": path}]
 
 
-def rewrite_request_ids(bundle, **changes):
-    """Return the patch that makes every request ID consistent with the changed bundle."""
-    changed = replace(bundle, **changes)
+def rewrite_request_ids(bundle, patch):
+    """Return the patch that makes every request ID consistent with the patched bundle."""
+    patched = jsonpatch.apply_patch(json.loads(msgspec.json.encode(bundle)), patch)
+    changed = msgspec.json.decode(json.dumps(patched), type=Bundle)
     review_id = changed.compute_review_id()
     return [
         build_operation(
@@ -57,51 +73,50 @@ def rewrite_request_ids(bundle, **changes):
 
 def list_cases(network, other_network, bundle):
     """Yield the name, the first failing step and the patch of each case."""
-    first, second, third, last = bundle.replies
-    document, epoch_path = bundle.document, f"/epochs/{len(bundle.epochs) - 1}"
+    last, epoch_path = bundle.replies[3], f"/epochs/{len(bundle.epochs) - 1}"
     yield "unchanged", None, []
     retry = network.infer(last.text, last.request_id + "retry")
     yield "resubmitted clause", None, set_value("/replies/3", retry)
     yield "reordered epoch records", None, transfer_value("move", "/epochs/0", "/epochs/-")
 
-    yield "unknown version", "format", set_value("/version", 2)
+    yield "unknown version", "format", set_value("/version", 3)
+    yield "version 1 with clauses", "format", set_value("/version", 1)
+    yield "fewer clauses than replies", "format", remove_value("/clauses/0")
+    yield "originals removed", "binding", set_value("/version", 1) + remove_value("/clauses")
     yield "missing format", "format", remove_value("/format")
     yield "embedded genesis", "format", add_value("/genesis", network.genesis)
     yield "no replies", "format", set_value("/replies", [])
     yield "short nonce", "format", set_value("/nonce", bytes(31))
     yield "duplicate epoch record", "format", transfer_value("copy", "/epochs/0", "/epochs/-")
 
+    def edit_both_arrays(build_patch):
+        return build_patch("/clauses") + build_patch("/replies")
+
     edits = {
-        "dropped first clause": (remove_value("/replies/0"), {"replies": (second, third, last)}),
-        "dropped last clause": (remove_value("/replies/3"), {"replies": (first, second, third)}),
-        "added clause": (
-            transfer_value("copy", "/replies/1", "/replies/-"),
-            {"replies": (*bundle.replies, second)},
+        "dropped first clause": edit_both_arrays(lambda path: remove_value(f"{path}/0")),
+        "dropped last clause": edit_both_arrays(lambda path: remove_value(f"{path}/3")),
+        "added clause": edit_both_arrays(
+            lambda path: transfer_value("copy", f"{path}/1", f"{path}/-")
         ),
-        "reordered clauses": (
-            transfer_value("move", "/replies/2", "/replies/1"),
-            {"replies": (first, third, second, last)},
+        "reordered clauses": edit_both_arrays(
+            lambda path: transfer_value("move", f"{path}/2", f"{path}/1")
         ),
-        "edited text": (
-            set_value("/replies/0/text", "LEASE"),
-            {"replies": (replace(first, text="LEASE"), second, third, last)},
-        ),
-        "other nonce": (set_value("/nonce", bytes(32)), {"nonce": bytes(32)}),
+        "edited text": edit_both_arrays(lambda path: set_value(f"{path}/0/text", "LEASE")),
+        "edited amount": set_value("/clauses/2/text", bundle.clauses[2].text.replace("5,", "9,")),
+        "other nonce": set_value("/nonce", bytes(32)),
     }
     # The substitute has a real certificate under a request ID with the expected prefix.
     substitute = network.infer("3. The laws of Texas apply.", last.request_id + "substitute")
-    edits["swapped clause"] = (
-        set_value("/replies/3", substitute),
-        {"replies": (first, second, third, substitute)},
+    edits["swapped clause"] = set_value("/replies/3", substitute) + set_value(
+        "/clauses/3/text", substitute.text
     )
+    yield "swapped reply", "redaction", set_value("/replies/3", substitute)
+    yield "edited kind", "binding", set_value("/clauses/1/replacements/0/kind", "address")
     for field, value in (("name", "lease.txt"), ("sha256", bytes(32)), ("encoding", "latin1")):
-        edits[f"other document {field}"] = (
-            set_value(f"/document/{field}", value),
-            {"document": replace(document, **{field: value})},
-        )
-    for name, (patch, changes) in edits.items():
+        edits[f"other document {field}"] = set_value(f"/document/{field}", value)
+    for name, patch in edits.items():
         yield name, "binding", patch
-        yield f"{name}, IDs rewritten", "reply", patch + rewrite_request_ids(bundle, **changes)
+        yield f"{name}, IDs rewritten", "reply", patch + rewrite_request_ids(bundle, patch)
     longer_index = network.infer(last.text, last.request_id.removesuffix(":") + "0:")
     yield "index 30 at index 3", "binding", set_value("/replies/3", longer_index)
 
@@ -116,15 +131,17 @@ def list_cases(network, other_network, bundle):
     yield "missing certificate", "reply", remove_value("/replies/0/certificate")
     yield "missing epoch record", "reply", remove_value(epoch_path)
     other_key = other_network.nodes[0].public_key
-    yield "edited roster", "reply", set_value(f"{epoch_path}/added_keys/0", other_key)
+    yield "edited roster", "reply", set_value(f"{epoch_path}/removed_keys/0", other_key)
     yield "edited policy", "reply", set_value("/epochs/0/policy/planned_size", 2)
 
 
 def write_vectors():
-    network, other_network = InMemoryNetwork(), InMemoryNetwork(seed=1)
+    network, other_network = (
+        InMemoryNetwork(rules_version=2),
+        InMemoryNetwork(seed=1, rules_version=2),
+    )
     network.remove_nodes(network.nodes[:1])
-    network.add_nodes(2)
-    bundle = certify_document(network, read_document(VECTOR_DIRECTORY / "contract.txt"))
+    bundle = certify_document(network, read_document(V2_DIRECTORY / "contract.txt"))
     cases = [
         {"name": name, "genesis": "genesis.json", "failed_step": step, "patch": patch}
         for name, step, patch in list_cases(network, other_network, bundle)
@@ -145,7 +162,7 @@ def write_vectors():
     }
     for name, value in files.items():
         content = msgspec.json.format(msgspec.json.encode(value), indent=1)
-        (VECTOR_DIRECTORY / name).write_bytes(content + b"\n")
+        (V2_DIRECTORY / name).write_bytes(content + b"\n")
 
 
 if __name__ == "__main__":

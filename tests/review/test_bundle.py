@@ -5,7 +5,7 @@ import json
 import jsonpatch
 import pytest
 
-from tests.review.bundles import VECTOR_DIRECTORY, certify_document
+from tests.review.bundles import V2_DIRECTORY, VECTOR_DIRECTORY, certify_document
 from tests.support.network import InMemoryNetwork
 from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
@@ -26,11 +26,26 @@ def find_failed_step(bundle_path, genesis_name="genesis.json", **options):
     return None
 
 
-@pytest.mark.parametrize("case", VECTORS["cases"], ids=lambda case: case["name"])
-def test_vector_fails_at_expected_step(case, tmp_path):
-    patched = jsonpatch.apply_patch(json.loads(BUNDLE_PATH.read_bytes()), case["patch"])
+@pytest.mark.parametrize(
+    ("directory", "case"),
+    [
+        pytest.param(directory, case, id=f"{directory.name}/{case['name']}")
+        for directory in (VECTOR_DIRECTORY, V2_DIRECTORY)
+        for case in json.loads((directory / "cases.json").read_bytes())["cases"]
+    ],
+)
+def test_vector_fails_at_expected_step(directory, case, tmp_path):
+    bundle = json.loads((directory / "bundle.json").read_bytes())
+    patched = jsonpatch.apply_patch(bundle, case["patch"])
     (tmp_path / "bundle.json").write_text(json.dumps(patched), encoding="utf-8-sig")
-    assert find_failed_step(tmp_path / "bundle.json", case["genesis"]) == case["failed_step"]
+    step = find_failed_step(tmp_path / "bundle.json", directory / case["genesis"])
+    assert step == case["failed_step"]
+
+
+def test_pinned_model_must_match():
+    model_id = read_bundle(BUNDLE_PATH).list_certificates()[0].evidence.model_id
+    assert find_failed_step(BUNDLE_PATH, model=model_id.hex()) is None
+    assert find_failed_step(BUNDLE_PATH, model="sentiment") == "model"
 
 
 def test_review_id_follows_specification():

@@ -1,12 +1,13 @@
 import pytest
 
-from tests.review.bundles import VECTOR_DIRECTORY
+from tests.review.bundles import V2_DIRECTORY
 from tests.support.network import TENANT_ID, InMemoryNetwork
 from venire.review.bundle import verify_bundle
 from venire.review.certification import certify_document
-from venire.review.document import read_document
+from venire.review.document import DocumentIdentity, read_document
 from venire.review.errors import IncompleteReviewError
 from venire.review.outputs import get_output_paths
+from venire.review.redaction import redact_texts
 
 
 class RefusingClient:
@@ -31,14 +32,31 @@ class RefusingClient:
 
 
 async def test_next_run_submits_only_refused_clause(tmp_path):
-    document = read_document(VECTOR_DIRECTORY / "contract.txt")
-    client, paths = RefusingClient({document.clauses[2]}), get_output_paths(tmp_path / "contract")
+    document, texts = read_document(V2_DIRECTORY / "contract.txt")
+    clauses = redact_texts(texts)
+    expected_texts = [clause.redacted_text for clause in clauses]
+    client, paths = RefusingClient({expected_texts[2]}), get_output_paths(tmp_path / "contract")
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
     with pytest.raises(IncompleteReviewError, match="refused 1 of 4 clauses"):
-        await certify_document(client, document, paths, **options)
+        await certify_document(client, document, clauses, paths, **options)
     assert not paths.bundle.exists()
 
     client.refused_texts.clear()
-    verify_bundle(await certify_document(client, document, paths, **options), client.genesis)
+    verify_bundle(
+        await certify_document(client, document, clauses, paths, **options), client.genesis
+    )
     submitted_texts = [reply.text for reply in client.replies.values()]
-    assert submitted_texts == [*document.clauses, document.clauses[2]]
+    assert sorted(submitted_texts) == sorted([*expected_texts, expected_texts[2]])
+
+
+async def test_redacted_clauses_are_submitted_in_random_order(tmp_path):
+    texts = [f"Quillon Ltd shall ship lot {number}." for number in range(30)]
+    expected_texts = [text.replace("Quillon Ltd", "[NAME]") for text in texts]
+    client, document = RefusingClient(set()), DocumentIdentity("contract.txt", bytes(32), "utf-8")
+    options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
+    paths = get_output_paths(tmp_path / "contract")
+    bundle = await certify_document(client, document, redact_texts(texts), paths, **options)
+    submitted_texts = [reply.text for reply in client.replies.values()]
+    assert sorted(submitted_texts) == sorted(expected_texts)
+    assert submitted_texts != expected_texts
+    assert verify_bundle(bundle, client.genesis).list_clauses() == texts

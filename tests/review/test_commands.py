@@ -17,6 +17,7 @@ from venire.review.bundle import read_bundle
 from venire.review.certification import certify_document
 from venire.review.document import read_document
 from venire.review.outputs import get_output_paths
+from venire.review.redaction import redact_texts
 
 
 @pytest.fixture
@@ -96,8 +97,29 @@ def test_finished_review_is_reused_and_kept_after_edit(config_path, contract_pat
     assert list(map(read_bundle, bundle_path.parent.glob("*.bundle.*.json"))) == [first_bundle]
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_terms"),
+    [
+        ([], ["Delaware"]),
+        (["--redact-name", "Delaware"], []),
+        (["--no-redaction"], ["Müller", "Example Foods", "Main St", "1,250.50", "Delaware"]),
+    ],
+)
+def test_network_gets_redacted_text_and_report_shows_original(
+    options, expected_terms, config_path, contract_path, tmp_path
+):
+    assert invoke_command("review", contract_path, "--config", config_path, *options).exit_code == 0
+    paths = get_output_paths(tmp_path / "review" / "services.txt")
+    submitted_text = " ".join(reply.text for reply in read_bundle(paths.bundle).replies)
+    terms = ["Müller", "Example Foods", "Main St", "1,250.50", "Delaware"]
+    assert [term for term in terms if term in submitted_text] == expected_terms
+    for path in (paths.report, paths.spreadsheet):
+        assert [term for term in terms if term in path.read_text("utf-8")] == terms
+
+
 async def test_interrupted_review_resumes_with_same_certificates(config_path, contract_path):
-    document, paths = read_document(contract_path), get_output_paths(contract_path)
+    document, texts = read_document(contract_path)
+    clauses, paths = redact_texts(texts), get_output_paths(contract_path)
     first_replies = []
 
     class InterruptedClient(AsyncClient):
@@ -109,11 +131,11 @@ async def test_interrupted_review_resumes_with_same_certificates(config_path, co
     options = {"deadline_ms": 60_000, "advance_progress": progress.append}
     async with InterruptedClient.from_config(config_path) as client:
         with pytest.raises(asyncio.CancelledError):
-            await certify_document(client, document, paths, **options)
+            await certify_document(client, document, clauses, paths, **options)
     assert not paths.bundle.exists()
     progress.clear()
     async with AsyncClient.from_config(config_path) as client:
-        bundle = await certify_document(client, document, paths, **options)
+        bundle = await certify_document(client, document, clauses, paths, **options)
     assert list(bundle.replies) == first_replies
     assert sum(progress) == len(CLAUSES)
     assert not paths.checkpoint.exists()

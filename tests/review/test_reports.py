@@ -4,12 +4,12 @@ import io
 import lxml.html
 import pytest
 
-from tests.review.bundles import certify_document
+from tests.review.bundles import VECTOR_DIRECTORY, certify_document
 from tests.support.network import InMemoryNetwork
-from venire.cli._review_options import DEFAULT_MIN_CONFIDENCE
-from venire.model.architecture import TARGET_LOGIT
+from venire.protocol.policy import decode_genesis
+from venire.review.bundle import read_bundle, verify_bundle
 from venire.review.document import Document, DocumentIdentity
-from venire.review.findings import compute_confidence, list_findings
+from venire.review.findings import list_findings
 from venire.review.report import render_report
 from venire.review.spreadsheet import escape_cell, render_csv
 
@@ -26,20 +26,21 @@ CLAUSES = [
 @pytest.fixture(scope="module")
 def bundle():
     document = Document(DocumentIdentity(NAME, bytes(32), ""), CLAUSES)
-    return certify_document(InMemoryNetwork(), document)
+    network = InMemoryNetwork()
+    return verify_bundle(certify_document(network, document), network.genesis)
 
 
 @pytest.fixture
 def findings(bundle):
-    return list_findings(bundle.replies, min_confidence=DEFAULT_MIN_CONFIDENCE)
+    return list_findings(bundle)
 
 
-@pytest.mark.parametrize(
-    ("logits", "expected"),
-    [([-5, -9], 0), ([TARGET_LOGIT // 4, TARGET_LOGIT // 2], 0.5), ([2**31 - 1, -(2**31)], 1)],
-)
-def test_compute_confidence_scales_largest_logit(logits, expected):
-    assert compute_confidence(logits) == pytest.approx(expected)
+def test_version_1_bundle_gets_the_confidence_of_the_protocol():
+    genesis = decode_genesis((VECTOR_DIRECTORY / "genesis.json").read_bytes())
+    bundle = verify_bundle(read_bundle(VECTOR_DIRECTORY / "bundle.json"), genesis)
+    finding = list_findings(bundle)[3]
+    assert finding.category == "governing_law"
+    assert finding.confidence == bundle.replies[3].output.confidence >= 0.8
 
 
 def test_heading_and_unrelated_text_have_no_category(findings):
@@ -51,7 +52,7 @@ def test_heading_and_unrelated_text_have_no_category(findings):
 
 
 def test_zero_threshold_categorizes_all_but_headings(bundle):
-    findings = list_findings(bundle.replies, min_confidence=0)
+    findings = list_findings(bundle, min_confidence=0)
     assert [finding.clause_number for finding in findings if finding.category is None] == [1]
 
 
@@ -66,7 +67,7 @@ def test_report_states_limits_and_links_resolve(bundle, findings):
     page = lxml.html.fromstring(render_report(bundle, findings, min_confidence=0.9))
     text = page.text_content()
     assert "proves execution, not legal accuracy" in text
-    assert "in the original: an image on page 7 (clause 5)." in text
+    assert "not reviewed: an image on page 7 (clause 5)." in text
     assert bundle.compute_review_id().hex() in text
     assert {link[1:] for link in page.xpath("//@href")} <= set(page.xpath("//@id"))
 
@@ -80,6 +81,16 @@ def test_unidentified_category_links_to_most_confident_clause(bundle, findings):
     page = lxml.html.fromstring(render_report(bundle, uncertain_findings, min_confidence=0.8))
     # The first clause is a heading.
     assert page.xpath("//*[@id='candidates']/a/@href") == ["#clause-2"]
+    assert page.xpath("string(//*[@id='clause-2']/td[3])") == "Uncertain: Insurance 0.70"
+
+
+def test_report_marks_unreliable_category_and_unclassified_clause(bundle, findings):
+    findings[1] = findings[1]._replace(category="exclusivity", confidence=0.8999)
+    findings[2] = findings[2]._replace(closest_label=None)
+    page = lxml.html.fromstring(render_report(bundle, findings))
+    assert page.xpath("string(//*[@id='clause-2']/td[3])") == "Exclusivity (unreliable) 0.89"
+    assert "These clauses are too long for the model: 3." in page.text_content()
+    assert "verifier.html" in page.text_content()
 
 
 def test_csv_has_row_for_each_clause(findings):

@@ -15,7 +15,9 @@ from tests.protocol.test_vectors import (
     read_vectors,
     verify_document,
 )
-from tests.review.test_bundle import VECTORS as BUNDLE_VECTORS
+from tests.review.bundles import certify_document
+from tests.review.test_redaction import DERIVATIONS
+from tests.support.network import InMemoryNetwork
 from tests.vectors.issuer import issue_answer
 from tests.web.inputs import (
     BASE,
@@ -26,7 +28,10 @@ from tests.web.inputs import (
     create_reports,
 )
 from venire.protocol.errors import VerificationError
+from venire.review.document import Document, DocumentIdentity
 from web.build import run_node_command
+
+for_each_version = pytest.mark.parametrize("prefix", ["", "v2/"], ids=["v1", "v2"])
 
 
 def get_failed_step(report):
@@ -76,10 +81,11 @@ def iterate_mutations(value, path=""):
                 yield description, mutated
 
 
-def test_reply_vectors_fail_at_the_expected_step(tmp_path):
-    cases = read_vectors("cases.jsonl")
+@for_each_version
+def test_reply_vectors_fail_at_the_expected_step(prefix, tmp_path):
+    (base,), cases = read_vectors(prefix + "base.json"), read_vectors(prefix + "cases.jsonl")
     inputs = {
-        case["name"]: build_answer_inputs(apply_merge_patch(BASE, case["patch"])) for case in cases
+        case["name"]: build_answer_inputs(apply_merge_patch(base, case["patch"])) for case in cases
     }
     reports = create_reports(inputs, tmp_path)
     assert {name: get_failed_step(report) for name, report in reports.items()} == {
@@ -87,11 +93,16 @@ def test_reply_vectors_fail_at_the_expected_step(tmp_path):
     }
 
 
-def test_bundle_vectors_fail_at_the_expected_step(tmp_path):
-    cases = BUNDLE_VECTORS["cases"]
+@for_each_version
+def test_bundle_vectors_fail_at_the_expected_step(prefix, tmp_path):
+    bundle, vectors = (
+        json.loads((BUNDLE_DIRECTORY / prefix / name).read_bytes())
+        for name in ("bundle.json", "cases.json")
+    )
+    cases = vectors["cases"]
     inputs = {
         case["name"]: build_bundle_inputs(
-            jsonpatch.apply_patch(BUNDLE, case["patch"]), case["genesis"]
+            jsonpatch.apply_patch(bundle, case["patch"]), prefix + case["genesis"]
         )
         for case in cases
     }
@@ -99,7 +110,23 @@ def test_bundle_vectors_fail_at_the_expected_step(tmp_path):
     assert {name: get_failed_step(report) for name, report in reports.items()} == {
         case["name"]: case["failed_step"] for case in cases
     }
-    assert reports["unchanged"]["reviewId"] == BUNDLE_VECTORS["review_id"]
+    assert reports["unchanged"]["reviewId"] == vectors["review_id"]
+
+
+def test_certified_replacement_cannot_remove_meaning(tmp_path):
+    network = InMemoryNetwork(node_count=5)
+    document = Document(DocumentIdentity("contract.txt", bytes(32), "utf-8"), [])
+    inputs = {
+        name: {
+            "genesis": msgspec.json.encode(network.genesis),
+            "evidence": msgspec.json.encode(certify_document(network, document, [redaction])),
+        }
+        for name, (redaction, _) in DERIVATIONS.items()
+    }
+    reports = create_reports(inputs, tmp_path)
+    assert {name: get_failed_step(report) for name, report in reports.items()} == {
+        name: None if is_valid else "redaction" for name, (_, is_valid) in DERIVATIONS.items()
+    }
 
 
 def test_quorum_and_signature_vectors_pass():
@@ -107,18 +134,22 @@ def test_quorum_and_signature_vectors_pass():
     assert re.search(r"^# pass [1-9]", output, re.MULTILINE)
 
 
-def test_mutated_replies_fail_at_the_same_step_as_in_python(tmp_path):
-    replies = dict(iterate_mutations(BASE["reply"]))
-    inputs = build_answer_inputs(BASE) | {"evidence": "\n".join(map(json.dumps, replies.values()))}
+@for_each_version
+def test_mutated_replies_fail_at_the_same_step_as_in_python(prefix, tmp_path):
+    (base,) = read_vectors(prefix + "base.json")
+    replies = dict(iterate_mutations(base["reply"]))
+    inputs = build_answer_inputs(base) | {"evidence": "\n".join(map(json.dumps, replies.values()))}
     rows = create_reports({"mutated": inputs}, tmp_path)["mutated"]["rows"]
     assert dict(zip(replies, map(get_failed_step, rows), strict=True)) == {
-        name: find_python_failed_step(BASE | {"reply": reply}) for name, reply in replies.items()
+        name: find_python_failed_step(base | {"reply": reply}) for name, reply in replies.items()
     }
 
 
-def test_mutated_genesis_files_fail_at_the_same_step_as_in_python(tmp_path):
+@for_each_version
+def test_mutated_genesis_files_fail_at_the_same_step_as_in_python(prefix, tmp_path):
+    (base,) = read_vectors(prefix + "base.json")
     documents = {
-        name: BASE | {"genesis": genesis} for name, genesis in iterate_mutations(BASE["genesis"])
+        name: base | {"genesis": genesis} for name, genesis in iterate_mutations(base["genesis"])
     }
     inputs = {name: build_answer_inputs(document) for name, document in documents.items()}
     reports = create_reports(inputs, tmp_path)

@@ -1,18 +1,18 @@
-"""The built page in headless Chromium, offline, with files dropped on it."""
+"""The verdicts of the built page in Chromium and Firefox."""
 
 import json
+import re
 import select
-import shutil
 import socket
 
 import jsonpatch
 import msgspec
 import pytest
 
-from tests.review.bundles import certify_document
-from tests.support.network import InMemoryNetwork
+from tests.protocol.test_vectors import apply_merge_patch, read_vectors
 from tests.vectors.generate import VECTOR_DIRECTORY
-from tests.vectors.issuer import issue_answer
+from tests.vectors.issuer import MANIFEST, issue_answer
+from tests.web.browsers import EXECUTABLE_NAMES, run_steps
 from tests.web.inputs import (
     BASE,
     BUNDLE,
@@ -21,28 +21,18 @@ from tests.web.inputs import (
     build_bundle_inputs,
     write_inputs,
 )
-from venire.review.document import read_document
-from venire.review.omissions import format_omission_notice
-from web.build import run_node_command
 
-CHROMIUM_PATH = shutil.which("chromium") or shutil.which("google-chrome")
 MARKUP = '</script><img src="missing.png" onerror="document.body.remove()"> &amp; <b>text</b>'
 SIGNED_RANKS = [rank for rank in range(40) if rank not in (0, 7)]
-
-pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
 
 
 def build_issued_inputs(**options):
     return build_answer_inputs(BASE) | {"evidence": msgspec.json.encode(issue_answer(**options))}
 
 
-def build_omission_inputs():
-    network, document = InMemoryNetwork(), read_document(BUNDLE_DIRECTORY / "contract.txt")
-    document.clauses.append(format_omission_notice("an image"))
-    return {
-        "genesis": msgspec.json.encode(network.genesis),
-        "evidence": msgspec.json.encode(certify_document(network, document)),
-    }
+def build_vector_inputs(name):
+    (case,) = (case for case in read_vectors("v2/cases.jsonl") if case["name"] == name)
+    return build_answer_inputs(apply_merge_patch(read_vectors("v2/base.json")[0], case["patch"]))
 
 
 def build_step_inputs():
@@ -56,7 +46,12 @@ def build_step_inputs():
         "many": answer | {"evidence": (answer["evidence"] + "\n") * 1000 + "{}"},
         "bundle": build_bundle_inputs(BUNDLE)
         | {"document": (BUNDLE_DIRECTORY / "contract.txt").read_bytes()},
-        "omission": build_omission_inputs(),
+        "genesis as evidence": answer | {"evidence": answer["genesis"]},
+        "epochs as evidence": answer | {"evidence": answer["epochs"]},
+        "older export": answer | {"epochs": answer["epochs"].splitlines()[0]},
+        "pending": answer
+        | {"evidence": '{"request_id": "a", "status": "pending", "text": "Pay."}'},
+        "span": build_vector_inputs("span 3"),
         "edited bundle": build_bundle_inputs(jsonpatch.apply_patch(BUNDLE, label_patch)),
         "other document": build_bundle_inputs(BUNDLE) | {"document": "LEASE"},
         "report": build_bundle_inputs(BUNDLE) | {"evidence": MARKUP},
@@ -69,42 +64,73 @@ def probe_socket():
         yield listener
 
 
-@pytest.fixture(scope="module")
-def observations(page_path, probe_socket, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("browser")
-    plan = {
-        "executablePath": CHROMIUM_PATH,
-        "pageUrl": page_path.as_uri(),
-        "probeUrl": f"http://127.0.0.1:{probe_socket.getsockname()[1]}/",
-        "steps": {
-            name: {
-                "files": write_inputs(inputs, directory / name),
-                "screenshotPath": str(directory / f"{name}.png"),
-            }
-            for name, inputs in build_step_inputs().items()
-        },
+@pytest.fixture(scope="module", params=EXECUTABLE_NAMES)
+def observations(request, page_path, probe_socket, tmp_path_factory):
+    directory, inputs = tmp_path_factory.mktemp("browser"), build_step_inputs()
+    paths = {name: write_inputs(files, directory / name) for name, files in inputs.items()}
+    (bundle_path,), (answer_path,) = paths["bundle"]["evidence"], paths["answer"]["evidence"]
+    steps = {"empty": [("open", page_path.as_uri())]}
+    steps |= {name: [("click", "[type=reset]"), ("choose", paths[name])] for name in paths}
+    steps["many"] += [("click", "summary"), ("wait", "details p")]
+    steps |= {
+        "dropped": [
+            *steps["pending"],
+            ("drop", ".box:has([name=evidence]) strong", answer_path),
+            ("wait", ".valid"),
+        ],
+        "dropped outside": [("drop", "h1", bundle_path), ("wait", "#hint.incomplete")],
+        "expected model": [("type", "[name=model]", MANIFEST.compute_model_id().hex())],
+        "other model": [("type", "[name=model]", "0")],
+        "chosen again": [
+            *steps["bundle"],
+            ("write", bundle_path, inputs["edited bundle"]["evidence"]),
+            ("choose", {"evidence": [bundle_path]}),
+        ],
     }
-    plan["steps"]["bundle"]["query"] = "delaware"
-    return json.loads(run_node_command("node", "tests/drive-page.js", input_text=json.dumps(plan)))
+    return run_steps(request.param, steps, f"http://127.0.0.1:{probe_socket.getsockname()[1]}/")
 
 
 def test_page_states_each_verdict(observations):
-    verdicts = {name: view["verdict"] for name, view in observations["views"].items()}
-    assert {name: verdict.splitlines()[0] for name, verdict in verdicts.items()} == {
-        "answer": "Verified: 1 certified answer",
-        "markup": "Verified: 1 certified answer",
-        "no epochs": "Not verified yet: add the epoch files",
-        "many": "Not verified: 1 of 1,001 replies failed",
-        "bundle": "Verified: the review of 4 clauses is unaltered",
-        "omission": "Verified: the review of 5 clauses is unaltered",
-        "edited bundle": "Not verified: do not rely on this bundle",
-        "other document": "Not verified: this is a different document",
-        "report": "Not verified: a file cannot be read",
+    views = {name: view for name, view in observations["views"].items() if "verdict" in view}
+    certified = ("valid", "Verified: 1 certified answer")
+    no_epochs = ("incomplete", "Not verified yet: add the epoch files")
+    no_evidence = ("incomplete", "Not verified yet: box 2 holds no evidence")
+    edited = ("invalid", "Not verified: do not rely on this bundle")
+    assert {
+        name: (view["state"], view["verdict"].splitlines()[0]) for name, view in views.items()
+    } == {
+        "answer": certified,
+        "markup": certified,
+        "span": certified,
+        "dropped": certified,
+        "dropped outside": certified,
+        "expected model": certified,
+        "other model": ("invalid", "Not verified: another model gave these results"),
+        "no epochs": no_epochs,
+        "older export": no_epochs,
+        "genesis as evidence": no_evidence,
+        "epochs as evidence": no_evidence,
+        "pending": ("incomplete", "Not verified yet: 1 of 1 reply still pending"),
+        "many": ("invalid", "Not verified: 1 of 1,001 replies failed"),
+        "bundle": ("valid", "Verified: the review of 4 clauses is unaltered"),
+        "edited bundle": edited,
+        "chosen again": edited,
+        "other document": ("invalid", "Not verified: this is a different document"),
+        "report": ("incomplete", "Not verified: a file cannot be read"),
     }
-    assert "did not compare the clauses" in verdicts["bundle"]
-    assert "clause 4. The stated category is not the one" in verdicts["edited bundle"]
-    assert [name for name in verdicts if "was not reviewed" in verdicts[name]] == ["omission"]
+    assert "did not compare the clauses" in views["bundle"]["verdict"]
+    assert "clause 4. The stated category is not the one" in views["edited bundle"]["verdict"]
+    assert "run venire export again" in views["older export"]["verdict"]
+    assert "belongs in box 4" in views["epochs as evidence"]["verdict"]
     assert observations["errors"] == []
+
+
+def test_page_shows_the_span_and_the_eligible_set(observations):
+    view = observations["views"]["span"]
+    assert len(view["segments"]) == 2
+    assert "Segments 4 to 6" in view["text"]
+    counts = re.search(r"Eligible volunteers(\d+) of (\d+)Segments per committee3", view["text"])
+    assert int(counts[1]) < int(counts[2])
 
 
 def test_page_draws_each_committee_by_rank(observations):
@@ -119,25 +145,20 @@ def test_page_draws_each_committee_by_rank(observations):
 
 def test_long_list_is_paginated_with_failures_first(observations):
     view = observations["views"]["many"]
-    assert view["rowCount"] == 25
+    assert len(view["rows"]) == 25
     assert "reply.request_id is missing" in view["text"]
 
 
-def test_search_finds_a_clause_of_a_bundle(observations):
-    view = observations["views"]["bundle"]
-    assert (view["rowCount"], len(view["segments"])) == (1, 6)
-    assert BUNDLE["replies"][3]["request_id"] in view["text"]
-
-
 def test_markup_stays_text(observations):
-    # The row's excerpt, the quotation and the request ID.
-    assert observations["views"]["markup"]["text"].count(MARKUP) == 3
+    # The row's excerpt, the quotation, the request ID and the printed row.
+    assert observations["views"]["markup"]["text"].count(MARKUP) == 4
 
 
 def test_page_requests_nothing_and_its_policy_blocks_requests(
     observations, page_path, probe_socket
 ):
-    urls = [url for url in observations["requestUrls"] if not url.startswith("blob:")]
-    assert urls == [page_path.as_uri()]
-    assert observations["probe"] == {"fetch": "rejected", "html": "rejected"}
+    urls = [url for url in observations["requestUrls"] if not url.startswith(("blob:", "data:"))]
+    assert set(urls) <= {page_path.as_uri()}
+    probe = observations["probe"]
+    assert (probe["fetch"], probe["html"] == "rejected") == ("rejected", probe["hasTrustedTypes"])
     assert select.select([probe_socket], [], [], 0)[0] == []

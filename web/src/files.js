@@ -1,9 +1,10 @@
 // Reading the user's files.
 
 import { MAX_REPLY_COUNT } from "./protocol/bundle.js";
-import { checkStep } from "./protocol/errors.js";
+import { VerificationError, checkStep } from "./protocol/errors.js";
 import { parseJson } from "./protocol/parsers.js";
-import { parseEpochRecord, parseGenesis } from "./protocol/records.js";
+import { parseGenesis } from "./protocol/policy.js";
+import { parseEpochRecord } from "./protocol/records.js";
 
 const MAX_INPUT_SIZE_BYTES = 256 * 2 ** 20;
 
@@ -66,8 +67,8 @@ export async function readDocument(files) {
 }
 
 /**
- * Return `{bundleJson}` or `{replyLoaders}`. A loader returns one reply's JSON value or throws, so
- * that a malformed line fails alone.
+ * Return `{bundleJson}`, `{replyLoaders}`, or `{otherFileType}` for JSON that is no evidence. A loader
+ * returns one reply's JSON value or throws, so that a malformed line fails alone.
  */
 export async function readEvidence(files) {
   const [evidence] = await readFiles("evidence", files, (bytes) => {
@@ -93,5 +94,23 @@ function createReplyLoaders(sources, loadJson) {
     replyLoaders.push(() => loadJson(source));
   }
   checkStep("format", replyLoaders.length > 0, "the file has no replies");
-  return { replyLoaders };
+  const fileTypes = new Set();
+  for (const loadJson of replyLoaders) {
+    if (fileTypes.add(identifyRecord(loadJson)).has("reply")) return { replyLoaders };
+  }
+  return { otherFileType: [...fileTypes][0] };
+}
+
+function identifyRecord(loadJson) {
+  let json;
+  try {
+    json = loadJson();
+  } catch (error) {
+    if (!(error instanceof VerificationError)) throw error;
+    return "reply";
+  }
+  const hasMember = (name) => json?.[name] !== undefined;
+  if (["status", "certificate", "output"].some(hasMember)) return "reply";
+  if (hasMember("beacon_key")) return "genesis";
+  return hasMember("added_keys") ? "epochs" : "unknown";
 }

@@ -3,19 +3,26 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { InputError, readDocument, readEpochRecords, readEvidence, readGenesis } from "./files.js";
 import { parseBundle, verifyBundle } from "./protocol/bundle.js";
-import { getCheckpointEpoch } from "./protocol/epochs.js";
 import { VerificationError } from "./protocol/errors.js";
 import { parseReply } from "./protocol/records.js";
 import { Verifier, computeNetworkId } from "./protocol/verifier.js";
+import { assignSections } from "./sections.js";
 
 /**
  * `inputs` has an array of File objects under `genesis`, `evidence`, `epochs` and `document`. The
- * report's `type` is `unreadable`, `invalidBundle`, `bundle`, `epochsRequired` or `answers`.
+ * report's `type` is `unreadable`, `wrongFile`, `invalidBundle`, `bundle` or `answers`.
  */
 export async function createReport(inputs, reportProgress) {
   try {
     const genesis = await readGenesis(inputs.genesis);
-    const { bundleJson, replyLoaders } = await readEvidence(inputs.evidence);
+    const { bundleJson, replyLoaders, otherFileType } = await readEvidence(inputs.evidence);
+    if (otherFileType) {
+      return {
+        type: "wrongFile",
+        otherFileType,
+        failure: { step: "format", message: "the file holds no reply" },
+      };
+    }
     const report = bundleJson
       ? createBundleReport(bundleJson, genesis, await readDocument(inputs.document), reportProgress)
       : createAnswersReport(
@@ -42,13 +49,15 @@ export async function createReport(inputs, reportProgress) {
 function createBundleReport(bundleJson, genesis, documentBytes, reportProgress) {
   try {
     const bundle = parseBundle(bundleJson, "bundle");
-    const { reviewId, batches } = verifyBundle(bundle, genesis, documentBytes, reportProgress);
+    const { reviewId, results } = verifyBundle(bundle, genesis, documentBytes, reportProgress);
     return {
       type: "bundle",
       reviewId,
       documentName: bundle.document.name,
       documentHash: bytesToHex(bundle.document.sha256),
-      rows: bundle.replies.map((reply, index) => describeReply(reply, batches[index], index)),
+      rows: assignSections(
+        bundle.replies.map((reply, index) => describeReply(reply, results[index], index)),
+      ),
     };
   } catch (error) {
     return { type: "invalidBundle", failure: describeFailure(error) };
@@ -66,23 +75,26 @@ function createAnswersReport(replyLoaders, genesis, epochRecords, reportProgress
       rows.push(describeReply(reply, verifier.verifyReply(reply), index));
     } catch (error) {
       const failure = describeFailure(error);
-      if (failure.step === "epoch" && epochRecords.length === 0) {
-        const firstEpoch = getCheckpointEpoch(reply.certificate.draw.header.epoch);
-        return { type: "epochsRequired", failure, firstEpoch };
-      }
-      rows.push({ index, text: reply?.text, failure });
+      // Neither of the first two is a sign of forgery.
+      let status = "invalid";
+      if (failure.missingEpoch !== undefined) status = "unchecked";
+      if (failure.step === "certificate" && reply.status === "pending" && !reply.output)
+        status = "pending";
+      rows.push({ index, text: reply?.text, status, failure });
     }
   }
   return { type: "answers", rows };
 }
 
-function describeReply({ request_id, status, text, output, certificate }, batch, index) {
+function describeReply({ request_id, status, text, certificate }, { batch, output, parts }, index) {
   return {
     index,
-    text,
+    text: parts ? parts.map((part) => part.text).join("") : text,
+    submittedText: text,
+    parts,
     status,
     requestId: request_id,
-    label: output?.label,
+    output,
     tenantId: bytesToHex(certificate.tenant_id),
     timeMs: certificate.outcome.header.time_ms,
     batch,
@@ -91,6 +103,6 @@ function describeReply({ request_id, status, text, output, certificate }, batch,
 
 function describeFailure(error) {
   if (!(error instanceof VerificationError)) throw error;
-  const { step, message, clauseIndex, cause } = error;
-  return { step, message, clauseIndex, replyStep: cause?.step };
+  const { step, message, clauseIndex, missingEpoch, cause } = error;
+  return { step, message, clauseIndex, missingEpoch, replyStep: cause?.step };
 }

@@ -1,91 +1,134 @@
-// Opens the page in offline Chromium, drops each step's files on it and prints what it then shows.
-// Standard input is {executablePath, pageUrl, probeUrl?, steps}, where `steps` maps a name to
-// {files, query?, screenshotPath?}.
+// Runs named sequences of actions in Chromium or Firefox, and prints what the page shows after each.
+// Standard input is {browser, executablePath, screenshotDirectory, probeUrl?, steps}, where `steps`
+// maps a name to an array of [action, ...arguments].
 
+import { readFileSync, writeFileSync } from "node:fs";
 import { json } from "node:stream/consumers";
-import { chromium } from "playwright-core";
+import puppeteer from "puppeteer-core";
 
-const { executablePath, pageUrl, probeUrl, steps } = await json(process.stdin);
-const browser = await chromium.launch({
-  executablePath,
-  args: [
-    "--disable-gpu",
-    "--disable-quic",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-  ],
+const plan = await json(process.stdin);
+const isChromium = plan.browser === "chrome";
+const chromiumArguments = [
+  "--disable-gpu",
+  "--disable-quic",
+  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+  ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+];
+const TIMEOUT_MS = 120_000;
+const browser = await puppeteer.launch({
+  browser: plan.browser,
+  executablePath: plan.executablePath,
+  args: isChromium ? chromiumArguments : [],
+  extraPrefsFirefox: { "network.dns.disabled": true, "network.proxy.type": 0 },
+  defaultViewport: { width: 1100, height: 800 },
+  timeout: TIMEOUT_MS,
 });
-const context = await browser.newContext({ offline: true, viewport: { width: 1100, height: 800 } });
-const page = await context.newPage();
-const session = await context.newCDPSession(page);
+const page = await browser.newPage();
 const requestUrls = [];
 const errors = [];
-context.on("request", (request) => requestUrls.push(request.url()));
+page.setDefaultTimeout(TIMEOUT_MS);
+page.on("request", (request) => requestUrls.push(request.url()));
 page.on("pageerror", (error) => errors.push(error.message));
 page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
 
-async function dropFiles(inputName, files) {
-  const box = page.locator(`label:has([name=${inputName}]) strong`);
-  await box.scrollIntoViewIfNeeded();
-  const { x, y } = await box.boundingBox();
-  const data = { items: [], files, dragOperationsMask: 1 };
-  for (const type of ["dragEnter", "dragOver", "drop"]) {
-    await session.send("Input.dispatchDragEvent", { type, x, y, data });
+async function chooseFiles(pathsByInput) {
+  for (const [name, paths] of Object.entries(pathsByInput)) {
+    await (await page.$(`[name=${name}]`)).uploadFile(...paths);
+  }
+  await page.waitForSelector(".verdict");
+}
+
+async function dropFile(selector, path) {
+  const target = await page.$(selector);
+  await target.scrollIntoView();
+  if (isChromium) {
+    const point = await target.clickablePoint();
+    const data = { items: [], files: [path], dragOperationsMask: 1 };
+    for (const method of ["dragEnter", "dragOver", "drop"]) await page.mouse[method](point, data);
+  } else {
+    // WebDriver BiDi cannot drag a file from outside the page.
+    await target.evaluate(
+      (element, content) => {
+        const event = new Event("drop", { bubbles: true, cancelable: true });
+        event.dataTransfer = new DataTransfer();
+        event.dataTransfer.items.add(new File([content], "dropped"));
+        element.dispatchEvent(event);
+      },
+      readFileSync(path, "utf8"),
+    );
   }
 }
 
-async function runStep({ files, query, screenshotPath }) {
-  await page.getByText("Clear all").click();
-  // The evidence is last, so that the first verdict covers every file.
-  const { evidence, ...otherFiles } = files;
-  for (const [name, paths] of Object.entries({ ...otherFiles, evidence }))
-    await dropFiles(name, paths);
-  const verdict = await page.locator(".verdict").innerText({ timeout: 200_000 });
-  if (query) await page.getByRole("searchbox").fill(query);
-  const rowCount = await page.locator("details").count();
-  if (rowCount > 0) {
-    if ((await page.locator("details[open]").count()) === 0)
-      await page.locator("summary").first().click();
-    await page.locator("details[open] p").first().waitFor();
-  }
-  if (screenshotPath) await page.screenshot({ path: screenshotPath, fullPage: true });
+const ACTIONS = {
+  open: (url) => page.goto(url),
+  choose: chooseFiles,
+  drop: dropFile,
+  write: writeFileSync,
+  click: (selector) => page.click(selector),
+  wait: (selector) => page.waitForSelector(selector),
+  type: (selector, text) => page.type(selector, text),
+  clear: (selector) => page.$eval(selector, (input) => (input.value = "")),
+  focus: (selector) => page.focus(selector),
+  press: (key) => page.keyboard.press(key),
+  resize: (width) => page.setViewport({ width, height: 800 }),
+  print: (path) => page.pdf({ path }),
+};
+
+function describePage() {
+  const selectAll = (selector, root = document) => [...root.querySelectorAll(selector)];
+  const getText = (element) => element?.textContent.replace(/\s+/g, " ").trim() ?? null;
+  const listCells = (selector) =>
+    selectAll(selector).map((row) => Array.from(row.children, getText));
+  const verdict = document.querySelector(".verdict");
   return {
-    verdict,
-    rowCount,
-    text: await page.locator("#result").textContent(),
-    segments: await page
-      .locator(".segment")
-      .evaluateAll((segments) =>
-        segments.map((segment) =>
-          Array.from(segment.querySelectorAll(".member"), (member) => [
-            Number(member.textContent),
-            member.classList[1],
-          ]),
-        ),
-      ),
+    state: verdict?.classList[1],
+    verdict: verdict?.innerText,
+    text: document.querySelector("main").textContent,
+    summary: listCells("#summary tbody tr"),
+    candidates: getText(document.querySelector("#candidates")),
+    rows: listCells("summary, .clauses tbody tr"),
+    focus: document.activeElement.localName === "button" ? getText(document.activeElement) : null,
+    overflows: document.documentElement.scrollWidth > window.innerWidth,
+    segments: selectAll(".segment").map((segment) =>
+      selectAll(".member", segment).map((member) => [
+        Number(member.textContent),
+        member.classList[1],
+      ]),
+    ),
   };
 }
 
-/** Go online and use a network API and an HTML sink, which only the page's policy can block. */
-async function probePolicy() {
-  await context.setOffline(false);
-  return page.evaluate(async (url) => {
-    const writeHtml = async () => (document.body.innerHTML = "<b>text</b>");
-    const loadImage = () => Object.assign(new Image(), { src: url }).decode();
-    const [fetchResult, htmlResult] = await Promise.allSettled([
-      fetch(url, { mode: "no-cors" }),
-      writeHtml(),
-      loadImage(),
-    ]);
-    return { fetch: fetchResult.status, html: htmlResult.status };
-  }, probeUrl);
+/** Use a network API and an HTML sink, which only the page's policy can block. */
+async function probePolicy(url) {
+  const writeHtml = async () => (document.body.innerHTML = "<b>text</b>");
+  const loadImage = () => Object.assign(new Image(), { src: url }).decode();
+  const [fetchResult, htmlResult] = await Promise.allSettled([
+    fetch(url, { mode: "no-cors" }),
+    writeHtml(),
+    loadImage(),
+  ]);
+  return {
+    fetch: fetchResult.status,
+    html: htmlResult.status,
+    hasTrustedTypes: "trustedTypes" in window,
+  };
 }
 
 try {
-  await page.goto(pageUrl);
   const views = {};
-  for (const [name, step] of Object.entries(steps)) views[name] = await runStep(step);
+  for (const [name, actions] of Object.entries(plan.steps)) {
+    for (const [action, ...values] of actions) await ACTIONS[action](...values);
+    views[name] = await page.evaluate(describePage);
+    if (plan.screenshotDirectory) {
+      await page.screenshot({
+        path: `${plan.screenshotDirectory}/${plan.browser} ${name}.png`,
+        fullPage: true,
+      });
+    }
+  }
   const observations = structuredClone({ views, requestUrls, errors });
-  console.log(JSON.stringify({ ...observations, probe: probeUrl && (await probePolicy()) }));
+  const probe = plan.probeUrl && (await page.evaluate(probePolicy, plan.probeUrl));
+  console.log(JSON.stringify({ ...observations, probe }));
 } finally {
   await browser.close();
 }

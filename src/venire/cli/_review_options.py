@@ -6,12 +6,9 @@ import click
 
 from venire.cli._types import FiniteFloatRange
 
-# Measured in journal/review.md.
-DEFAULT_MIN_CONFIDENCE: Final = 0.8
-
 add_min_confidence_option: Final = click.option(
     "--min-confidence",
     type=FiniteFloatRange(0, 1),
-    default=DEFAULT_MIN_CONFIDENCE,
+    show_default="the model's threshold",
     help='A report says "no category" for a clause whose confidence is lower.',
 )

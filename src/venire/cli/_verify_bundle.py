@@ -1,5 +1,6 @@
 """`venire verify` for a review bundle."""
 
+from collections import Counter
 from pathlib import Path
 
 import click
@@ -7,7 +8,7 @@ import click
 from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.errors import BundleError
-from venire.review.omissions import list_omissions
+from venire.review.findings import list_findings, list_warnings
 from venire.review.outputs import BUNDLE_SUFFIX, get_output_paths, write_reports
 
 
@@ -18,14 +19,14 @@ def verify_bundle_file(
     tenant_id: bytes | None,
     document_path: Path | None,
     report_directory: Path | None,
-    min_confidence: float,
+    min_confidence: float | None,
+    model: str | None = None,
 ) -> None:
     if not bundle_path.exists():
         raise click.UsageError("Standard input can hold only answers, which need --log.")
     genesis = decode_genesis(genesis_path.read_bytes())
     try:
-        bundle = read_bundle(bundle_path)
-        verify_bundle(bundle, genesis, tenant_id=tenant_id)
+        bundle = verify_bundle(read_bundle(bundle_path), genesis, tenant_id=tenant_id, model=model)
         if document_path:
             verify_document(bundle, document_path)
     except BundleError as error:
@@ -35,13 +36,25 @@ def verify_bundle_file(
     click.echo(f"SHA-256   {bundle.document.sha256.hex()}")
     click.echo(f"Review ID {bundle.compute_review_id().hex()}")
     click.echo(f"Tenant    {bundle.list_certificates()[0].tenant_id.hex()}")
+    batches = bundle.summarize_batches()
+    for description in dict.fromkeys(batch.format_model() for batch in batches):
+        click.echo(f"Model     {description}")
+    spans = " and ".join(sorted({str(batch.span) for batch in batches}))
+    eligible_count = min(batch.eligible_count for batch in batches)
+    click.echo(
+        f"Draws     at least {eligible_count} eligible nodes, segments_per_committee {spans}"
+    )
     click.echo(f"Verified all {len(bundle.replies)} clauses and their order.")
+    kind_counts = Counter(item.kind for clause in bundle.clauses for item in clause.replacements)
+    if kind_counts:
+        counts = ", ".join(f"{kind} {count}" for kind, count in kind_counts.most_common())
+        click.echo(f"The certified texts differ from them only by these replacements: {counts}.")
     if document_path:
         click.echo(f"The hash and the clauses match {click.format_filename(document_path)}.")
     else:
         click.echo("The clauses were not compared with the original file: pass --document.")
-    if omissions := list_omissions(bundle.list_clauses()):
-        click.echo(f"Part of the document was not reviewed: {', '.join(omissions)}.")
+    for warning in list_warnings(list_findings(bundle)):
+        click.echo(warning)
     if report_directory:
         # The document's name is the sender's choice, so it must not become a path.
         paths = get_output_paths(report_directory / bundle_path.name.removesuffix(BUNDLE_SUFFIX))

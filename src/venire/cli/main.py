@@ -14,6 +14,7 @@ COMMAND_SUMMARIES: Final = {
     "review": "Classify every clause of a contract and write a verifiable report.",
     "export": "Download the public log that verification needs.",
     "verify": "Verify answers and refusals offline.",
+    "verifier": "Write the browser verifier, an HTML file that works offline.",
     "audit": "Replay an exported public log offline.",
     "status": "Show the state of a running network.",
     "plan": "Compute quorum size, cost and forgery risk for a pool.",

@@ -16,6 +16,7 @@ from venire.client import AsyncClient
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.limits import MAX_DEADLINE_MS
 from venire.review.batch import ReviewBatch
+from venire.review.redaction import Redaction, redact_texts
 
 
 @click.command()
@@ -29,6 +30,19 @@ from venire.review.batch import ReviewBatch
     help="Directory for the reports and bundles.",
 )
 @add_min_confidence_option
+@click.option(
+    "--redaction/--no-redaction",
+    "has_redaction",
+    default=True,
+    help="Replace names, addresses, contact details, account numbers and amounts.",
+)
+@click.option(
+    "--redact-name",
+    "names",
+    metavar="NAME",
+    multiple=True,
+    help="Also replace this name, such as a project's. Repeatable.",
+)
 @click.option(
     "--encoding", default="utf-8", help="Encoding of .txt files that have no byte order mark."
 )
@@ -45,19 +59,30 @@ def command(
     api_key: str,
     genesis_path: Path,
     output_directory: Path,
-    min_confidence: float,
+    min_confidence: float | None,
+    has_redaction: bool,
+    names: tuple[str, ...],
     encoding: str,
     deadline_ms: int,
 ) -> None:
     """Classify every clause of CONTRACT: a .txt, .docx or .pdf file, or a directory of them.
 
     Writes an HTML report, a CSV and an evidence bundle for each file. After an interruption, run
-    the same command to resume. The volunteers who compute on a clause can read it.
+    the same command to resume. Volunteers can read the redacted clauses, which are sent in random
+    order.
     """
+    if names and not has_redaction:
+        raise click.UsageError("--redact-name has no effect with --no-redaction.")
+
+    def redact_clauses(clauses: list[str]) -> list[Redaction]:
+        if has_redaction:
+            return redact_texts(clauses, names=names)
+        return [Redaction(clause, ()) for clause in clauses]
+
     _configure_logging()
     client = AsyncClient(gateway_urls, api_key, genesis_path, ca_path=ca_path)
     batch = ReviewBatch(output_directory, min_confidence=min_confidence, deadline_ms=deadline_ms)
-    batch.read_documents(source_path, encoding=encoding)
+    batch.read_documents(source_path, encoding=encoding, redact_clauses=redact_clauses)
 
     async def review_documents(advance_progress: Callable[[int], None]) -> None:
         async with client:
@@ -99,9 +124,8 @@ def _print_results(batch: ReviewBatch) -> None:
             f"{report_name}: {result.clause_count} clauses, "
             f"{result.categorized_count} with a category"
         )
-        if result.omissions:
-            omissions = ", ".join(result.omissions)
-            click.echo(f"WARNING {report_name}: not reviewed: {omissions}", err=True)
+        for warning in result.warnings:
+            click.echo(f"WARNING {report_name}: {warning}", err=True)
     for path in sorted(batch.skipped_paths):
         click.echo(f"SKIPPED {click.format_filename(path)}: not .txt, .docx or .pdf", err=True)
     for path, cause in sorted(batch.failures.items()):

@@ -12,10 +12,11 @@ from venire.client import AsyncClient
 from venire.files import InvalidFileError
 from venire.review.certification import certify_document
 from venire.review.discovery import select_files
-from venire.review.document import Document, read_document
+from venire.review.document import Document, DocumentIdentity, read_document
 from venire.review.errors import DocumentError, IncompleteReviewError
-from venire.review.omissions import list_omissions
+from venire.review.findings import list_warnings
 from venire.review.outputs import OutputPaths, get_output_paths, write_reports
+from venire.review.redaction import Redaction
 from venire.runtime import run_together
 
 # Enough short contracts to fill the network's batches. It bounds the replies held in memory.
@@ -28,11 +29,13 @@ class ReviewResult(NamedTuple):
     report_path: Path
     clause_count: int
     categorized_count: int
-    omissions: list[str]
+    warnings: list[str]
 
 
 class ReviewBatch:
-    def __init__(self, output_directory: Path, *, min_confidence: float, deadline_ms: int) -> None:
+    def __init__(
+        self, output_directory: Path, *, min_confidence: float | None, deadline_ms: int
+    ) -> None:
         self.clause_count = 0
         self.results: list[ReviewResult] = []
         self.failures: dict[Path, str] = {}
@@ -40,10 +43,16 @@ class ReviewBatch:
         self._output_directory = output_directory
         self._min_confidence = min_confidence
         self._deadline_ms = deadline_ms
-        self._pending: deque[tuple[Path, Document, OutputPaths]] = deque()
+        self._pending: deque[tuple[Path, DocumentIdentity, list[Redaction], OutputPaths]] = deque()
 
-    def read_documents(self, source_path: Path, *, encoding: str) -> None:
-        """Split the file at `source_path`, or each supported file under it."""
+    def read_documents(
+        self,
+        source_path: Path,
+        *,
+        encoding: str,
+        redact_clauses: Callable[[list[str]], list[Redaction]],
+    ) -> None:
+        """Split and redact the file at `source_path`, or each supported file under it."""
         root, paths, self.skipped_paths, self.failures = select_files(source_path)
         if not paths and not self.failures:
             raise DocumentError(f"{source_path} holds no .txt, .docx or .pdf file")
@@ -60,7 +69,8 @@ class ReviewBatch:
         for path, document in zip(paths, documents, strict=True):
             if document is not None:
                 output_paths = get_output_paths(self._output_directory / path.relative_to(root))
-                self._pending.append((path, document, output_paths))
+                clauses = redact_clauses(document.clauses)
+                self._pending.append((path, document.identity, clauses, output_paths))
                 self.clause_count += len(document.clauses)
 
     async def review_documents(
@@ -75,11 +85,12 @@ class ReviewBatch:
         self, client: AsyncClient, advance_progress: Callable[[int], None]
     ) -> None:
         while self._pending:
-            path, document, output_paths = self._pending.popleft()
+            path, document, clauses, output_paths = self._pending.popleft()
             try:
                 bundle = await certify_document(
                     client,
                     document,
+                    clauses,
                     output_paths,
                     deadline_ms=self._deadline_ms,
                     advance_progress=advance_progress,
@@ -95,6 +106,6 @@ class ReviewBatch:
                     report_path=output_paths.report,
                     clause_count=len(findings),
                     categorized_count=sum(finding.category is not None for finding in findings),
-                    omissions=list_omissions(document.clauses),
+                    warnings=list_warnings(findings),
                 )
             )

@@ -3,48 +3,97 @@
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import astuple, replace
 
 from venire.protocol.certificate import Certificate, Reply
+from venire.protocol.eligibility import EligibleSet
 from venire.protocol.encoding import Hash, Record, hash_fields
-from venire.protocol.epochs import EpochRecord, list_required_epochs
+from venire.protocol.epochs import EpochHistory, EpochRecord, list_required_epochs
 from venire.protocol.errors import MissingEpochError, VerificationError
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Genesis
 from venire.protocol.strict_json import decode_strict_json
 from venire.protocol.verifier import Verifier
 from venire.review.document import DocumentIdentity, hash_file, read_document
 from venire.review.errors import BundleError
 from venire.review.limits import MAX_BUNDLE_SIZE_BYTES, MAX_CLAUSE_COUNT
+from venire.review.redaction.replacements import Redaction, check_replacements, collect_quoted_words
 
 
-class Bundle(Record, frozen=True, kw_only=True):
+class BatchSummary(NamedTuple):
+    model_id: bytes
+    model_name: str | None
+    manifest: ModelManifest
+    eligible_count: int
+    span: int
+
+    def format_model(self) -> str:
+        return (
+            f"{self.model_name} ({self.model_id.hex()})" if self.model_name else self.model_id.hex()
+        )
+
+
+class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     format: Literal["venire-review"]
-    version: Literal[1]
+    version: Literal[1, 2]
     document: DocumentIdentity
     nonce: Hash
+    # The origin of each reply's text. In version 1, that text is the clause.
+    clauses: Annotated[tuple[Redaction, ...], Meta(max_length=MAX_CLAUSE_COUNT)] = ()
     replies: Annotated[tuple[Reply, ...], Meta(min_length=1, max_length=MAX_CLAUSE_COUNT)]
     epochs: tuple[EpochRecord, ...]
 
     def __post_init__(self) -> None:
         if len({record.epoch for record in self.epochs}) != len(self.epochs):
             raise ValueError("two records in `epochs` have the same epoch")
+        if len(self.clauses) != (expected_count := 0 if self.version == 1 else len(self.replies)):
+            raise ValueError(
+                f"`clauses` has {len(self.clauses)} members, expected {expected_count}"
+            )
+
+    def list_redactions(self) -> Sequence[Redaction]:
+        return self.clauses or [Redaction(reply.text, ()) for reply in self.replies]
 
     def list_clauses(self) -> list[str]:
-        return [reply.text for reply in self.replies]
+        """Return the original texts."""
+        return [clause.text for clause in self.list_redactions()]
 
     def list_certificates(self) -> list[Certificate]:
         proofs = (reply.certificate for reply in self.replies)
         return [proof for proof in proofs if isinstance(proof, Certificate)]
 
+    def summarize_batches(self) -> list[BatchSummary]:
+        """Describe each batch of a verified bundle."""
+        history = EpochHistory({record.epoch: record for record in self.epochs}.get)
+        headers = {item.evidence: item.draw.header for item in self.list_certificates()}
+        summaries = []
+        for evidence, header in headers.items():
+            epoch, model_id = history.get_epoch(header.epoch), evidence.model_id
+            summaries.append(
+                BatchSummary(
+                    model_id=model_id,
+                    model_name=epoch.policy.get_model_name(model_id),
+                    manifest=epoch.manifests[model_id],
+                    eligible_count=len(EligibleSet(epoch, header, evidence.excluded).keys),
+                    span=evidence.get_span(),
+                )
+            )
+        return summaries
+
     def compute_review_id(self) -> bytes:
-        return compute_review_id(self.nonce, self.document, self.list_clauses())
+        if self.version == 1:
+            return hash_fields("review", self.nonce, *astuple(self.document), *self.list_clauses())
+        return compute_review_id(self.nonce, self.document, self.clauses)
 
 
-def compute_review_id(nonce: bytes, document: DocumentIdentity, clauses: Sequence[str]) -> bytes:
-    return hash_fields("review", nonce, document.name, document.sha256, document.encoding, *clauses)
+def compute_review_id(
+    nonce: bytes, document: DocumentIdentity, clauses: Sequence[Redaction]
+) -> bytes:
+    return hash_fields("redacted-review", nonce, *astuple(document), *clauses)
 
 
 def format_request_id(review_id: bytes, clause_index: int) -> str:
@@ -55,15 +104,17 @@ def format_request_id(review_id: bytes, clause_index: int) -> str:
 def build_bundle(
     document: DocumentIdentity,
     nonce: bytes,
+    clauses: Sequence[Redaction],
     replies: Sequence[Reply],
     get_epoch_record: Callable[[int], EpochRecord | None],
 ) -> Bundle:
     """Return a bundle of `replies` and the epoch records that their verification needs."""
     bundle = Bundle(
         format="venire-review",
-        version=1,
+        version=2,
         document=document,
         nonce=nonce,
+        clauses=tuple(clauses),
         replies=tuple(replies),
         epochs=(),
     )
@@ -71,7 +122,7 @@ def build_bundle(
     for epoch in {certificate.draw.header.epoch for certificate in bundle.list_certificates()}:
         epoch_numbers.update(list_required_epochs(epoch))
     records = filter(None, map(get_epoch_record, sorted(epoch_numbers)))
-    return msgspec.structs.replace(bundle, epochs=tuple(records))
+    return replace(bundle, epochs=tuple(records))
 
 
 def read_bundle(path: Path) -> Bundle:
@@ -84,12 +135,17 @@ def read_bundle(path: Path) -> Bundle:
         return decode_strict_json(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # The cause can quote a member name, which must not control a terminal.
-        message = f"{path} is not a version 1 review bundle: {str(error)!r:.300}"
+        message = f"{path} is not a version 1 or 2 review bundle: {str(error)!r:.300}"
         raise BundleError("format", message) from error
 
 
-def verify_bundle(bundle: Bundle, genesis: Genesis, *, tenant_id: bytes | None = None) -> None:
-    """Raise BundleError unless the network of `genesis` certified exactly these clauses."""
+def verify_bundle(
+    bundle: Bundle, genesis: Genesis, *, tenant_id: bytes | None = None, model: str | None = None
+) -> Bundle:
+    """Raise BundleError unless the network of `genesis` certified exactly these clauses.
+
+    `model` is a name or a hexadecimal ID. In the result, every classification has its confidence.
+    """
     review_id = bundle.compute_review_id()
     for index, reply in enumerate(bundle.replies):
         if not reply.request_id.startswith(format_request_id(review_id, index)):
@@ -98,6 +154,7 @@ def verify_bundle(bundle: Bundle, genesis: Genesis, *, tenant_id: bytes | None =
                 f"the request ID of clause {index + 1} does not match the bundle's content: a "
                 "clause was dropped, added, moved or changed, or the document or nonce differs",
             )
+    _verify_derivations(bundle)
     for number, reply in enumerate(bundle.replies, start=1):
         if reply.status != "certified":
             raise BundleError(
@@ -106,14 +163,35 @@ def verify_bundle(bundle: Bundle, genesis: Genesis, *, tenant_id: bytes | None =
     verifier = Verifier(genesis, {record.epoch: record for record in bundle.epochs}.get)
     if tenant_id is None and (first_proof := bundle.replies[0].certificate):
         tenant_id = first_proof.tenant_id
+    replies = []
     for number, reply in enumerate(bundle.replies, start=1):
         try:
-            verifier.verify_reply(reply, tenant_id=tenant_id)
+            replies.append(verifier.verify_reply(reply, tenant_id=tenant_id))
         except MissingEpochError as error:
             message = f"clause {number}: the bundle has no record of epoch {error.epoch}"
             raise BundleError("reply", message) from error
         except VerificationError as error:
             raise BundleError("reply", f"clause {number}: {error}") from error
+    for batch in bundle.summarize_batches() if model is not None else ():
+        if model not in (batch.model_name, batch.model_id.hex()):
+            raise BundleError("model", f"the model is {batch.format_model()}, expected {model!r}")
+    return replace(bundle, replies=tuple(replies))
+
+
+def _verify_derivations(bundle: Bundle) -> None:
+    quoted_words = collect_quoted_words(bundle.list_clauses())
+    pairs = zip(bundle.list_redactions(), bundle.replies, strict=True)
+    for number, (clause, reply) in enumerate(pairs, start=1):
+        try:
+            check_replacements(clause, quoted_words)
+        except ValueError as error:
+            raise BundleError("redaction", f"clause {number}: {error}") from error
+        if clause.redacted_text != reply.text:
+            raise BundleError(
+                "redaction",
+                f"the certified text of clause {number} is {reply.text!r:.200}, "
+                f"but its replacements give {clause.redacted_text!r:.200}",
+            )
 
 
 def verify_document(bundle: Bundle, document_path: Path) -> None:
@@ -129,8 +207,10 @@ def verify_document(bundle: Bundle, document_path: Path) -> None:
     pairs = zip_longest(bundle.list_clauses(), expected)
     for number, (bundle_clause, document_clause) in enumerate(pairs, start=1):
         if bundle_clause != document_clause:
+            hint = ". The earlier release that wrote it may have misread the file: review it again"
             raise BundleError(
                 "document",
                 f"the bundle names {document_path} but holds other clauses: clause {number} is "
-                f"{bundle_clause!r:.200} in the bundle and {document_clause!r:.200} in the file",
+                f"{bundle_clause!r:.200} in the bundle and {document_clause!r:.200} in the file"
+                f"{hint if bundle.version == 1 else ''}",
             )

@@ -1,8 +1,9 @@
 """Certification of a document's clauses by the network, resumable at any point."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from random import SystemRandom
 
 import msgspec
 
@@ -18,14 +19,16 @@ from venire.review.bundle import (
     verify_bundle,
 )
 from venire.review.checkpoint import load_or_create_checkpoint
-from venire.review.document import Document, hash_file
+from venire.review.document import DocumentIdentity, hash_file
 from venire.review.errors import BundleError, IncompleteReviewError
 from venire.review.outputs import OutputPaths
+from venire.review.redaction import Redaction
 
 
 async def certify_document(
     client: AsyncClient,
-    document: Document,
+    document: DocumentIdentity,
+    clauses: Sequence[Redaction],
     paths: OutputPaths,
     *,
     deadline_ms: int,
@@ -35,32 +38,37 @@ async def certify_document(
 
     `advance_progress` receives the number of clauses finished since its last call.
     """
-    bundle = await asyncio.to_thread(_load_matching_bundle, paths.bundle, document, client)
+    bundle = await asyncio.to_thread(_load_matching_bundle, paths.bundle, document, clauses, client)
     if bundle is None:
         bundle = await _request_bundle(
-            client, document, paths.checkpoint, deadline_ms, advance_progress
+            client, document, clauses, paths.checkpoint, deadline_ms, advance_progress
         )
         await asyncio.to_thread(_store_bundle, bundle, paths.bundle)
     else:
-        advance_progress(len(document.clauses))
+        advance_progress(len(clauses))
     paths.checkpoint.unlink(missing_ok=True)
     return bundle
 
 
-def _load_matching_bundle(path: Path, document: Document, client: AsyncClient) -> Bundle | None:
+def _load_matching_bundle(
+    path: Path, document: DocumentIdentity, clauses: Sequence[Redaction], client: AsyncClient
+) -> Bundle | None:
     try:
         bundle = read_bundle(path)
-        if Document(bundle.document, bundle.list_clauses()) != document:
+        # Submitting a version 1 review again would not take back what it disclosed.
+        if bundle.version == 1:
+            clauses = [Redaction(clause.text, ()) for clause in clauses]
+        if (bundle.document, list(bundle.list_redactions())) != (document, list(clauses)):
             return None
-        verify_bundle(bundle, client.genesis, tenant_id=client.tenant_id)
+        return verify_bundle(bundle, client.genesis, tenant_id=client.tenant_id)
     except (FileNotFoundError, BundleError):
         return None
-    return bundle
 
 
 async def _request_bundle(
     client: AsyncClient,
-    document: Document,
+    document: DocumentIdentity,
+    clauses: Sequence[Redaction],
     checkpoint_path: Path,
     deadline_ms: int,
     advance_progress: Callable[[int], None],
@@ -68,13 +76,15 @@ async def _request_bundle(
     # The nonce must be durable before the first request. The network stores the answers.
     checkpoint = await asyncio.to_thread(load_or_create_checkpoint, checkpoint_path)
     run_counts = checkpoint.failed_run_counts
-    review_id = compute_review_id(checkpoint.nonce, document.identity, document.clauses)
+    review_id = compute_review_id(checkpoint.nonce, document, clauses)
+    # Neighbors in a batch, and consecutive batches, must not be neighbors in the document.
+    indices = SystemRandom().sample(range(len(clauses)), len(clauses))
     try:
-        replies = await client.infer_many(
-            document.clauses,
+        shuffled_replies = await client.infer_many(
+            [clauses[index].redacted_text for index in indices],
             request_ids=(
                 f"{format_request_id(review_id, index)}{run_counts.get(index, 0)}"
-                for index in range(len(document.clauses))
+                for index in indices
             ),
             deadline_ms=deadline_ms,
             handle_reply=lambda _index, _reply: advance_progress(1),
@@ -83,6 +93,10 @@ async def _request_bundle(
         checkpoint_path.unlink()
         message = "the operator has deleted the interrupted review's answers: run the command again"
         raise IncompleteReviewError(message) from error
+    replies = [reply for _, reply in sorted(zip(indices, shuffled_replies, strict=True))]
+    if any(reply.output and reply.output.embedding for reply in replies):
+        checkpoint_path.unlink()
+        raise IncompleteReviewError("the model returns embeddings: a review needs a classifier")
     refused_indices = [index for index, reply in enumerate(replies) if reply.status == "refused"]
     if refused_indices:
         run_counts.update({index: run_counts.get(index, 0) + 1 for index in refused_indices})
@@ -92,7 +106,7 @@ async def _request_bundle(
             f"{deadline_ms=}: run the command again to retry only those"
         )
     records = {record.epoch: record for record in await client.fetch_epoch_records(replies)}
-    return build_bundle(document.identity, checkpoint.nonce, replies, records.get)
+    return build_bundle(document, checkpoint.nonce, clauses, replies, records.get)
 
 
 def _store_bundle(bundle: Bundle, path: Path) -> None:

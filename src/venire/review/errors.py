@@ -5,7 +5,9 @@ from typing import Literal, TypeAlias
 from venire.errors import VenireError
 from venire.protocol.errors import VerificationError
 
-VerificationStep: TypeAlias = Literal["format", "binding", "status", "reply", "document"]
+VerificationStep: TypeAlias = Literal[
+    "format", "binding", "redaction", "status", "reply", "model", "document"
+]
 
 
 class DocumentError(VenireError):

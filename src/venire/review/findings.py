@@ -1,10 +1,13 @@
-"""What a report says about each clause, derived from the certified texts and logits."""
+"""What a report says about each clause, derived from a verified bundle."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from venire.model.architecture import TARGET_LOGIT
-from venire.protocol.certificate import Reply
+from venire.protocol.output import select_category
+from venire.review.bundle import Bundle
+from venire.review.language import is_foreign_language
+from venire.review.omissions import list_omissions
+from venire.review.redaction import Redaction
 from venire.review.sections import assign_sections
 from venire.review.structure import is_heading
 
@@ -12,37 +15,53 @@ from venire.review.structure import is_heading
 class Finding(NamedTuple):
     clause_number: int
     section: str
-    text: str
+    clause: Redaction
     is_heading: bool
-    closest_label: str
+    # None if the model did not classify the clause.
+    closest_label: str | None
     confidence: float
     # None stands for "no category".
     category: str | None
 
 
-def compute_confidence(logits: Sequence[int]) -> float:
-    """Return the largest logit as a fraction of TARGET_LOGIT, between 0 and 1."""
-    return min(max(*logits, 0), TARGET_LOGIT) / TARGET_LOGIT
-
-
-def list_findings(replies: Sequence[Reply], *, min_confidence: float) -> list[Finding]:
-    """Return one finding for each of a verified bundle's `replies`."""
+def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> list[Finding]:
+    """Return one finding per clause. `min_confidence` defaults to the model's threshold."""
     findings = []
-    sections = assign_sections(reply.text for reply in replies)
-    for clause_number, (reply, section) in enumerate(zip(replies, sections, strict=True), start=1):
-        assert reply.output is not None and reply.output.label is not None
-        confidence = compute_confidence(reply.output.logits)
-        is_heading_clause = is_heading(reply.text)
-        has_category = confidence >= min_confidence and not is_heading_clause
+    sections = assign_sections(bundle.list_clauses())
+    items = zip(bundle.list_redactions(), bundle.replies, sections, strict=True)
+    for clause_number, (clause, reply, section) in enumerate(items, start=1):
+        output = reply.output
+        # Verification completes the output of a version 1 answer.
+        assert output is not None and (output.label is None) == (output.confidence is None)
+        category = output.category or None
+        if min_confidence is not None:
+            category = select_category(output, min_confidence)
+        is_heading_clause = is_heading(clause.text)
         findings.append(
             Finding(
                 clause_number=clause_number,
                 section=section,
-                text=reply.text,
+                clause=clause,
                 is_heading=is_heading_clause,
-                closest_label=reply.output.label,
-                confidence=confidence,
-                category=reply.output.label if has_category else None,
+                closest_label=output.label,
+                confidence=output.confidence or 0.0,
+                category=None if is_heading_clause else category,
             )
         )
     return findings
+
+
+def list_warnings(findings: Sequence[Finding]) -> list[str]:
+    """Return a sentence for each reason why the review is incomplete or unreliable."""
+    clauses = [finding.clause.text for finding in findings]
+    warnings = []
+    if omissions := list_omissions(clauses):
+        warnings.append(f"Part of the document was not reviewed: {', '.join(omissions)}.")
+    if numbers := [str(item.clause_number) for item in findings if item.closest_label is None]:
+        warnings.append(f"These clauses are too long for the model: {', '.join(numbers)}.")
+    if is_foreign_language(clauses):
+        warnings.append(
+            "Much of the document is not in English. The splitting into clauses, the redaction and "
+            "the default model are made for English, so do not rely on them here."
+        )
+    return warnings

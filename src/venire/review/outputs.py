@@ -24,9 +24,11 @@ def get_output_paths(prefix: Path) -> OutputPaths:
     return OutputPaths(*(prefix.with_name(prefix.name + suffix) for suffix in suffixes))
 
 
-def write_reports(bundle: Bundle, paths: OutputPaths, *, min_confidence: float) -> list[Finding]:
+def write_reports(
+    bundle: Bundle, paths: OutputPaths, *, min_confidence: float | None
+) -> list[Finding]:
     """Write the HTML and CSV forms of a verified bundle, and return its findings."""
-    findings = list_findings(bundle.replies, min_confidence=min_confidence)
+    findings = list_findings(bundle, min_confidence=min_confidence)
     report = render_report(bundle, findings, min_confidence=min_confidence)
     write_file_atomically(paths.report, report)
     write_file_atomically(paths.spreadsheet, render_csv(findings))

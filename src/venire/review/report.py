@@ -3,39 +3,23 @@
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from functools import cache
-from typing import Final
 
 import jinja2
 
-from venire.protocol.epochs import EpochHistory
 from venire.review.bundle import Bundle
-from venire.review.findings import Finding
-from venire.review.omissions import list_omissions
-
-# The summary links a category that was not identified to its closest clause of at least this
-# confidence. With the shipped model about half of these links are right.
-_MIN_CANDIDATE_CONFIDENCE: Final = 0.5
-# The shipped model's labels that do not read well with spaces for underscores.
-_CATEGORY_TITLES: Final = {
-    "anti_assignment": "Anti-assignment",
-    "ip_ownership_assignment": "IP ownership assignment",
-    "joint_ip_ownership": "Joint IP ownership",
-    "non_compete": "Non-compete",
-    "post_termination_services": "Post-termination services",
-    "revenue_profit_sharing": "Revenue or profit sharing",
-    "rofr_rofo_rofn": "Right of first refusal, offer or negotiation",
-}
+from venire.review.categories import CATEGORIES, format_category, format_confidence
+from venire.review.findings import Finding, list_warnings
 
 
-def render_report(bundle: Bundle, findings: Sequence[Finding], *, min_confidence: float) -> bytes:
+def render_report(
+    bundle: Bundle, findings: Sequence[Finding], *, min_confidence: float | None = None
+) -> bytes:
     """Return a page without scripts or external resources. `bundle` must have been verified."""
     certificates = bundle.list_certificates()
-    epochs = EpochHistory({record.epoch: record for record in bundle.epochs}.get)
-    model_epochs = {item.evidence.model_id: item.draw.header.epoch for item in certificates}
+    models = {batch.format_model(): batch for batch in bundle.summarize_batches()}
+    manifests = [batch.manifest for batch in models.values()]
     categories: dict[str, list[Finding]] = {
-        label: []
-        for model_id, epoch in model_epochs.items()
-        for label in epochs.get_epoch(epoch).manifests[model_id].labels
+        label: [] for manifest in manifests for label in manifest.labels
     }
     for finding in findings:
         if finding.category is not None:
@@ -46,24 +30,35 @@ def render_report(bundle: Bundle, findings: Sequence[Finding], *, min_confidence
         review_id=bundle.compute_review_id(),
         network_id=certificates[0].outcome.header.network_id,
         tenant_id=certificates[0].tenant_id,
-        model_ids=list(model_epochs),
+        models=list(models),
+        unreliable_labels={
+            label
+            for batch in models.values()
+            for label in CATEGORIES.unreliable_labels.get(batch.model_id.hex(), ())
+        },
         certified_at=datetime.fromtimestamp(time_ms / 1000, UTC),
         findings=findings,
         found_categories={label: items for label, items in categories.items() if items},
         other_labels=[label for label, items in categories.items() if not items],
         candidates=_select_candidates(findings),
-        omissions=list_omissions(bundle.list_clauses()),
-        min_confidence=min_confidence,
+        warnings=list_warnings(findings),
+        redacted_count=sum(bool(finding.clause.replacements) for finding in findings),
+        min_confidence=manifests[0].min_confidence if min_confidence is None else min_confidence,
+        has_custom_threshold=min_confidence is not None,
     )
     return page.encode()
 
 
 def _select_candidates(findings: Sequence[Finding]) -> dict[str, Finding]:
-    """Return by label the most confident clause that has it as its closest label."""
+    """Return for each label that is no clause's category its most confident clause."""
+    found_labels = {finding.category for finding in findings}
     return {
         finding.closest_label: finding
         for finding in sorted(findings, key=lambda finding: finding.confidence)
-        if finding.confidence >= _MIN_CANDIDATE_CONFIDENCE and not finding.is_heading
+        if finding.confidence >= CATEGORIES.min_candidate_confidence
+        and finding.closest_label is not None
+        and finding.closest_label not in found_labels
+        and not finding.is_heading
     }
 
 
@@ -76,9 +71,6 @@ def _load_template() -> jinja2.Template:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.filters["category"] = _format_category
+    environment.filters["category"] = format_category
+    environment.filters["confidence"] = format_confidence
     return environment.get_template("report.html")
-
-
-def _format_category(label: str) -> str:
-    return _CATEGORY_TITLES.get(label, label[:1].upper() + label[1:].replace("_", " "))

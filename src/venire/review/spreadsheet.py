@@ -29,9 +29,9 @@ def render_csv(findings: Iterable[Finding]) -> bytes:
             finding.clause_number,
             escape_cell(finding.section),
             escape_cell(finding.category or NO_CATEGORY),
-            escape_cell(finding.closest_label),
-            round(finding.confidence, 4),
-            escape_cell(finding.text),
+            escape_cell(finding.closest_label or ""),
+            finding.confidence,
+            escape_cell(finding.clause.text),
         )
         for finding in findings
     )

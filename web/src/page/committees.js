@@ -10,7 +10,7 @@ const STATE_DESCRIPTIONS = {
   unused: "ranked, but not needed",
 };
 
-export function renderCommittees({ segments, rosterSize, dishonestCount }) {
+export function renderCommittees({ committees, span, rosterSize, eligibleCount, dishonestCount }) {
   const legendItems = Object.entries(STATE_DESCRIPTIONS).map(([state, description]) =>
     createElement(
       "span",
@@ -24,22 +24,25 @@ export function renderCommittees({ segments, rosterSize, dishonestCount }) {
     { className: "committees" },
     createElement("h3", {}, "Who checked this result"),
     createParagraph(
-      `The model runs in ${segments.length} segments. Once the result was fixed, a random draw ` +
-        `ranked a committee for each segment from ${formatCount(rosterSize, "volunteer")}. ` +
-        "Members repeat the computation and sign what they get. Skipping members can only raise " +
+      `The model runs in ${committees.length * span} segments. Once the result was fixed, a random draw ` +
+        `ranked ${formatCount(committees.length, "committee")} for ${formatCount(span, "segment")} each, ` +
+        `from ${formatCount(eligibleCount, "eligible volunteer")} of ${rosterSize.toLocaleString("en")}. ` +
+        "Members repeat the computation and sign what they get. Skipping boxes can only raise " +
         `the number of signatures required. If at most ${dishonestCount} of the volunteers are dishonest, ` +
         "the chance that they control a committee is below one in a billion billion.",
     ),
     createParagraph("Each box is a volunteer's number, in the order of the draw.", "note"),
     createElement("p", { className: "legend" }, ...legendItems),
-    ...segments.map(renderSegment),
+    ...committees.map(renderCommittee),
   );
 }
 
-function renderSegment({ workerIndex, signedRanks, committee }, segmentIndex) {
+function renderCommittee({ workerIndices, signedRanks, members }, committeeIndex) {
+  const span = workerIndices.length;
+  const start = committeeIndex * span;
   const usedRankCount = signedRanks.at(-1) + 1;
-  const members = Array.from(
-    committee.subarray(0, usedRankCount + MAX_UNUSED_RANK_COUNT),
+  const boxes = Array.from(
+    members.subarray(0, usedRankCount + MAX_UNUSED_RANK_COUNT),
     (rosterIndex, rank) => {
       const unsignedState = rank < usedRankCount ? "skipped" : "unused";
       const state = signedRanks.includes(rank) ? "signed" : unsignedState;
@@ -51,9 +54,9 @@ function renderSegment({ workerIndex, signedRanks, committee }, segmentIndex) {
       );
     },
   );
-  if (members.length < committee.length) {
-    members.push(
-      createElement("li", { className: "note" }, `+${committee.length - members.length} more`),
+  if (boxes.length < members.length) {
+    boxes.push(
+      createElement("li", { className: "note" }, `+${members.length - boxes.length} more`),
     );
   }
   return createElement(
@@ -62,10 +65,15 @@ function renderSegment({ workerIndex, signedRanks, committee }, segmentIndex) {
     createElement(
       "p",
       {},
-      createElement("strong", {}, `Segment ${segmentIndex + 1}`),
-      ` ${committee.length} ranked, ${signedRanks.length} signed, ` +
-        `${usedRankCount - signedRanks.length} skipped. Computed by volunteer ${workerIndex}.`,
+      createElement(
+        "strong",
+        {},
+        span === 1 ? `Segment ${start + 1}` : `Segments ${start + 1} to ${start + span}`,
+      ),
+      ` ${members.length} ranked, ${signedRanks.length} signed, ` +
+        `${usedRankCount - signedRanks.length} skipped. ` +
+        `Computed by ${span === 1 ? "volunteer" : "volunteers"} ${workerIndices.join(", ")}.`,
     ),
-    createElement("ol", {}, ...members),
+    createElement("ol", {}, ...boxes),
   );
 }

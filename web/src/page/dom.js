@@ -18,6 +18,25 @@ export function createDefinitionList(valuesByTerm) {
   return createElement("dl", {}, ...children);
 }
 
+/** Each of `rows` is an array of cells, and each cell an array of children. */
+export function createTable(headings, rows) {
+  const createRow = (tagName, cells) =>
+    createElement("tr", {}, ...cells.map((children) => createElement(tagName, {}, ...children)));
+  return createElement(
+    "table",
+    {},
+    createElement(
+      "thead",
+      {},
+      createRow(
+        "th",
+        headings.map((heading) => [heading]),
+      ),
+    ),
+    createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells))),
+  );
+}
+
 export function formatCount(count, singular, plural = `${singular}s`) {
   return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
 }

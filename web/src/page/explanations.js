@@ -1,5 +1,21 @@
 // What each failed step means to a reader who does not know the protocol.
 
+import { getCheckpointEpoch } from "../protocol/epochs.js";
+
+export const WRONG_FILE_EXPLANATIONS = {
+  genesis: "The file in box 2 is a genesis file, which belongs in box 1.",
+  epochs: "The file in box 2 is an epoch file, which belongs in box 4.",
+  unknown: "The file in box 2 is neither a bundle nor an answer.",
+};
+
+export function explainMissingEpoch(epoch) {
+  return (
+    `The check needs the list of volunteers for epoch ${epoch}, which box 4 lacks. Add the files ` +
+    `from the epochs directory of the exported log, including the one numbered ${getCheckpointEpoch(epoch)}. ` +
+    "An export that is older than the answer is not enough: run venire export again, or ask the operator."
+  );
+}
+
 export const INPUT_EXPLANATIONS = {
   genesis:
     "The file in box 1 is not a readable genesis file. Ask the network's operator for genesis.json.",
@@ -30,7 +46,8 @@ export const REPLY_EXPLANATIONS = {
     "The result was recorded no later than its checkers were drawn, so they cannot have checked it.",
   input: "The text, the request ID or the account is not the one that was certified.",
   output: "The model's scores are not the ones that were certified.",
-  label: "The stated category is not the one that the model chose.",
+  label:
+    "The stated category is not the one that the model chose, or another stated value, such as the confidence, is not the model's.",
   outcome: "The network did not record this as the outcome of this request and text.",
 };
 
@@ -39,6 +56,8 @@ export const BUNDLE_EXPLANATIONS = {
     "This is not a well-formed evidence bundle. It is damaged, edited, or from a later release.",
   binding:
     "The bundle was changed after the review: a clause was edited, added, removed or moved, or the details of the document were changed.",
+  redaction:
+    "The certified text is not this clause with only names, contact details and numbers replaced, so the result may be for a text with another meaning.",
   status: "A clause has no certified answer, so the review is incomplete.",
   reply: "The bundle mixes answers that were given to different accounts.",
   document:

@@ -8,9 +8,12 @@ const workerUrl = trustWorkerUrl(
   URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" })),
 );
 const form = document.querySelector("form");
-const fileInputs = [...form.querySelectorAll("input")];
+const fileInputs = [...form.querySelectorAll("[type=file]")];
+const hint = document.querySelector("#hint");
+const defaultHint = hint.textContent;
 const result = document.querySelector("#result");
 let worker = null;
+let currentReport = null;
 
 function trustWorkerUrl(url) {
   const policy = window.trustedTypes?.createPolicy("worker", { createScriptURL: () => url });
@@ -19,10 +22,22 @@ function trustWorkerUrl(url) {
 
 function stopVerification(...children) {
   worker?.terminate();
-  worker = null;
+  worker = currentReport = null;
+  showHint();
   result.replaceChildren(...children);
   // On a phone, the four boxes fill the screen.
   result.querySelector(".verdict")?.scrollIntoView({ block: "nearest" });
+}
+
+function showHint(warning = "") {
+  hint.textContent = warning + defaultHint;
+  hint.classList.toggle("incomplete", warning !== "");
+  if (warning) hint.scrollIntoView({ block: "nearest" });
+}
+
+function showReport(report) {
+  stopVerification(...renderReport(report, form.elements.model.value));
+  currentReport = report;
 }
 
 function showError(heading, message) {
@@ -49,7 +64,7 @@ function startVerification() {
   worker.onmessage = ({ target, data: { progress, report } }) => {
     if (target !== worker) return;
     if (progress) showProgress(progress);
-    else stopVerification(...renderReport(report));
+    else showReport(report);
   };
   worker.onerror = ({ message }) =>
     showError("the check could not finish", message ?? "The browser did not start the worker.");
@@ -59,18 +74,24 @@ function startVerification() {
 function handleDrop(event) {
   // By default, the browser would replace the page with the dropped file.
   event.preventDefault();
-  const input = event.target.closest("label")?.control;
+  const input = event.target.closest(".box")?.control;
   const { files } = event.dataTransfer;
   if (files.length === 0) return;
   if (!input || (files.length > 1 && !input.multiple)) {
-    showError("nothing was added", "Drop each file on its own numbered box.");
+    showHint("Nothing was added or checked. ");
     return;
   }
   input.files = files;
   startVerification();
 }
 
-form.addEventListener("change", startVerification);
+for (const input of fileInputs) {
+  input.addEventListener("change", startVerification);
+  // Choosing the same path again fires only this event, even if the file's content has changed.
+  input.addEventListener("cancel", startVerification);
+}
+form.elements.model.addEventListener("input", () => currentReport && showReport(currentReport));
+form.addEventListener("submit", (event) => event.preventDefault());
 form.addEventListener("reset", () => stopVerification());
 document.addEventListener("dragover", (event) => event.preventDefault());
 document.addEventListener("drop", handleDrop);

@@ -1,77 +1,99 @@
-// The searchable, paginated list of clauses or replies.
+// One clause or reply in the list.
 
+import { formatCategory, formatConfidence, listUnreliableLabels } from "../findings.js";
 import { renderCommittees } from "./committees.js";
-import { createDefinitionList, createElement, createParagraph } from "./dom.js";
-import { REPLY_EXPLANATIONS } from "./explanations.js";
+import { createDefinitionList, createElement, createParagraph, formatCount } from "./dom.js";
+import { REPLY_EXPLANATIONS, explainMissingEpoch } from "./explanations.js";
 
-const PAGE_SIZE = 25;
-const MAX_EXCERPT_LENGTH = 200;
+const STATUS_NAMES = { invalid: "not verified", unchecked: "not checked" };
+const SHOWN_DIMENSION_COUNT = 8;
 
-export function renderRows(heading, rows) {
-  if (rows.length === 1) return createElement("section", {}, renderRow(rows[0], true));
-  const search = createElement("input", {
-    type: "search",
-    placeholder: "Search the text",
-    ariaLabel: "Search the text",
-    spellcheck: false,
-    oninput: () => showPage(0),
-  });
-  const list = createElement("div", {});
-  const navigation = createElement("nav", {});
-
-  function showPage(start) {
-    const query = search.value.toLowerCase();
-    const matches = query ? rows.filter(({ text }) => text?.toLowerCase().includes(query)) : rows;
-    const end = Math.min(start + PAGE_SIZE, matches.length);
-    list.replaceChildren(...matches.slice(start, end).map((row) => renderRow(row, false)));
-    navigation.replaceChildren(
-      createElement(
-        "button",
-        { disabled: start === 0, onclick: () => showPage(start - PAGE_SIZE) },
-        "Previous",
-      ),
-      matches.length > 0 ? `${start + 1} to ${end} of ${matches.length}` : "No match",
-      createElement(
-        "button",
-        { disabled: end === matches.length, onclick: () => showPage(end) },
-        "Next",
-      ),
-    );
-  }
-
-  showPage(0);
-  return createElement(
-    "section",
-    {},
-    createElement("header", {}, createElement("h2", {}, heading), search),
-    createParagraph("Open a row to see its full text, its result and who checked it.", "note"),
-    list,
-    navigation,
-  );
-}
-
-function renderRow(row, open) {
-  const state = row.failure ? "invalid" : row.status;
+export function renderRow(row, open) {
   const summary = createElement(
     "summary",
     {},
-    createElement("span", { className: "note" }, row.index + 1),
-    createElement("bdi", {}, row.text?.slice(0, MAX_EXCERPT_LENGTH) ?? "(unreadable)"),
-    createElement("span", { className: `badge ${state}` }, row.failure ? "not verified" : state),
+    createElement("span", { className: "note number" }, row.index + 1),
+    createElement("span", { className: "note section", hidden: !row.parts }, row.section ?? ""),
+    createElement("bdi", {}, ...renderText(row)),
+    createElement(
+      "span",
+      { className: row.category ? "finding found" : "finding" },
+      describeFinding(row),
+    ),
+    createElement(
+      "span",
+      { className: `badge ${row.status}` },
+      STATUS_NAMES[row.status] ?? row.status,
+    ),
   );
   const details = createElement("details", { open }, summary);
-  details.addEventListener("toggle", () => details.append(...renderDetails(row)), { once: true });
+  const appendDetails = () => details.append(...renderDetails(row));
+  if (open) appendDetails();
+  else details.addEventListener("toggle", appendDetails, { once: true });
   return details;
+}
+
+export function renderPrintedRow(row) {
+  const result =
+    row.status === "certified" ? describeFinding(row) : (STATUS_NAMES[row.status] ?? row.status);
+  return createElement(
+    "p",
+    {},
+    createElement("span", {}, row.index + 1),
+    createElement("span", {}, row.section ?? ""),
+    createElement("bdi", {}, ...renderText(row)),
+    createElement("span", { className: row.category ? "found" : "" }, result),
+  );
 }
 
 export function renderTechnicalCause({ step, message }) {
   return createParagraph(`Technical cause (step ${step}): ${message}`, "note");
 }
 
-function renderDetails({ failure, text, label, requestId, tenantId, timeMs, batch }) {
-  if (failure)
-    return [createParagraph(REPLY_EXPLANATIONS[failure.step]), renderTechnicalCause(failure)];
-  const quotation = createElement("blockquote", {}, text);
+export function formatModel({ modelName, modelId }) {
+  return modelName ? `${modelName} (${modelId})` : modelId;
+}
+
+function renderText({ parts, text }) {
+  if (!parts) return [text ?? "(unreadable)"];
+  return parts.map(({ text, kind }) =>
+    kind ? createElement("mark", { title: `Replaced as ${kind}` }, text) : text,
+  );
+}
+
+function describeFinding({ output, batch, category, isCandidate, isHeading }) {
+  if (!output || isHeading) return "";
+  if (output.error) return "Too long for the model";
+  if (output.label === null) return "Embedding";
+  if (!category && !isCandidate) return "No category";
+  const note = listUnreliableLabels(batch.modelId).includes(output.label) ? " (unreliable)" : "";
+  return `${isCandidate ? "Uncertain: " : ""}${formatCategory(output.label)}${note} ${formatConfidence(output.confidence)}`;
+}
+
+function describeOutput({ label, confidence, embedding, token_count, error }) {
+  if (error)
+    return { Result: `None: ${formatCount(token_count, "token")} exceed the model's limit` };
+  if (label !== null) return { "Closest category": label, Confidence: confidence };
+  const values = embedding.slice(0, SHOWN_DIMENSION_COUNT).join(", ");
+  return { Embedding: `${formatCount(embedding.length, "value")}, starting with ${values}` };
+}
+
+function renderDetails(row) {
+  const { failure, text, submittedText, output, requestId, tenantId, timeMs, batch } = row;
+  if (failure) {
+    const explanation =
+      row.status === "unchecked"
+        ? explainMissingEpoch(failure.missingEpoch)
+        : REPLY_EXPLANATIONS[failure.step];
+    return [createParagraph(explanation), renderTechnicalCause(failure)];
+  }
+  const quotations = [createElement("blockquote", {}, ...renderText(row))];
+  if (submittedText !== text) {
+    quotations.push(
+      createParagraph("The marked parts were replaced. The volunteers and the model saw:", "note"),
+      createElement("blockquote", {}, submittedText),
+    );
+  }
   const facts = {
     "Recorded at": new Date(timeMs).toUTCString(),
     "Account (tenant)": tenantId,
@@ -79,18 +101,14 @@ function renderDetails({ failure, text, label, requestId, tenantId, timeMs, batc
   };
   if (batch === null) {
     return [
-      quotation,
+      ...quotations,
       createParagraph("This refusal is genuine: the network certified no answer by the deadline."),
       createDefinitionList(facts),
     ];
   }
   return [
-    quotation,
-    createDefinitionList({ "Closest category": label, ...facts, "Model ID": batch.modelId }),
-    createParagraph(
-      "The closest category is not a finding: the model names one even for text that is in none.",
-      "note",
-    ),
+    ...quotations,
+    createDefinitionList({ ...describeOutput(output), ...facts, Model: formatModel(batch) }),
     renderCommittees(batch),
   ];
 }

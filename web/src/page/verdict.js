@@ -1,8 +1,17 @@
 // States what a report proves, and what it does not.
 
+import { assignCategories, listOtherModelRows } from "../findings.js";
 import { createDefinitionList, createElement, createParagraph, formatCount } from "./dom.js";
-import { BUNDLE_EXPLANATIONS, INPUT_EXPLANATIONS, REPLY_EXPLANATIONS } from "./explanations.js";
-import { renderRows, renderTechnicalCause } from "./rows.js";
+import {
+  BUNDLE_EXPLANATIONS,
+  INPUT_EXPLANATIONS,
+  REPLY_EXPLANATIONS,
+  WRONG_FILE_EXPLANATIONS,
+  explainMissingEpoch,
+} from "./explanations.js";
+import { RowList } from "./list.js";
+import { formatModel, renderTechnicalCause } from "./rows.js";
+import { renderFindings } from "./summary.js";
 
 const COMMON_LIMITATIONS = [
   "That a result is legally accurate. A certificate proves only that the model gave it.",
@@ -16,12 +25,38 @@ const RENDERERS = {
   unreadable: renderUnreadableInput,
   invalidBundle: renderInvalidBundle,
   bundle: renderBundle,
-  epochsRequired: renderEpochsRequest,
+  wrongFile: renderWrongFile,
   answers: renderAnswers,
 };
 
-export function renderReport(report) {
-  return RENDERERS[report.type](report);
+export function renderReport(report, expectedModel) {
+  const otherRows = listOtherModelRows(report.rows ?? [], expectedModel);
+  if (otherRows.length === 0) return RENDERERS[report.type](report);
+  return [
+    renderVerdict(
+      "invalid",
+      "Not verified: another model gave these results",
+      createParagraph(
+        `You expect the model “${expectedModel.trim()}”, but ${formatCount(otherRows.length, "result")} came from:`,
+      ),
+      createDefinitionList({ Model: describeBatches(otherRows).Model }),
+    ),
+  ];
+}
+
+function describeBatches(rows) {
+  const batches = [...new Set(rows.map(({ batch }) => batch))].filter(Boolean);
+  if (batches.length === 0) return {};
+  const formatRange = (name) => {
+    const values = batches.map((batch) => batch[name]);
+    const limits = new Set([Math.min(...values), Math.max(...values)]);
+    return Array.from(limits, (limit) => limit.toLocaleString("en")).join(" to ");
+  };
+  return {
+    Model: [...new Set(batches.map(formatModel))].join(", "),
+    "Eligible volunteers": `${formatRange("eligibleCount")} of ${formatRange("rosterSize")}`,
+    "Segments per committee": formatRange("span"),
+  };
 }
 
 export function renderVerdict(state, heading, ...children) {
@@ -53,14 +88,13 @@ function renderUnreadableInput({ inputName, failure }) {
   ];
 }
 
-function renderEpochsRequest({ firstEpoch }) {
+function renderWrongFile({ otherFileType }) {
   return [
     renderVerdict(
       "incomplete",
-      "Not verified yet: add the epoch files",
+      "Not verified yet: box 2 holds no evidence",
       createParagraph(
-        "An answer does not include the list of volunteers. Put the files from the epochs directory of " +
-          `the exported log in box 4, including the one numbered ${firstEpoch}.`,
+        `${WRONG_FILE_EXPLANATIONS[otherFileType]} Put a review's bundle (.bundle.json) or saved answers in box 2.`,
       ),
     ),
   ];
@@ -93,6 +127,14 @@ function renderOmissionWarning(rows) {
   return noticeCount > 0 ? [createElement("p", {}, createElement("strong", {}, text))] : [];
 }
 
+function renderRedactionNotice(rows) {
+  const count = rows.filter(({ text, submittedText }) => text !== submittedText).length;
+  const text =
+    `In ${formatCount(count, "clause")}, names, contact details or numbers were replaced before submission. ` +
+    "They are marked below, and listed at the end.";
+  return count > 0 ? [createParagraph(text)] : [];
+}
+
 function renderBundle({ rows, reviewId, documentName, documentHash, networkId, hasDocument }) {
   return [
     renderVerdict(
@@ -107,6 +149,7 @@ function renderBundle({ rows, reviewId, documentName, documentHash, networkId, h
           ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording."
           : "No original document was given. Put it in box 3 to compare its fingerprint.",
       ),
+      ...renderRedactionNotice(rows),
       ...renderOmissionWarning(rows),
     ),
     createDefinitionList({
@@ -114,6 +157,7 @@ function renderBundle({ rows, reviewId, documentName, documentHash, networkId, h
       "Fingerprint (SHA-256)": documentHash,
       "Review ID": reviewId,
       "Account (tenant)": rows[0].tenantId,
+      ...describeBatches(rows),
       "Network ID": networkId,
     }),
     renderLimitations([
@@ -121,34 +165,60 @@ function renderBundle({ rows, reviewId, documentName, documentHash, networkId, h
       "That the clauses are the document's wording: the submitter chose them, and the network " +
         "never saw the file. Read them below, or have them compared by venire verify --document.",
       "That an HTML report or CSV sent with the bundle is unedited. Compare its review ID, " +
-        "clauses and categories with this page.",
+        "summary and clauses with this page.",
     ]),
-    renderRows("Clauses", rows),
+    ...renderFindings(rows),
   ];
 }
 
 function renderAnswers({ rows, networkId, hasDocument }) {
-  const failedRows = rows.filter((row) => row.failure);
   const validRows = rows.filter((row) => !row.failure);
-  const verdict =
-    failedRows.length > 0
-      ? renderVerdict(
-          "invalid",
-          `Not verified: ${failedRows.length} of ${formatCount(rows.length, "reply", "replies")} failed`,
-          createParagraph(
-            "Do not rely on a reply marked “not verified”. These are listed first, each with its cause.",
-          ),
-        )
-      : renderValidAnswersVerdict(rows);
+  const [invalidRows, uncheckedRows, pendingRows] = ["invalid", "unchecked", "pending"].map(
+    (status) => rows.filter((row) => row.status === status),
+  );
+  const formatShare = ({ length }) =>
+    `${length} of ${formatCount(rows.length, "reply", "replies")}`;
+  let verdict;
+  if (invalidRows.length > 0) {
+    verdict = renderVerdict(
+      "invalid",
+      `Not verified: ${formatShare(invalidRows)} failed`,
+      createParagraph(
+        "Do not rely on a reply marked “not verified”. These are listed first, each with its cause.",
+      ),
+    );
+  } else if (uncheckedRows.length > 0) {
+    verdict = renderVerdict(
+      "incomplete",
+      "Not verified yet: add the epoch files",
+      createParagraph(
+        `${formatShare(uncheckedRows)} could not be checked. ${explainMissingEpoch(uncheckedRows[0].failure.missingEpoch)}`,
+      ),
+    );
+  } else if (pendingRows.length > 0) {
+    verdict = renderVerdict(
+      "incomplete",
+      `Not verified yet: ${formatShare(pendingRows)} still pending`,
+      createParagraph(
+        "A reply that was saved before its outcome has no certificate. Fetch it again.",
+      ),
+    );
+  } else {
+    verdict = renderValidAnswersVerdict(rows);
+  }
   if (hasDocument)
     verdict.append(
       createParagraph("The file in box 3 was not checked: only a bundle names a document."),
     );
+  const list = new RowList("Replies");
+  list.setFindings(
+    assignCategories([...invalidRows, ...uncheckedRows, ...pendingRows, ...validRows], null),
+  );
   return [
     verdict,
-    createDefinitionList({ "Network ID": networkId }),
+    createDefinitionList({ ...describeBatches(rows), "Network ID": networkId }),
     ...(validRows.length > 0 ? [renderLimitations(COMMON_LIMITATIONS)] : []),
-    renderRows("Replies", [...failedRows, ...validRows]),
+    list.element,
   ];
 }
 

@@ -4,35 +4,56 @@ import { bytesToHex, equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hashFields } from "./encoding.js";
 import { VerificationError, checkStep } from "./errors.js";
+import { parseHash } from "./fields.js";
 import { createArrayParser, createEnumParser, createRecordParser, parseString } from "./parsers.js";
-import { parseEpochRecord, parseHash, parseReply, parseVersion } from "./records.js";
+import { parseEpochRecord, parseReply } from "./records.js";
+import { collectQuotedWords, parseClause, verifyDerivation } from "./replacements.js";
 import { Verifier } from "./verifier.js";
 
 export const MAX_REPLY_COUNT = 20_000;
 
-export const parseBundle = createRecordParser({
-  format: createEnumParser("venire-review"),
-  version: parseVersion,
-  document: createRecordParser({ name: parseString, sha256: parseHash, encoding: parseString }),
-  nonce: parseHash,
-  replies: createArrayParser(parseReply, 1, MAX_REPLY_COUNT),
-  epochs: createArrayParser(parseEpochRecord),
-});
+const parseBundleFields = createRecordParser(
+  {
+    format: createEnumParser("venire-review"),
+    version: createEnumParser(1, 2),
+    document: createRecordParser({ name: parseString, sha256: parseHash, encoding: parseString }),
+    nonce: parseHash,
+    clauses: createArrayParser(parseClause, 0, MAX_REPLY_COUNT),
+    replies: createArrayParser(parseReply, 1, MAX_REPLY_COUNT),
+    epochs: createArrayParser(parseEpochRecord),
+  },
+  { clauses: [] },
+);
+
+export function parseBundle(value, path) {
+  const bundle = parseBundleFields(value, path);
+  const expectedCount = bundle.version === 1 ? 0 : bundle.replies.length;
+  checkStep(
+    "format",
+    bundle.clauses.length === expectedCount,
+    `${path}.clauses must have ${expectedCount} members`,
+  );
+  if (bundle.version === 1)
+    bundle.clauses = bundle.replies.map(({ text }) => ({ text, replacements: [] }));
+  return bundle;
+}
 
 /**
- * Verify a parsed bundle, and return its review ID and the batch of each reply. `documentBytes` is
- * the original file or null. Throw the VerificationError of the first step that fails.
+ * Verify a parsed bundle. Return its review ID, and the `batch`, `output` and `parts` of each clause.
+ * `documentBytes` is the original file or null. Throw the VerificationError of the first failed step.
  */
 export function verifyBundle(
-  { document, nonce, replies, epochs },
+  { version, document, nonce, clauses, replies, epochs },
   genesis,
   documentBytes,
   reportProgress,
 ) {
   const verifier = new Verifier(genesis, epochs);
-  const texts = replies.map(({ text }) => text);
+  const identity = [nonce, document.name, document.sha256, document.encoding];
   const reviewId = bytesToHex(
-    hashFields("review", [nonce, document.name, document.sha256, document.encoding, ...texts]),
+    version === 1
+      ? hashFields("review", [...identity, ...clauses.map(({ text }) => text)])
+      : hashFields("redacted-review", [...identity, ...clauses]),
   );
   replies.forEach(({ request_id }, clauseIndex) => {
     const prefix = `review:${reviewId}:${clauseIndex}:`;
@@ -43,19 +64,23 @@ export function verifyBundle(
       `replies[${clauseIndex}].request_id does not start with ${prefix}`,
     );
   });
+  const quotedWords = collectQuotedWords(clauses);
+  const partsByClause = clauses.map((clause, index) =>
+    verifyDerivation(clause, replies[index].text, quotedWords, index),
+  );
   replies.forEach(({ status }, clauseIndex) => {
     checkStep("status", status === "certified", `status is ${status}`, { clauseIndex });
   });
-  const batches = replies.map((reply, clauseIndex) => {
+  const results = replies.map((reply, clauseIndex) => {
     reportProgress(clauseIndex, replies.length);
-    const batch = verifyClause(verifier, reply, clauseIndex);
+    const result = verifyClause(verifier, reply, clauseIndex);
     checkStep(
       "reply",
       equalBytes(reply.certificate.tenant_id, replies[0].certificate.tenant_id),
       "tenant_id differs from the first reply's",
       { clauseIndex },
     );
-    return batch;
+    return { ...result, parts: partsByClause[clauseIndex] };
   });
   if (documentBytes !== null) {
     const [actual, expected] = [sha256(documentBytes), document.sha256].map(bytesToHex);
@@ -65,7 +90,7 @@ export function verifyBundle(
       `the file's SHA-256 is ${actual}, expected ${expected}`,
     );
   }
-  return { reviewId, batches };
+  return { reviewId, results };
 }
 
 function verifyClause(verifier, reply, clauseIndex) {

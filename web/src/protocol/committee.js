@@ -14,17 +14,17 @@ function* generateWords(seed) {
 }
 
 /** Return the committee's roster indices by rank. */
-export function computeCommittee(seed, rosterSize) {
+export function computeCommittee(seed, eligibleIndices) {
   const words = generateWords(seed);
   const swappedIndices = new Map();
-  const committee = new Uint32Array(Math.min(rosterSize, MAX_COMMITTEE_SIZE));
+  const committee = new Uint32Array(Math.min(eligibleIndices.length, MAX_COMMITTEE_SIZE));
   for (let rank = 0; rank < committee.length; rank++) {
-    const remainingCount = rosterSize - rank;
+    const remainingCount = eligibleIndices.length - rank;
     let word;
     do word = words.next().value;
     while (word >= 2 ** 32 - (2 ** 32 % remainingCount));
     const swapRank = rank + (word % remainingCount);
-    committee[rank] = swappedIndices.get(swapRank) ?? swapRank;
+    committee[rank] = eligibleIndices[swappedIndices.get(swapRank) ?? swapRank];
     swappedIndices.set(swapRank, swappedIndices.get(rank) ?? rank);
   }
   return committee;
@@ -33,5 +33,9 @@ export function computeCommittee(seed, rosterSize) {
 /** Return the set ranks of `bitmap` in ascending order. */
 export function decodeBitmap(bitmap) {
   const ranks = Array.from({ length: 8 * bitmap.length }, (_, rank) => rank);
-  return ranks.filter((rank) => bitmap[rank >> 3] & (1 << (rank & 7)));
+  return ranks.filter((rank) => isBitSet(bitmap, rank));
+}
+
+export function isBitSet(bitmap, index) {
+  return (bitmap[index >> 3] & (1 << (index & 7))) !== 0;
 }

@@ -3,6 +3,9 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 
+// The key under which a parsed record holds the number of its fields that are hashed.
+export const HASHED_FIELD_COUNT = Symbol("hashed field count");
+
 const textEncoder = new TextEncoder();
 
 /** Return the bytes of a parsed value. The keys of a record are in the protocol's field order. */
@@ -10,7 +13,8 @@ export function encodeValue(value) {
   if (value === null) return new Uint8Array();
   if (value instanceof Uint8Array) return value;
   if (typeof value === "string") return textEncoder.encode(value);
-  if (typeof value !== "number") return encodeFields(Object.values(value));
+  if (typeof value !== "number")
+    return encodeFields(Object.values(value).slice(0, value[HASHED_FIELD_COUNT]));
   const bytes = new Uint8Array(8);
   new DataView(bytes.buffer).setBigUint64(0, BigInt(value));
   return bytes;

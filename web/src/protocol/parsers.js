@@ -1,12 +1,14 @@
 // Strict parsers for the protocol's JSON types. A parser takes a JSON value and its path, and
 // returns the parsed value or fails the step `format`.
 
+import { HASHED_FIELD_COUNT } from "./encoding.js";
 import { VerificationError, checkStep } from "./errors.js";
 
 // A string with the colon that makes it a name, a brace, or the start of a fraction or exponent.
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|\d[.eE]/g;
 const BASE64_PATTERN = /^[A-Za-z0-9+/]*={0,2}$/;
 const NAME_PATTERN = /^[a-z0-9][a-z0-9-]{0,62}$/;
+const FRACTIONAL_MEMBER_NAMES = ["confidence", "embedding"];
 
 function rejectValue(path, expected) {
   throw new VerificationError("format", `${path} must be ${expected}`);
@@ -26,13 +28,15 @@ export function parseJson(text) {
 /** JSON.parse hides a repeated member name, and rounds 1.00000000000000000001 to an integer. */
 function checkTokens(text) {
   const nameSets = [];
+  let name;
   for (const match of text.matchAll(TOKEN_PATTERN)) {
     const [token, string, colon] = match;
     if (token === "{") nameSets.push(new Set());
     else if (token === "}") nameSets.pop();
-    else if (!string) rejectValue(`the number at offset ${match.index}`, "an integer");
+    else if (!string && !FRACTIONAL_MEMBER_NAMES.includes(name))
+      rejectValue(`the number at offset ${match.index}`, "an integer");
     else if (colon) {
-      const name = JSON.parse(string);
+      name = JSON.parse(string);
       const names = nameSets.at(-1);
       if (names.has(name)) rejectValue(`the name ${string.slice(0, 40)}`, "unique in its object");
       names.add(name);
@@ -45,6 +49,13 @@ export function createIntegerParser(minimum, maximum) {
     Number.isInteger(value) && minimum <= value && value <= maximum
       ? value
       : rejectValue(path, `an integer from ${minimum} to ${maximum}`);
+}
+
+export function createNumberParser(minimum, maximum) {
+  return (value, path) =>
+    Number.isFinite(value) && minimum <= value && value <= maximum
+      ? value
+      : rejectValue(path, `a number from ${minimum} to ${maximum}`);
 }
 
 export function createEnumParser(...members) {
@@ -110,6 +121,20 @@ export function createRecordParser(fieldParsers, defaults = {}) {
       unknownName === undefined,
       `${path} has the unknown field "${unknownName?.slice(0, 40)}"`,
     );
+    return record;
+  };
+}
+
+/** The last fields are those of `extensionDefaults`. A trailing run at its defaults is not hashed. */
+export function createExtendedRecordParser(fieldParsers, extensionDefaults, defaults = {}) {
+  const parseRecord = createRecordParser(fieldParsers, { ...defaults, ...extensionDefaults });
+  return (value, path) => {
+    const record = parseRecord(value, path);
+    const isHashed = (name) =>
+      !Object.hasOwn(extensionDefaults, name) ||
+      (Object.hasOwn(value, name) &&
+        JSON.stringify(value[name]) !== JSON.stringify(extensionDefaults[name]));
+    record[HASHED_FIELD_COUNT] = Object.keys(record).findLastIndex(isHashed) + 1;
     return record;
   };
 }

@@ -5,11 +5,13 @@ import { verifyStatements } from "./bls.js";
 import { BoundedCache } from "./cache.js";
 import { computeCommittee, decodeBitmap } from "./committee.js";
 import { encodeValue, encodeWords, hashConcatenation, hashFields } from "./encoding.js";
-import { indexEpochRecords, rebuildEpoch } from "./epochs.js";
+import { indexEpochRecords, listEligibleIndices, rebuildEpoch } from "./epochs.js";
 import { checkStep } from "./errors.js";
+import { computeModelId } from "./manifest.js";
 import { reachesRoot } from "./merkle.js";
+import { buildOutput, checkOutput, encodeOutput } from "./output.js";
 import { isQuorum } from "./quorum.js";
-import { SEGMENT_COUNT } from "./records.js";
+import { RULES_VERSION, SEGMENT_COUNT } from "./records.js";
 
 export function computeNetworkId(genesis) {
   return hashFields("genesis", [genesis]);
@@ -31,12 +33,17 @@ export class Verifier {
   }
 
   /**
-   * Verify a parsed reply. Return the description of an answer's batch, or null for a refusal.
+   * Verify a parsed reply. Return its `batch` and complete `output`, both null for a refusal.
    * Throw the VerificationError of the first step that fails.
    */
   verifyReply({ request_id, status, text, output, certificate, reason }) {
     checkStep("certificate", certificate !== null, `the ${status} reply has no certificate`);
     const { outcome, draw, evidence, salt, leaf_index } = certificate;
+    checkStep(
+      "format",
+      certificate.version === outcome.header.rules_version,
+      `the certificate's version differs from rules_version=${outcome.header.rules_version}`,
+    );
     this.#verifyHeader(outcome, "outcome");
     const requestKey = hashFields("request", [certificate.tenant_id, request_id]);
     const binding = [requestKey, hashFields("text", [salt, text])];
@@ -53,7 +60,7 @@ export class Verifier {
         outcome,
         outcome.header.outcomes_root,
       );
-      return null;
+      return { batch: null, output: null };
     }
 
     checkStep(
@@ -79,21 +86,16 @@ export class Verifier {
       evidence.roots[0],
     );
 
-    const { logits, label } = output;
-    checkStep(
-      "output",
-      logits.length === batch.labels.length,
-      `the output has ${logits.length} logits, expected ${batch.labels.length}`,
-    );
-    const outputLeaf = hashConcatenation("activation", [requestKey, salt, encodeWords(logits)]);
+    const outputBytes = encodeOutput(batch.manifest, output);
+    const outputLeaf = hashConcatenation("activation", [requestKey, salt, outputBytes]);
     checkPath(
       "output",
       outputLeaf,
       { index: leaf_index, path: certificate.output_path },
       evidence.roots[SEGMENT_COUNT],
     );
-    const expectedLabel = batch.labels[logits.indexOf(Math.max(...logits))];
-    checkStep("label", label === expectedLabel, `the largest logit has label "${expectedLabel}"`);
+    const completeOutput = buildOutput(batch.manifest, outputBytes, text);
+    checkOutput(output, completeOutput, certificate.version);
 
     const outcomeLeaf = hashConcatenation("certified", [
       ...binding,
@@ -101,7 +103,7 @@ export class Verifier {
       encodeValue(leaf_index),
     ]);
     checkPath("outcome", outcomeLeaf, outcome, outcome.header.outcomes_root);
-    return batch;
+    return { batch, output: completeOutput };
   }
 
   #verifyHeader({ header, signature }, fieldName) {
@@ -109,6 +111,11 @@ export class Verifier {
       "header",
       equalBytes(header.network_id, this.#networkId),
       `${fieldName}.header.network_id differs from the genesis file's`,
+    );
+    checkStep(
+      "header",
+      header.rules_version <= RULES_VERSION,
+      `rules_version=${header.rules_version} needs a later release of this page`,
     );
     const isSigned = this.#headerCache.getOrCompute(computeCacheKey([header, signature]), () =>
       verifyStatements([
@@ -129,26 +136,41 @@ export class Verifier {
     checkStep(
       "epoch",
       equalBytes(epoch.rosterRoot, header.roster_root) &&
-        epoch.roster.length === header.roster_size &&
+        epoch.keysByIndex.size === header.roster_size &&
         equalBytes(epoch.policyHash, header.policy_hash),
       `the roster or policy of epoch ${header.epoch} differs from the signed header's`,
     );
     checkStep(
       "epoch",
-      header.dishonest_count >= Math.ceil(header.roster_size / 5),
-      `dishonest_count=${header.dishonest_count} is below a fifth of roster_size=${header.roster_size}`,
+      header.rules_version === epoch.policy.rules_version,
+      `the header's rules_version=${header.rules_version} differs from its policy's`,
+    );
+    const size = Math.max(header.roster_size, epoch.referenceSize);
+    checkStep(
+      "epoch",
+      header.dishonest_count >= Math.ceil(size / 5),
+      `dishonest_count=${header.dishonest_count} is below a fifth of ${size}`,
     );
     return epoch;
   }
 
   #verifyBatch(draw, evidence) {
     const { header, signature: randomness } = draw;
-    const { nonce, model_id, roots, workers, worker_signatures, bitmaps, aggregates } = evidence;
+    const { nonce, model_id, roots, workers, worker_signatures, bitmaps, aggregates, excluded } =
+      evidence;
     this.#verifyHeader(draw, "draw");
-    const commitment = hashFields("commitment", [nonce, model_id, ...roots, ...worker_signatures]);
+    const extension = excluded.length > 0 ? [excluded] : [];
+    const commitment = hashFields("commitment", [
+      nonce,
+      model_id,
+      ...roots,
+      ...worker_signatures,
+      ...extension,
+    ]);
     checkPath("commitment", hashFields("committed", [commitment]), draw, header.commitments_root);
 
-    const { roster, policy } = this.#verifyEpoch(header);
+    const epoch = this.#verifyEpoch(header);
+    const { keysByIndex, policy } = epoch;
     const manifest = policy.models.find((model) => equalBytes(computeModelId(model), model_id));
     checkStep(
       "model",
@@ -156,57 +178,79 @@ export class Verifier {
       `the policy of epoch ${header.epoch} does not list model_id`,
     );
 
-    const segments = bitmaps.map((bitmap, index) => {
+    const settings = policy.model_settings.find((item) => equalBytes(item.model_id, model_id));
+    const span = settings?.segments_per_committee ?? 1;
+    checkStep(
+      "quorum",
+      span * bitmaps.length === SEGMENT_COUNT,
+      `the evidence has ${bitmaps.length} committees, but the policy has segments_per_committee=${span}`,
+    );
+
+    checkStep(
+      "quorum",
+      excluded.length === 0 || header.rules_version > 1,
+      "the evidence excludes members, which rules_version 1 forbids",
+    );
+    workers.forEach((workerIndex, index) =>
       checkStep(
         "quorum",
-        workers[index] < roster.length,
-        `workers[${index}]=${workers[index]} is outside the roster`,
-      );
-      const seed = hashFields("committee", [randomness, commitment, index]);
-      return {
-        workerIndex: workers[index],
-        signedRanks: decodeQuorum(bitmap, header, index),
-        committee: computeCommittee(seed, roster.length),
-      };
-    });
+        keysByIndex.has(workerIndex),
+        `workers[${index}]=${workerIndex} is outside the roster`,
+      ),
+    );
+    const eligibleIndices = listEligibleIndices(epoch, excluded);
+    const pool = { rosterSize: eligibleIndices.length, dishonestCount: header.dishonest_count };
+    const committees = bitmaps.map((bitmap, index) => ({
+      workerIndices: workers.slice(index * span, (index + 1) * span),
+      signedRanks: decodeQuorum(bitmap, pool, index),
+      members: computeCommittee(
+        hashFields("committee", [randomness, commitment, index * span]),
+        eligibleIndices,
+      ),
+    }));
 
-    const workerStatements = segments.map(({ workerIndex }, index) => ({
-      hexKeys: [roster[workerIndex]],
+    const workerStatements = workers.map((workerIndex, index) => ({
+      hexKeys: [keysByIndex.get(workerIndex)],
       message: hashFields("worker", [
         this.#networkId,
         model_id,
         index,
-        roots[index],
-        roots[index + 1],
+        ...roots.slice(index, index + 2),
       ]),
       signature: worker_signatures[index],
     }));
     checkStep("workers", verifyStatements(workerStatements), "worker_signatures do not verify");
 
     const voteContext = [this.#networkId, model_id, commitment, randomness];
-    const voteStatements = segments.map(({ signedRanks, committee }, index) => ({
-      hexKeys: signedRanks.map((rank) => roster[committee[rank]]),
-      message: hashFields("vote", [...voteContext, index, roots[index], roots[index + 1]]),
-      signature: aggregates[index],
-    }));
+    const voteStatements = committees.map(({ signedRanks, members }, index) => {
+      const start = index * span;
+      return {
+        hexKeys: signedRanks.map((rank) => keysByIndex.get(members[rank])),
+        message: hashFields("vote", [
+          ...voteContext,
+          start,
+          ...roots.slice(start, start + span + 1),
+        ]),
+        signature: aggregates[index],
+      };
+    });
     checkStep("votes", verifyStatements(voteStatements), "aggregates do not verify");
 
     return {
       modelId: bytesToHex(model_id),
-      labels: manifest.labels,
+      modelName: settings?.name ?? null,
+      manifest,
       rosterSize: header.roster_size,
+      eligibleCount: eligibleIndices.length,
       dishonestCount: header.dishonest_count,
-      segments,
+      span,
+      committees,
     };
   }
 }
 
 function computeCacheKey(values) {
   return bytesToHex(hashFields("cache", values));
-}
-
-function computeModelId({ arithmetic_version, architecture, weights_hash, labels }) {
-  return hashFields("model", [arithmetic_version, architecture, weights_hash, ...labels]);
 }
 
 function checkPath(step, leaf, { index, path }, root) {
@@ -218,20 +262,15 @@ function checkPath(step, leaf, { index, path }, root) {
 }
 
 /** Return the signed ranks of `bitmap`, or fail the step `quorum`. */
-function decodeQuorum(bitmap, header, segmentIndex) {
-  checkStep("quorum", bitmap.at(-1) !== 0, `bitmaps[${segmentIndex}] ends with a zero byte`);
+function decodeQuorum(bitmap, pool, committeeIndex) {
+  checkStep("quorum", bitmap.at(-1) !== 0, `bitmaps[${committeeIndex}] ends with a zero byte`);
   const signedRanks = decodeBitmap(bitmap);
   const signerCount = signedRanks.length;
   const skippedCount = signedRanks.at(-1) + 1 - signerCount;
   checkStep(
     "quorum",
-    isQuorum({
-      signerCount,
-      skippedCount,
-      rosterSize: header.roster_size,
-      dishonestCount: header.dishonest_count,
-    }),
-    `bitmaps[${segmentIndex}] is no quorum: ${signerCount} signers, ${skippedCount} skipped`,
+    isQuorum({ signerCount, skippedCount, ...pool }),
+    `bitmaps[${committeeIndex}] is no quorum: ${signerCount} signers, ${skippedCount} skipped`,
   );
   return signedRanks;
 }

@@ -1,0 +1,122 @@
+"""The browser verifier shows the findings of the HTML report."""
+
+import msgspec
+import pypdfium2
+import pytest
+
+from tests.review.bundles import certify_document
+from tests.review.documents import CLAUSES
+from tests.review.test_sections import SECTIONS_BY_CLAUSE
+from tests.support.network import InMemoryNetwork
+from tests.web.browsers import EXECUTABLE_NAMES, run_steps
+from tests.web.inputs import write_inputs
+from venire.review.bundle import verify_bundle
+from venire.review.document import Document, DocumentIdentity
+from venire.review.outputs import get_output_paths, write_reports
+from venire.review.sections import assign_sections
+
+TEXTS = [
+    *CLAUSES,
+    *SECTIONS_BY_CLAUSE,
+    "The Supplier shall not sell the goods to any other distributor in the Territory.",
+    "The Buyer may inspect the Supplier's books.",
+    "The Buyer shall buy at least 500 pallets a year.",
+    "Either party may terminate on notice.",
+    "[Not reviewed: an image.]",
+]
+SEARCH = "[type=search]"
+CLAUSE_NUMBERS_BY_QUERY = {
+    "delaware": [14],
+    "governing law": [14],
+    "cap_on_liability": [13],
+    "clause 27": [27],
+    "§ 1.2": [8, 9, 10],
+    "section 4": [18, 19, 20, 21],
+}
+
+
+@pytest.fixture(scope="module", params=EXECUTABLE_NAMES)
+def views(request, page_path, tmp_path_factory):
+    directory, network = tmp_path_factory.mktemp("findings"), InMemoryNetwork(node_count=5)
+    document = Document(DocumentIdentity("services.txt", bytes(32), "utf-8"), TEXTS)
+    bundle = verify_bundle(certify_document(network, document), network.genesis)
+    inputs = {
+        "genesis": msgspec.json.encode(network.genesis),
+        "evidence": msgspec.json.encode(bundle),
+    }
+    steps = {
+        "page": [
+            ("open", page_path.as_uri()),
+            ("choose", write_inputs(inputs, directory / "inputs")),
+        ],
+        "second page": [("focus", "nav button:last-child"), ("press", "Enter"), ("press", "Enter")],
+        "printed page": [("print", str(directory / "page.pdf"))],
+        "category link": [("click", "#summary td button")],
+        "custom page": [("type", "#threshold", "0.1")],
+        "reset": [("clear", "#threshold"), ("type", "#threshold", "0.8")],
+        **{
+            query: [("clear", SEARCH), ("type", SEARCH, query)] for query in CLAUSE_NUMBERS_BY_QUERY
+        },
+        "narrow page": [("clear", SEARCH), ("type", SEARCH, "clause 9"), ("resize", 380)],
+    }
+    for name, min_confidence in (("report", None), ("custom report", 0.1)):
+        paths = get_output_paths(directory / name)
+        write_reports(bundle, paths, min_confidence=min_confidence)
+        steps[name] = [("resize", 1100), ("open", paths.report.as_uri())]
+    steps["narrow report"] = [("print", str(directory / "report.pdf")), ("resize", 380)]
+    observations = run_steps(request.param, steps)
+    assert observations["errors"] == []
+    for name in ("page.pdf", "report.pdf"):
+        with pypdfium2.PdfDocument(directory / name) as pdf:
+            observations["views"][name] = " ".join(
+                page.get_textpage().get_text_range() for page in pdf
+            )
+    return observations["views"]
+
+
+@pytest.mark.parametrize("prefix", ["", "custom "])
+def test_summary_equals_the_report(prefix, views):
+    page, report = views[prefix + "page"], views[prefix + "report"]
+    assert (page["summary"], page["candidates"]) == (report["summary"], report["candidates"])
+    assert ["Governing law", "1", "§ 2"] in page["summary"]
+    assert views["page"]["summary"] != views["custom page"]["summary"]
+
+
+def test_rows_equal_the_report(views):
+    rows = views["page"]["rows"] + views["second page"]["rows"]
+    assert [[number, text, finding] for number, _, text, finding, _ in rows] == views["report"][
+        "rows"
+    ]
+    assert any(row[3].startswith("Uncertain: ") for row in rows)
+    assert [row[1] for row in rows] == list(assign_sections(TEXTS))
+    assert "was not reviewed" in views["page"]["verdict"]
+
+
+def test_next_button_keeps_the_focus_on_the_last_page(views):
+    assert (views["second page"]["rows"][0][0], views["second page"]["focus"]) == ("26", "Next")
+
+
+def test_search_finds_text_category_clause_and_section(views):
+    numbers = {
+        query: [int(row[0]) for row in views[query]["rows"]] for query in CLAUSE_NUMBERS_BY_QUERY
+    }
+    assert numbers == CLAUSE_NUMBERS_BY_QUERY
+    title, count, _ = views["page"]["summary"][0]
+    assert [row[3].rpartition(" ")[0] for row in views["category link"]["rows"]] == [title] * int(
+        count
+    )
+
+
+def test_open_row_shows_the_submitted_text(views):
+    assert "The Buyer shall pay $[AMOUNT] for each pallet" in views["narrow page"]["text"]
+
+
+@pytest.mark.parametrize("name", ["page", "report"])
+def test_every_clause_is_printed_and_fits_a_phone(name, views):
+    def remove_layout(text):
+        return "".join(filter(str.isalnum, text))
+
+    printed_text = remove_layout(views[f"{name}.pdf"])
+    endings = [remove_layout(text.split()[-1]) for text in TEXTS]
+    assert [ending for ending in endings if ending not in printed_text] == []
+    assert not views[f"narrow {name}"]["overflows"]
