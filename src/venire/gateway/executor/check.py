@@ -81,8 +81,8 @@ class Check:
         return next(node for node in self._votes[self._claimed_roots] if node in signers)
 
     def estimate_median_ms(self) -> float | None:
-        """Return the members' median service time, or None before a third have replied."""
-        if not self._sample_count or 3 * self._sample_count < self._first_count:
+        """Return the members' median service time, or None before a quarter have replied."""
+        if not self._sample_count or 4 * self._sample_count < self._first_count:
             return None
         return self._sample_ms * max(self._first_count / 2 / self._sample_count, 1.0)
 
@@ -141,31 +141,17 @@ class Check:
         """Stop awaiting the members that were late at `cutoff_ms`. Their votes still count.
 
         Lateness is relative to this committee, so a pool that is slow as a whole causes no
-        extension. The more members are missing, the costlier the extension and the longer the wait.
+        extension.
         """
         if not self._awaited:
             return
         missing_share = 1 - len(self._reply_counts) / len(self.asked)
-        if (median_ms := self.estimate_median_ms()) is None:
-            service_ms = self.task.ttl_ms / latency.MAX_SLOWDOWN / 2
+        median_ms = self.estimate_median_ms()
+        if median_ms is None:
+            timeouts_ms = self._find_silent_members(cutoff_ms)
         else:
-            excess_share = max(len(self._awaited) / len(self.asked) - 1 / DISHONEST_DIVISOR, 0)
-            # The committee that is sent first is fast, but shares the nodes with the others.
-            service_ms = max(median_ms, min(self._expected_service_ms, 2 * median_ms))
-            service_ms *= 1 + DISHONEST_DIVISOR * excess_share
-        if next(iter(self._awaited.values())) + latency.compute_timeout_ms(service_ms) > cutoff_ms:
-            return
-        awaited_count = len(self._awaited)
-        for node, ask_time_ms in list(self._awaited.items()):
-            timeout_ms = latency.compute_timeout_ms(
-                service_ms,
-                round_trip_ms=node.connection.round_trip_ms,
-                round_trip_count=1 if node in self._cache_delays_ms else self._round_trip_count,
-            )
-            # A node runs its tasks in turn, so this one may have started at its latest vote.
-            start_ms = max(ask_time_ms, min(node.reply_time_ms, ask_time_ms + timeout_ms))
-            if start_ms + timeout_ms + self._cache_delays_ms.get(node, 0.0) > cutoff_ms:
-                continue
+            timeouts_ms = self._find_late_members(median_ms, cutoff_ms)
+        for node, timeout_ms in timeouts_ms.items():
             del self._awaited[node]
             if node in self._cache_delays_ms:
                 self._detector.record_cached_timeout(node)
@@ -174,8 +160,8 @@ class Check:
                 self._detector.record_timeout(
                     node, timeout_ms=timeout_ms, is_at_fault=is_at_fault, now_ms=now_ms
                 )
-        if expired_count := awaited_count - len(self._awaited):
-            self._record_failures(0 if median_ms is None else expired_count)
+        if timeouts_ms:
+            self._record_failures(0 if median_ms is None else len(timeouts_ms))
 
     def examine_vote(self, vote: Vote, now_ms: float) -> list[Effect]:
         """Look for a quorum that agrees with the recorded `vote`."""
@@ -191,6 +177,40 @@ class Check:
             self._detector.quarantine_node(node, now_ms)
         self._record_failures(len(result))
         return self._examine_votes(self._claimed_roots, now_ms) or self.ask_members(now_ms)
+
+    def _find_late_members(self, median_ms: float, cutoff_ms: float) -> dict[NodeRecord, float]:
+        # The committee that is sent first is fast, but shares the nodes with the others.
+        service_ms = max(median_ms, min(self._expected_service_ms, 2 * median_ms))
+        # The more members are missing, the costlier the extension, and so the longer the wait.
+        service_ms *= max(DISHONEST_DIVISOR * len(self._awaited) / len(self.asked), 1.0)
+        timeouts_ms: dict[NodeRecord, float] = {}
+        if next(iter(self._awaited.values())) + latency.compute_timeout_ms(service_ms) > cutoff_ms:
+            return timeouts_ms
+        for node, ask_time_ms in self._awaited.items():
+            timeout_ms = latency.compute_timeout_ms(
+                service_ms,
+                round_trip_ms=node.connection.round_trip_ms,
+                round_trip_count=1 if node in self._cache_delays_ms else self._round_trip_count,
+            )
+            # A node runs its tasks in turn, so this one may have started at its latest vote.
+            start_ms = max(ask_time_ms, min(node.reply_time_ms, ask_time_ms + timeout_ms))
+            if start_ms + timeout_ms + self._cache_delays_ms.get(node, 0.0) <= cutoff_ms:
+                timeouts_ms[node] = timeout_ms
+        return timeouts_ms
+
+    def _find_silent_members(self, cutoff_ms: float) -> dict[NodeRecord, float]:
+        """Without a median, silence and a slow pool look alike until the task expires.
+
+        Only a few members are replaced sooner, because that costs little.
+        """
+        timeout_ms = float(self.task.ttl_ms)
+        if len(self._awaited) * _SPARE_COST_SHARE < 1:
+            timeout_ms /= latency.MAX_SLOWDOWN
+        return {
+            node: timeout_ms
+            for node, ask_time_ms in self._awaited.items()
+            if ask_time_ms + timeout_ms <= cutoff_ms
+        }
 
     def _build_execution(self, roots: tuple[bytes, ...]) -> Execution:
         return replace(self._claimed, inner_roots=roots[:-1], output_root=roots[-1])

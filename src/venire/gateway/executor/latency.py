@@ -14,8 +14,7 @@ from venire.gateway.executor.request import TASK_OVERHEAD_MS
 
 # Added to every timeout, for the scheduling jitter of three processes.
 TIMEOUT_MARGIN_MS: Final = 8.0
-# A task's shortest time to live. A committee of which few members reply is awaited for a quarter
-# of its task's, and an exhausted one for a further half.
+# A task's shortest time to live.
 MIN_TTL_MS: Final = 3_000
 # A node may be this much slower than the reference core before its time counts as queueing.
 MAX_SLOWDOWN: Final = 4
