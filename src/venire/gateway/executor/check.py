@@ -183,6 +183,7 @@ class Check:
         service_ms = max(median_ms, min(self._expected_service_ms, 2 * median_ms))
         # The more members are missing, the costlier the extension, and so the longer the wait.
         service_ms *= max(DISHONEST_DIVISOR * len(self._awaited) / len(self.asked), 1.0)
+        service_ms = min(service_ms, max(self.task.ttl_ms / 2, median_ms))
         timeouts_ms: dict[NodeRecord, float] = {}
         if next(iter(self._awaited.values())) + latency.compute_timeout_ms(service_ms) > cutoff_ms:
             return timeouts_ms
