@@ -45,7 +45,7 @@ def test_vector_fails_at_expected_step(directory, case, tmp_path):
 def test_pinned_model_must_match():
     model_id = read_bundle(BUNDLE_PATH).list_certificates()[0].evidence.model_id
     assert find_failed_step(BUNDLE_PATH, model=model_id.hex()) is None
-    assert find_failed_step(BUNDLE_PATH, model="sentiment") == "model"
+    assert find_failed_step(BUNDLE_PATH, model="sentiment") == "reply"
 
 
 def test_review_id_follows_specification():

@@ -5,6 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.review.bundles import build_redaction
+from venire.review.errors import RedactionError
 from venire.review.redaction import redact_texts
 from venire.review.redaction.replacements import check_replacements, collect_quoted_words
 
@@ -43,6 +44,10 @@ def list_redacted_texts(*texts, **options):
         ("Q&Z may audit Quillon's R&D.", "[NAME] may audit [NAME]'s R&D."),
         ("It is signed by Mark White.", "It is signed by [NAME]."),
         ("Then ask María García-López or Mark Okafor.", "Then ask [NAME] or [NAME]."),
+        ("JOHN Q. PUBLIC SHALL PAY.", "[NAME] SHALL PAY."),
+        ("7Q shall bind 7Q Company.", "[NAME] shall bind [NAME]."),
+        ("Deliver to 100 N.W. 5th Street.", "Deliver to [ADDRESS]."),
+        ("Pay a fee of 7500 or 250 000 kr.", "Pay a fee of [AMOUNT] or [AMOUNT] kr."),
         ("By: /s/ Bill Price", "By: /s/ [NAME]"),
         ("Write to j.doe+law@example.co.uk.", "Write to [EMAIL]."),
         ("See https://example.com/terms?id=7.", "See [URL]."),
@@ -98,6 +103,11 @@ def test_given_name_is_replaced():
     assert list_redacted_texts("It funds PROJECT LIGHT.", names=["Project Light"]) == [
         "It funds [NAME]."
     ]
+
+
+def test_given_name_that_would_remain_is_an_error():
+    with pytest.raises(RedactionError, match="name='zeta' cannot be replaced in clause 2"):
+        redact_texts(["Fees apply.", "It funds zeta."], names=["zeta"])
 
 
 def test_single_string_is_rejected():

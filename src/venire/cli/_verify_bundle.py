@@ -9,7 +9,6 @@ from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.errors import BundleError
 from venire.review.findings import list_findings, list_warnings
-from venire.review.outputs import BUNDLE_SUFFIX, get_output_paths, write_reports
 
 
 def verify_bundle_file(
@@ -56,6 +55,9 @@ def verify_bundle_file(
     for warning in list_warnings(list_findings(bundle)):
         click.echo(warning)
     if report_directory:
+        # Only this needs a dependency that a client install lacks.
+        from venire.review.outputs import BUNDLE_SUFFIX, get_output_paths, write_reports
+
         # The document's name is the sender's choice, so it must not become a path.
         paths = get_output_paths(report_directory / bundle_path.name.removesuffix(BUNDLE_SUFFIX))
         write_reports(bundle, paths, min_confidence=min_confidence)

@@ -12,8 +12,8 @@ from venire.client import AsyncClient
 from venire.files import InvalidFileError
 from venire.review.certification import certify_document
 from venire.review.discovery import select_files
-from venire.review.document import Document, DocumentIdentity, read_document
-from venire.review.errors import DocumentError, IncompleteReviewError
+from venire.review.document import DocumentIdentity, read_document
+from venire.review.errors import DocumentError, IncompleteReviewError, RedactionError
 from venire.review.findings import list_warnings
 from venire.review.outputs import OutputPaths, get_output_paths, write_reports
 from venire.review.redaction import Redaction
@@ -57,10 +57,11 @@ class ReviewBatch:
         if not paths and not self.failures:
             raise DocumentError(f"{source_path} holds no .txt, .docx or .pdf file")
 
-        def read_or_record_failure(path: Path) -> Document | None:
+        def read_or_record_failure(path: Path) -> tuple[DocumentIdentity, list[Redaction]] | None:
             try:
-                return read_document(path, encoding=encoding)
-            except (DocumentError, OSError) as error:
+                identity, clauses = read_document(path, encoding=encoding)
+                return identity, redact_clauses(clauses)
+            except (DocumentError, RedactionError, OSError) as error:
                 self.failures[path] = str(error)
                 return None
 
@@ -69,8 +70,7 @@ class ReviewBatch:
         for path, document in zip(paths, documents, strict=True):
             if document is not None:
                 output_paths = get_output_paths(self._output_directory / path.relative_to(root))
-                clauses = redact_clauses(document.clauses)
-                self._pending.append((path, document.identity, clauses, output_paths))
+                self._pending.append((path, *document, output_paths))
                 self.clause_count += len(document.clauses)
 
     async def review_documents(

@@ -166,15 +166,12 @@ def verify_bundle(
     replies = []
     for number, reply in enumerate(bundle.replies, start=1):
         try:
-            replies.append(verifier.verify_reply(reply, tenant_id=tenant_id))
+            replies.append(verifier.verify_reply(reply, tenant_id=tenant_id, model=model))
         except MissingEpochError as error:
             message = f"clause {number}: the bundle has no record of epoch {error.epoch}"
             raise BundleError("reply", message) from error
         except VerificationError as error:
             raise BundleError("reply", f"clause {number}: {error}") from error
-    for batch in bundle.summarize_batches() if model is not None else ():
-        if model not in (batch.model_name, batch.model_id.hex()):
-            raise BundleError("model", f"the model is {batch.format_model()}, expected {model!r}")
     return replace(bundle, replies=tuple(replies))
 
 

@@ -6,12 +6,16 @@ from venire.errors import VenireError
 from venire.protocol.errors import VerificationError
 
 VerificationStep: TypeAlias = Literal[
-    "format", "binding", "redaction", "status", "reply", "model", "document"
+    "format", "binding", "redaction", "status", "reply", "document"
 ]
 
 
 class DocumentError(VenireError):
     """A file cannot be split into clauses."""
+
+
+class RedactionError(VenireError):
+    """A name that the caller listed cannot be replaced."""
 
 
 class BundleError(VerificationError):

@@ -50,6 +50,8 @@ def _run_child() -> None:
         result = extract_clauses(sys.stdin.buffer.read(), suffix=suffix, encoding=encoding)
     except DocumentError as error:
         result = str(error)
+    except ModuleNotFoundError as error:
+        result = f"reading {suffix} needs the module {error.name}: run pip install '.[review]'"
     json.dump(result, sys.stdout)
 
 

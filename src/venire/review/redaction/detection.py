@@ -5,6 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Set
 from typing import Final
 
+from venire.review.errors import RedactionError
 from venire.review.redaction.names import NameFinder
 from venire.review.redaction.patterns import find_formatted_values
 from venire.review.redaction.replacements import (
@@ -24,11 +25,12 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
     """Return the redaction of each text, whose `redacted_text` is the one to submit.
 
     Pass the texts of a document together, because a name that one of them identifies is replaced in
-    all. `names` are replaced in addition, wherever they are capitalized.
+    all. `names` are replaced in addition, wherever they are capitalized. RedactionError is raised
+    if one of them would remain as it is written.
     """
     if isinstance(texts, str) or isinstance(names, str):
         raise ValueError("texts and names must each be an iterable of strings, not one string")
-    texts = list(texts)
+    texts, names = list(texts), list(filter(str.strip, names))
     # The offsets stay the same.
     spaced_texts = [_WHITESPACE.sub(" ", text) for text in texts]
     finder = NameFinder(spaced_texts, names)
@@ -42,7 +44,19 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
             if is_replaceable(text[item.start : item.end], item.kind, quoted_words)
         )
         redactions.append(Redaction(text, tuple(replacements)))
+    for name in names:
+        _check_removed(name, redactions)
     return redactions
+
+
+def _check_removed(name: str, redactions: list[Redaction]) -> None:
+    pattern = re.compile(rf"(?<!\w){re.escape(name)}(?!\w)")
+    for number, redaction in enumerate(redactions, start=1):
+        if any(pattern.search(part) for part, kind in redaction.split_text() if kind is None):
+            raise RedactionError(
+                f"{name=} cannot be replaced in clause {number}, because verifiers reject the "
+                "removal of lowercase words, negations and modal verbs: edit a copy of the document"
+            )
 
 
 def _resolve_candidates(

@@ -52,6 +52,7 @@ _PERSON_SUFFIX: Final = re.compile(
     r",? \(?(?:an individual|individually|a natural person|residing|a resident"
     r"|Esq|Jr|Ph\.?D|M\.D)\b"
 )
+_INITIAL: Final = re.compile(r"[A-Z]\. ")
 _INITIALISM: Final = re.compile(r"\b(?!R&D|M&A|P&L|T&C)[A-Z]{1,4}&[A-Z]{1,4}\b")
 _PARTY_PREFIX: Final = re.compile(r"\b(?i:between|among|and):?\s(?:\(\w\)\s)?")
 _PARTY_SUFFIX: Final = re.compile(r"\.?$|,?\s(?:\(|(?:an?|and|of|with|having|whose|located)\s)")
@@ -105,6 +106,13 @@ class _Words:
         elif len(self.words[index - 1].rpartition(".")[2]) == 1:
             separator = separator.removeprefix(".")
         return _NAME_SEPARATOR.fullmatch(separator) is not None
+
+    def is_middle_initial(self, index: int) -> bool:
+        return (
+            self.is_joined(index)
+            and self.is_joined(index + 1)
+            and _INITIAL.match(self.text, self.matches[index].start()) is not None
+        )
 
     def is_name_word(self, index: int) -> bool:
         word = self.words[index]
@@ -163,6 +171,10 @@ class NameFinder:
             for other in (index - 1, index + 1):
                 if words.is_joined(max(index, other)) and self._is_name_part(words, other, index):
                     flags[other] = True
+            # An initial joins a known part of a name to its other part, however ordinary.
+            for step in (-1, 1):
+                if words.is_middle_initial(index + step) and words.is_name_word(index + 2 * step):
+                    flags[index + step] = flags[index + 2 * step] = True
         for index, key in enumerate(words.keys):
             flags[index] |= key.endswith((".com", ".net", ".org"))
             for length in (
@@ -246,7 +258,7 @@ class NameFinder:
         core = list(
             takewhile(lambda word: not _LEGAL_FORM.fullmatch(word), words.words[start:stop])
         )
-        if len(core) > 1 or (core and self._is_unknown(core[0])):
+        if len(core) > 1 or (core and (self._is_unknown(core[0]) or not core[0].isalpha())):
             self._add_name(keys[: len(core)])
         offset = words.matches[stop - 1].end()
         definition = words.text[offset : offset + _MAX_DEFINITION_DISTANCE]

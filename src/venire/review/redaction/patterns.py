@@ -22,7 +22,8 @@ _CURRENCY: Final = (
 )
 _UNIT: Final = (
     rf"{_CURRENCY}|%|(?i:(?:(?:U\.?S\.?|United States|Canadian|Australian|Swiss) )?"
-    r"(?:dollar|cent|euro|pound|pence|franc|yen|yuan|rupee|peso|per ?cent|basis point)s?\b)"
+    r"(?:dollar|cent|euro|pound|pence|franc|yen|yuan|rupee|peso|kr|krone?r|kronor"
+    r"|per ?cent|basis point)s?\b)"
 )
 _CAPITALIZED: Final = r"(?:[A-Z\xc0-\xde][\w'\u2019-]{0,30}|\d{1,3}(?:st|nd|rd|th))"
 _STREET_TYPE: Final = (
@@ -38,7 +39,8 @@ _POSTAL_CODE: Final = (
     r"(?:\d{5,6}(?:-\d{4})?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z]{2}|[A-Z]\d[A-Z] ?\d[A-Z]\d)\b"
 )
 _STREET: Final = (
-    rf"(?:\d[\d-]{{0,6}}[A-Za-z]?|One|Two|Three),? (?:{_CAPITALIZED}\.? ){{1,4}}{_STREET_TYPE}"
+    rf"(?:\d[\d-]{{0,6}}[A-Za-z]?|One|Two|Three),? (?:(?:[NS]\.)?{_CAPITALIZED}\.? ){{1,4}}"
+    rf"{_STREET_TYPE}"
     rf"|\d{{1,5}} Broadway|{_PREMISES}"
     rf"|{_CAPITALIZED} ?(?i:stra(?:ss|\xdf)e|str\.|weg|platz|allee|gasse|straat|laan|gatan)"
     r" \d{1,4}[a-z]?"
@@ -75,7 +77,8 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
         "address",
         rf"\b((?:{_CAPITALIZED} )?{_CAPITALIZED},(?: {_CAPITALIZED}){{1,2}},? {_POSTAL_CODE})",
     ),
-    ("amount", r"(?<![\w.,])(\d{1,3}(?:,\d{3}){1,6}(?:\.\d{1,4})?)\b"),
+    ("amount", r"(?<![\w.,])(\d{1,3}(?:[, ]\d{3}){1,6}(?:\.\d{1,4})?)\b"),
+    ("amount", rf"\b(?i:fee|price|sum|amount|salary|rent|deposit)(?: of| is|:) (?=\d)({_NUMBER})"),
     ("account", r"(?<![\w.-])(?!(?:19|20)\d\d[ -]|\d\d?-\d\d?-\d{4})(\d(?:[ -]?\d){6,33})\b"),
 )
 _COMPILED_PATTERNS: Final = [(kind, re.compile(pattern)) for kind, pattern in _PATTERNS]
