@@ -21,7 +21,7 @@ from venire.files import write_file_atomically
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.protocol.policy import Genesis, decode_genesis
 
-_PROBE_INTERVAL_S: Final = 0.5
+_PROBE_INTERVAL_S: Final = 0.1
 
 
 class MachineSetup:
@@ -139,7 +139,9 @@ class MachineSetup:
                     "operator must pass --renew for this machine"
                 )
             write_secrets(directory / "gateway.secret", secrets)
-            write_file_atomically(directory / "tenants.json", self._client.receive_file("tenants"))
+            # The gateway's own file may be newer than the operator's.
+            if not (tenants_path := directory / "tenants.json").exists():
+                write_file_atomically(tenants_path, self._client.receive_file("tenants"))
             (directory / "models").mkdir(exist_ok=True)
         path, content = directory / "config.toml", process.config.encode()
         previous_content = path.read_bytes() if path.exists() else b""
@@ -154,12 +156,15 @@ class MachineSetup:
         config_paths = {role: self._directory / role / "config.toml" for role in roles}
         for role, path in config_paths.items():
             marker_path = path.with_name("restart-pending")
-            if marker_path.exists() or not is_process_ready(role, path):
+            was_ready = is_process_ready(role, path)
+            if marker_path.exists() or not was_ready:
                 if uses_systemd:
                     restart_unit(role)
                     self._report(f"Started venire@{role}. Waiting until it is ready.")
                 else:
                     self._report(f"Start or restart: venire {role} --config {path}")
+                    while was_ready and is_process_ready(role, path):
+                        time.sleep(_PROBE_INTERVAL_S)
                 marker_path.unlink(missing_ok=True)
         for role, path in config_paths.items():
             while not is_process_ready(role, path):

@@ -25,6 +25,7 @@ from venire.deploy.genesis import write_genesis
 from venire.deploy.inventory import Inventory, Process
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
+from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.secret_file import read_secrets, seal_secrets
@@ -66,14 +67,16 @@ class Rollout:
             self._policy = self._create_administrator().network.fetch_policy()
         elif operator.genesis_path.exists():
             self._policy = self._find_policy()
-        signers = {
-            (signer.name, signer.machine.get_address("signer"))
-            for signer in inventory.iterate_processes("signer")
-        }
-        listed = self._policy.signers if self._policy else ()
-        self._has_ceremony = reshares_key or signers != {
-            (spec.name, spec.peer_address) for spec in listed
-        }
+        signers, listed = _list_signers(inventory), self._policy.signers if self._policy else ()
+        # An interrupted rollout may have changed the policy without deleting the old shares.
+        self._has_ceremony = (
+            reshares_key
+            or signers != {(spec.name, spec.peer_address) for spec in listed}
+            or signers != _list_signers(self._applied or inventory)
+        )
+        names = {process.name for process in inventory.iterate_processes()}
+        previous = self._applied.iterate_processes() if self._applied else ()
+        self._removed_processes = [process for process in previous if process.name not in names]
         self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
         self._mailboxes = {process.machine_name: Mailbox() for process in self._processes}
 
@@ -96,10 +99,8 @@ class Rollout:
             write_json(self._applied_path, self._inventory)
             self._broadcast_file("in-force", b"")
             self._wait_for_file("finished", self._mailboxes)
-        names = {process.name for process in self._inventory.iterate_processes()}
-        for old in self._applied.iterate_processes() if self._applied else ():
-            if old.name not in names:
-                self._report(f"Stop {old.name} on {old.machine_name}, and erase its directory.")
+        for old in self._removed_processes:
+            self._report(f"Stop {old.name} on {old.machine_name}, and erase its directory.")
         self._report(f"The network matches the inventory. Back up {self._directory} privately.")
 
     def _find_policy(self) -> Policy:
@@ -210,6 +211,7 @@ class Rollout:
 
     def _change_policy(self, ceremony: Ceremony) -> None:
         administrator, inventory = self._create_administrator(), self._inventory
+        self._complete_removals(administrator)
         specs = {spec.name: spec for spec in inventory.list_gateway_specs()}
         for spec in specs.values():
             administrator.add_gateway(spec)
@@ -221,11 +223,22 @@ class Rollout:
                 administrator.retire_gateway(spec.name)
         if self._applied and self._applied.planned_size != inventory.planned_size:
             administrator.set_planned_size(inventory.planned_size)
-        if self._policy is None:
-            path, count = self._directory / "invites.txt", inventory.planned_size
+        path, count = self._directory / "invites.txt", inventory.planned_size
+        has_members = any(status.member_count for status in administrator.network.fetch_statuses())
+        if not (self._applied or has_members or path.exists()):
             invites = administrator.issue_invites(count, validity_s=_INVITE_VALIDITY_S)
             write_file_atomically(path, "".join(f"{invite}\n" for invite in invites).encode())
             self._report(f"Send one line of {path} to each volunteer within 7 days.")
+
+    def _complete_removals(self, administrator: Administrator) -> None:
+        """An interrupted rollout may have unlisted a process without withdrawing its keys."""
+        policy = administrator.network.fetch_policy()
+        names = {spec.name for spec in policy.signers} | {spec.name for spec in policy.gateways}
+        for role, name, _, _ in self._removed_processes:
+            if name not in names:
+                administrator.revoke_certificates(role=role, name=name)
+                if role == "gateway" and policy.rules_version > 1:
+                    rotate_gateway_secret(administrator)
 
     def _broadcast_file(self, file_name: str, content: bytes) -> None:
         for mailbox in self._mailboxes.values():
@@ -254,6 +267,11 @@ class Rollout:
                 )
                 mailbox.sent[f"chain-{role}"] = chain_pem.encode()
                 self._report(f"Issued the certificate of {name}.")
+
+
+def _list_signers(inventory: Inventory) -> set[tuple[str, str]]:
+    signers = inventory.iterate_processes("signer")
+    return {(signer.name, signer.machine.get_address("signer")) for signer in signers}
 
 
 def _check_configs(inventory: Inventory) -> None:
