@@ -70,8 +70,9 @@ class ReviewBatch:
         for path, document in zip(paths, documents, strict=True):
             if document is not None:
                 output_paths = get_output_paths(self._output_directory / path.relative_to(root))
-                self._pending.append((path, *document, output_paths))
-                self.clause_count += len(document.clauses)
+                identity, clauses = document
+                self._pending.append((path, identity, clauses, output_paths))
+                self.clause_count += len(clauses)
 
     async def review_documents(
         self, client: AsyncClient, advance_progress: Callable[[int], None]
