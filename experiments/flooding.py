@@ -44,13 +44,17 @@ async def list_floods(gateway):
 
 async def measure_latencies_ms(cluster, duration_s):
     urls = cluster.gateway_urls[::2]
-    async with AsyncClient(urls, api_key=cluster.api_key, genesis_path=cluster.genesis_path) as client:
+    async with AsyncClient(
+        urls, api_key=cluster.api_key, genesis_path=cluster.genesis_path
+    ) as client:
 
         async def submit_request(index):
             await asyncio.sleep(index / REQUESTS_PER_SECOND)
             start_s = time.monotonic()
             reply = await client.infer(f"The term is {secrets.token_hex(4)} days.")
-            return 1000 * (time.monotonic() - start_s) if reply.status == "certified" else float("inf")
+            return (
+                1000 * (time.monotonic() - start_s) if reply.status == "certified" else float("inf")
+            )
 
         return await asyncio.gather(*map(submit_request, range(duration_s * REQUESTS_PER_SECOND)))
 
@@ -76,6 +80,7 @@ def main(node_count, duration_s, log_backend):
             f"{name}: {logged.position - position} entries; latency median "
             f"{median(latencies_ms):.0f} ms, maximum {max(latencies_ms):.0f} ms"
         )
+        assert max(latencies_ms) < float("inf")
 
     async def run_phases(gateway):
         await run_flood(gateway, "no flood", None)

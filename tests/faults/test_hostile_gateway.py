@@ -10,6 +10,7 @@ import pytest
 @pytest.mark.parametrize(
     ("arguments", "expected_texts"),
     [
+        ("flooding --nodes 30 --duration 2", ["invalid settlements:", "syncs:"]),
         ("churn --nodes 30 --duration 3", ["pinned roster: 0 of"]),
         ("capture --nodes 50 --commits 300", ["25 eligible", "The audit passed", "audit failed"]),
         (

@@ -18,6 +18,7 @@ from venire.log.interface import (
     OrderedLog,
     RecordTooLargeError,
 )
+from venire.protocol.entries import estimate_record_cost
 from venire.runtime import cancel_tasks
 from venire.transport.tls import TlsFiles
 
@@ -80,11 +81,12 @@ class LogClient(OrderedLog):
                 durable_event.set()
 
     def _take_batch(self) -> dict[asyncio.Event, bytes]:
-        batch = {}
-        size_bytes = 0
+        batch: dict[asyncio.Event, bytes] = {}
+        size_bytes = cost = 0
         for event in list(itertools.islice(self._queued_appends, messages.MAX_WRITE_RECORD_COUNT)):
             size_bytes += len(self._queued_appends[event])
-            if size_bytes > MAX_RECORD_SIZE_BYTES:
+            cost += estimate_record_cost(self._queued_appends[event]) if batch else 0
+            if size_bytes > MAX_RECORD_SIZE_BYTES or cost >= messages.MAX_WRITE_RECORD_COUNT:
                 break
             batch[event] = self._queued_appends.pop(event)
         return batch

@@ -9,12 +9,12 @@ from typing import Final
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.config import LogMemberConfig
 from venire.log.signer_reports import SignerReports
+from venire.protocol.entries import estimate_record_cost
 
 # Other gateways' entries queue behind at most this many of one gateway's, per member. Signers
-# report at each heartbeat, so the limit permits about 2,000 records or 32 MiB a second.
+# report at each heartbeat, so the limit permits about 2,000 records or 32 MiB a second. A record
+# counts as its `estimate_record_cost`.
 MAX_UNREAD_RECORD_COUNT: Final = 128
-# A larger record counts as several.
-_RECORD_UNIT_BYTES: Final = 16 << 10
 # Consecutive charges are merged, so that a window holds about this many.
 _CHARGE_COUNT: Final = 64
 _POLL_INTERVAL_S: Final = 0.01
@@ -59,7 +59,7 @@ class GatewayQuota:
     async def charge_records(self, records: list[bytes]) -> AsyncIterator[None]:
         """Wait until the gateway is within its share. The body appends `records`."""
         size_bytes = sum(len(data) + RECORD_OVERHEAD_BYTES for data in records)
-        record_count = sum(1 + len(data) // _RECORD_UNIT_BYTES for data in records)
+        record_count = sum(map(estimate_record_cost, records))
         async with self._lock:
             while self.describe_excess():
                 await asyncio.sleep(_POLL_INTERVAL_S)

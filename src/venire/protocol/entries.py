@@ -334,6 +334,9 @@ def requires_version_2(entry: Entry) -> bool:
 
 
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
+# Entries whose validation takes pairings or other curve arithmetic.
+_CHECK_COSTS_MS: Final[dict[type, int]] = {Settle: 8, ChangePolicy: 8, Join: 3, Leave: 2, Evict: 2}
+_BYTES_PER_MS: Final = 16 << 10
 
 
 def hash_payload(payload: bytes) -> bytes:
@@ -363,3 +366,12 @@ def decode_record(data: bytes) -> tuple[Entry, bytes]:
             if is_matching_payload(entry, payload):
                 return entry, payload
     return Malformed(hash_payload(data)), b""
+
+
+def estimate_record_cost(data: bytes) -> int:
+    """Return about how many milliseconds a signer may spend on a record, valid or not."""
+    try:
+        entry, _ = _RECORD_DECODER.decode(memoryview(data)[len(_RECORD_PREFIX) :])
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        entry = None
+    return _CHECK_COSTS_MS.get(type(entry), 1) + len(data) // _BYTES_PER_MS
