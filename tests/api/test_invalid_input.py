@@ -15,6 +15,7 @@ VALID_BODIES = {
         "id": "fuzz",
         "inputs": [{"name": "text", "datatype": "BYTES", "shape": [1], "data": ["a"]}],
     },
+    "/v1/embeddings": {"model": "venire", "input": ["a"]},
     "/v1/operator/revocations": {"pem": ""},
     "/v1/operator/entries": {
         "type": "revoke",
@@ -36,6 +37,7 @@ INVALID_SUBMISSIONS = [
     ({"request_id": "é" * 129, "text": "a"}, "at most 256"),
     ({"request_id": "a", "text": "é" * 32_769}, "at most 65536"),
     ({"request_id": "a", "text": "a", "deadline": 1}, "unknown field"),
+    ({"request_id": "a", "text": "a", "model": "other"}, "unknown model 'other'"),
     *(
         ({"request_id": "a", "text": "a", "deadline_ms": value}, "deadline_ms")
         for value in (0, -1, 3_600_001, 10**40, 1.5, True, "1")
@@ -136,4 +138,4 @@ def test_expectation_is_answered_before_the_body(caller):
 def test_mutated_body_causes_no_server_error(caller, path, data):
     body = data.draw(mutate_bytes(json.dumps(VALID_BODIES[path]).encode()))
     response = caller.send_request("POST", path, body)
-    assert response.status in {200, 400, 403, 409}, response.body
+    assert response.status in {200, 400, 403, 404, 409}, response.body

@@ -83,7 +83,7 @@ def test_operator_entries_apply_once_and_prune_answers(cluster):
         timeout_s=60,
     )
     assert_problem(caller.submit_text("pruned"), 410)
-    assert_problem(caller.submit_text("pruned", "Another text."), 409)
+    assert_problem(caller.submit_text("pruned", "Another text."), 410)
     with Client.from_config(cluster.config_path) as client, pytest.raises(PrunedError):
         client.get_reply("pruned")
 
@@ -127,6 +127,23 @@ def test_terminated_gateway_finishes_admitted_requests(cluster):
             assert_problem(caller.submit_text(generate_id()), 503, "shutting down")
         assert admitted.result().decode_json()["status"] == "certified"
     wait_until(lambda: cluster.list_processes("gateway")[0].pid is None, timeout_s=60)
+
+
+def test_model_is_not_ready_without_nodes(cluster):
+    callers, names = create_callers(cluster), [node.name for node in cluster.list_processes("node")]
+    cluster.stop(*names, signal_number=signal.SIGKILL)
+    try:
+        wait_until(lambda: all(caller.get_status()["model_errors"] for caller in callers))
+        for path in ("/v2/health/ready", "/v2/models/venire/ready"):
+            response = callers[0].send_request("GET", path)
+            assert_problem(response, 503, "too few nodes")
+            assert response.decode_json()["ready"] is False
+        result = invoke_command("status", "--config", str(cluster.config_path))
+        assert (result.exit_code, "too few nodes" in result.stdout) == (1, True)
+    finally:
+        cluster.start(*names)
+        cluster.wait_until_serving(names)
+    wait_until(lambda: callers[0].send_request("GET", "/v2/health/ready").status == 200)
 
 
 def test_request_without_nodes_ends_in_a_verified_refusal(cluster):

@@ -15,16 +15,22 @@ def test_every_operation_matches_the_openapi_document(shared_cluster, caller):
         jsonschema.Draft202012Validator(schema).validate(value)
 
     anonymous_caller = Caller(shared_cluster.gateway_urls[0])
-    assert VALID_BODIES.keys() < document["paths"].keys()
-    for path, operations in document["paths"].items():
-        [(method, operation)] = operations.items()
+    paths = {
+        path.format(request_id="fuzz", model="venire"): item
+        for path, item in document["paths"].items()
+    }
+    assert VALID_BODIES.keys() < paths.keys()
+    for path, operations in paths.items():
+        method, operation = next(iter(operations.items()))
         if body := VALID_BODIES.get(path):
             validate_value(body, operation["requestBody"]["content"]["application/json"])
-        arguments = (method.upper(), path.format(request_id="fuzz") + "?count=40", body)
+        arguments = (method.upper(), path + "?count=40", body)
         is_protected = anonymous_caller.send_request(*arguments).status == 401
         assert is_protected == bool(operation["security"]), path
         response = caller.send_request(*arguments)
-        assert response.status == (403 if path == "/v1/operator/entries" else 200), path
+        assert response.status == {"/v1/operator/entries": 403, "/v1/embeddings": 400}.get(
+            path, 200
+        ), path
         description = operation["responses"]["200" if response.status == 200 else "default"]
         content_type = response.headers.get_content_type()
         for value in response.decode_lines() if "json" in content_type else [""]:

@@ -56,13 +56,30 @@ def test_errors_reach_the_client_with_their_cause(triton_client, caller):
         triton_client.infer("venire", inputs, headers=dict(caller.headers))
 
 
-def test_health_and_metadata(triton_client):
+def test_health_and_metadata(triton_client, caller):
     assert triton_client.is_server_live()
     assert triton_client.is_server_ready()
     assert triton_client.is_model_ready("venire")
     assert not triton_client.is_model_ready("other")
-    assert triton_client.get_server_metadata()["extensions"] == ["binary_tensor_data"]
-    assert triton_client.get_model_metadata("venire")["inputs"][0]["name"] == "text"
+    assert "binary_tensor_data" in triton_client.get_server_metadata()["extensions"]
+    assert caller.send_request("GET", "/v2/health/live").decode_json() == {"live": True}
+    assert caller.send_request("GET", "/v2/health/ready").decode_json() == {"ready": True}
+    assert triton_client.get_model_config("venire")["input"] == [
+        {"name": "text", "data_type": "TYPE_STRING", "dims": [-1]},
+        {"name": "request_id", "data_type": "TYPE_STRING", "dims": [-1], "optional": True},
+    ]
+
+
+def test_outputs_match_the_metadata(triton_client, caller):
+    inputs = [build_input("text", [CLAUSE, ""])]
+    result = triton_client.infer("venire", inputs, headers=dict(caller.headers))
+    for tensor in triton_client.get_model_metadata("venire")["outputs"]:
+        assert list(result.as_numpy(tensor["name"]).shape) == [2, *tensor["shape"][1:]]
+    assert list(result.as_numpy("category")) == [b"governing_law", b""]
+    assert list(result.as_numpy("confidence") >= 0.8) == [True, False]
+    outputs = [triton.InferRequestedOutput("embedding")]
+    with pytest.raises(triton.InferenceServerException, match="unknown output 'embedding'"):
+        triton_client.infer("venire", inputs, outputs=outputs, headers=dict(caller.headers))
 
 
 @pytest.mark.parametrize(

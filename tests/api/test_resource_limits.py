@@ -2,53 +2,76 @@
 
 import asyncio
 import socket
+import ssl
 import time
 from collections import Counter
 from contextlib import AsyncExitStack, suppress
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from venire.config import ConfigError
-from venire.gateway.frontend import calls, connections, router
+from venire.gateway.budgets import CpuBudget
+from venire.gateway.config import HttpsFiles
+from venire.gateway.frontend import budgets, calls, connections, router
 from venire.gateway.frontend.authentication import Authenticator
-from venire.gateway.frontend.budgets import CpuBudget
-from venire.gateway.frontend.server import open_loopback_sockets, start_listeners
-from venire.gateway.tenants import create_api_key
+from venire.gateway.frontend.https import HttpsContext
+from venire.gateway.frontend.server import open_api_sockets
+from venire.gateway.tenants import create_api_key, list_tenants
+from venire.runtime import cancel_tasks
+from venire.transport.authority import create_authority, issue_tls_files
+
+LARGE_BODY = Random(0).randbytes(8 << 20)
+
+
+def issue_certificate(directory):
+    authority = create_authority()
+    files = issue_tls_files(authority, directory, role="gateway", name="a", hosts=["127.0.0.1"])
+    return files, ssl.create_default_context(cadata=authority.certificate_pem)
 
 
 class LimitedServer:
-    def __init__(self, tenants_path, cleanups):
-        self._tenants_path = tenants_path
+    def __init__(self, directory, cleanups, is_https):
+        self._tenants_path = directory / "tenants.json"
         self._cleanups = cleanups
-        self.api_keys = [create_api_key(tenants_path, name) for name in ("first", "second")]
+        self.api_keys = [create_api_key(self._tenants_path, name) for name in ("first", "second")]
         self.call_events = asyncio.Queue()
+        self.https = self.client_context = None
+        if is_https:
+            self.files, self.client_context = issue_certificate(directory)
+            self.https = HttpsContext(HttpsFiles(self.files.certificate_path, self.files.key_path))
 
     async def start(self):
         routes = [
-            calls.Route("POST", "/echo", self._echo_body, "", max_body_size_bytes=100),
-            calls.Route("POST", "/wait", self._wait_forever, ""),
+            calls.Route("POST", "/echo", self._echo_body, "", True, max_body_size_bytes=1 << 20),
+            calls.Route("POST", "/wait", self._wait_forever, "", True),
             calls.Route("POST", "/stream", self._stream_forever, ""),
+            calls.Route("POST", "/large", lambda call: calls.send_body(call, LARGE_BODY, {}), ""),
         ]
-        handler = router.Router(routes, Authenticator(self._tenants_path), Counter(), bool)
-        self.http = connections.HttpServer(handler)
-        listeners = await start_listeners(self.http, open_loopback_sockets("127.0.0.1:0"))
-        self._cleanups.push_async_callback(self.http.shutdown, 0.01)
-        for listener in listeners:
-            self._cleanups.callback(listener.close)
-        self._address = listeners[0].sockets[0].getsockname()
+        backend = SimpleNamespace(authenticator=Authenticator(list_tenants(self._tenants_path)))
+        server = connections.HttpServer(router.Router(routes, backend, Counter()))
+        sockets = open_api_sockets("127.0.0.1:0", is_https=False)
+        self._address = sockets[0].getsockname()
+        task = asyncio.create_task(server.run(sockets, self.https and self.https.context))
+        self._cleanups.push_async_callback(cancel_tasks, task)
 
     async def connect(self, data):
-        reader, writer = await asyncio.open_connection(*self._address)
-        self._cleanups.callback(writer.close)
+        reader, writer = await asyncio.open_connection(*self._address, ssl=self.client_context)
+        self._cleanups.callback(writer.transport.abort)
         writer.write(data)
         return reader, writer
 
     async def send_head(self, path, *, tenant_index=0, size_bytes=0):
+        api_key = "" if tenant_index is None else self.api_keys[tenant_index]
         head = (
             f"POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {size_bytes}\r\n"
-            f"Authorization: Bearer {self.api_keys[tenant_index]}\r\n\r\n"
+            f"Authorization: Bearer {api_key}\r\nConnection: close\r\nExpect: 100-continue\r\n\r\n"
         )
-        return await self.connect(head.encode())
+        reader, writer = await self.connect(head.encode())
+        if size_bytes:
+            assert await reader.readuntil(b"\r\n\r\n") == b"HTTP/1.1 100 Continue\r\n\r\n"
+        return reader, writer
 
     async def fetch_status(self, path, **options):
         reader, _ = await self.send_head(path, **options)
@@ -75,10 +98,11 @@ class LimitedServer:
         return await calls.stream_lines(call, generate_chunks())
 
 
-@pytest.fixture
-async def server(tmp_path):
+@pytest.fixture(params=["http", "https"])
+async def server(tmp_path, request, monkeypatch):
+    monkeypatch.setattr(connections, "_SHUTDOWN_TIMEOUT_S", 0.01)
     async with AsyncExitStack() as cleanups:
-        yield LimitedServer(tmp_path / "tenants.json", cleanups)
+        yield LimitedServer(tmp_path, cleanups, request.param == "https")
 
 
 async def read_until_closed(reader):
@@ -98,6 +122,50 @@ async def test_waiting_requests_are_bounded_per_tenant_until_they_disconnect(ser
     writer.close()
     assert await server.call_events.get() == "ended"
     assert await server.fetch_status("/echo") == 200
+
+
+async def test_anonymous_calls_of_one_route_do_not_exclude_another(server, monkeypatch):
+    monkeypatch.setattr(router, "_ANONYMOUS_MEMORY_BYTES", 2 * 64 * 1024)
+    await server.start()
+    await server.send_head("/wait", tenant_index=None)
+    assert await server.call_events.get() == "started"
+    assert await server.fetch_status("/wait", tenant_index=None) == 429
+    assert await server.fetch_status("/echo", tenant_index=None) == 200
+
+
+async def test_oldest_stalled_upload_gives_way_to_a_new_call(server, monkeypatch):
+    monkeypatch.setattr(router, "_ANONYMOUS_MEMORY_BYTES", 4 * 64 * 1024)
+    monkeypatch.setattr(budgets, "_STALL_TIMEOUT_S", 0)
+    await server.start()
+    (first_reader, _), (second_reader, second_writer) = [
+        await server.send_head("/echo", tenant_index=None, size_bytes=size_bytes)
+        for size_bytes in (1 << 20, 1)
+    ]
+    assert await server.fetch_status("/echo", tenant_index=None) == 200
+    assert await read_until_closed(first_reader) == b""
+    second_writer.write(b"a")
+    assert b"200" in await second_reader.readline()
+
+
+async def test_large_response_is_complete_before_the_connection_closes(server):
+    await server.start()
+    reader, _ = await server.send_head("/large")
+    assert (await read_until_closed(reader)).endswith(b"\r\n\r\n" + LARGE_BODY)
+
+
+@pytest.mark.parametrize("server", ["https"], indirect=True)
+async def test_certificate_is_replaced_only_by_a_valid_pair(server, tmp_path):
+    await server.start()
+    key_path = server.files.key_path
+    old_key, old_context = key_path.read_bytes(), server.client_context
+    _, new_context = issue_certificate(tmp_path)
+    for key, server.client_context in (
+        (old_key, old_context),
+        (key_path.read_bytes(), new_context),
+    ):
+        key_path.write_bytes(key)
+        server.https.reload_certificate()
+        assert await server.fetch_status("/echo") == 200
 
 
 async def test_slow_body_times_out(server, monkeypatch):
@@ -123,17 +191,16 @@ async def test_idle_connections_are_closed_but_waiting_calls_are_not(server, mon
     assert await read_until_closed(readers[0]) == b""
     assert not readers[2].at_eof()
     monkeypatch.setattr(connections, "_IDLE_TIMEOUT_S", 0)
-    server.http.close_idle_connections()
     assert await read_until_closed(readers[2]) == b""
     assert not waiting_reader.at_eof()
     assert server.call_events.empty()
 
 
 async def test_cpu_budget_leaves_most_of_a_busy_loop_free():
-    budget = CpuBudget(lambda: True)
+    budget = CpuBudget()
 
     async def run_slice():
-        async with budget.acquire_slice():
+        async with budget.acquire_slice(is_busy=True):
             end_time_s = time.thread_time() + 0.002
             while time.thread_time() < end_time_s:
                 pass
@@ -146,10 +213,10 @@ async def test_cpu_budget_leaves_most_of_a_busy_loop_free():
 def test_plain_http_is_refused_outside_loopback(monkeypatch):
     monkeypatch.setattr(socket, "create_server", None)
     with pytest.raises(ConfigError, match="not a loopback address"):
-        open_loopback_sockets("0.0.0.0:0")
+        open_api_sockets(is_https=False, address="0.0.0.0:0")
 
 
 def test_api_port_is_not_shared_with_another_gateway():
-    [first_socket] = open_loopback_sockets("127.0.0.1:0")
+    [first_socket] = open_api_sockets(is_https=False, address="127.0.0.1:0")
     with first_socket, pytest.raises(OSError, match="Address already in use"):
-        open_loopback_sockets(f"127.0.0.1:{first_socket.getsockname()[1]}")
+        open_api_sockets(is_https=False, address=f"127.0.0.1:{first_socket.getsockname()[1]}")

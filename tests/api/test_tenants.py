@@ -1,3 +1,4 @@
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -5,8 +6,8 @@ import pytest
 from tests.api.harness import Caller, assert_problem, generate_id
 from tests.support.waiting import wait_until
 from venire.gateway import tenants
-from venire.gateway.frontend.authentication import Authenticator
 from venire.protocol.api import parse_tenant_id
+from venire.protocol.requests import compute_request_key
 
 
 def is_authenticated(caller):
@@ -83,21 +84,35 @@ def test_invalid_edit_leaves_the_file_unchanged(tmp_path):
     path = tmp_path / "tenants.json"
     tenants.create_api_key(path, "acme")
     content = path.read_bytes()
-    for edit_file, arguments in (
-        (tenants.create_api_key, ["Not A Name"]),
-        (tenants.set_rate_limit, ["acme", 0]),
-        (tenants.set_rate_limit, ["unknown", 1]),
-        (tenants.revoke_api_key, ["unknown"]),
+    for edit_file, argument, options in (
+        (tenants.create_api_key, "Not A Name", {}),
+        (tenants.update_tenant, "acme", {"requests_per_minute": 0}),
+        (tenants.update_tenant, "unknown", {"requests_per_minute": 1}),
+        (tenants.revoke_api_key, "unknown", {}),
     ):
         with pytest.raises(tenants.TenantsError):
-            edit_file(path, *arguments)
+            edit_file(path, argument, **options)
     assert path.read_bytes() == content
 
 
-def test_corrupt_file_keeps_the_loaded_keys(tmp_path):
-    path = tmp_path / "tenants.json"
-    api_key = tenants.create_api_key(path, "acme")
-    authenticator = Authenticator(path)
-    path.write_text("{")
-    authenticator.reload_accounts()
-    assert authenticator.find_account(f"bearer {api_key}").tenant_id == parse_tenant_id(api_key)
+def test_expired_key_is_rejected_with_its_cause(shared_cluster):
+    expired_key = tenants.create_api_key(
+        shared_cluster.layout.tenants_path, "expiring", lifetime_s=0
+    )
+    create_caller(shared_cluster, "expiring", lifetime_s=3600)
+    response = Caller(shared_cluster.gateway_urls[0], expired_key).read_reply("a")
+    assert_problem(response, 401, "expired at")
+
+
+def test_only_an_auditor_reads_request_keys(shared_cluster, caller):
+    auditor, _ = create_caller(shared_cluster, "audit", is_auditor=True)
+    request_id, first_round = generate_id(), caller.get_status()["round"]
+    caller.submit_text(request_id)
+    request_key = b64encode(
+        compute_request_key(parse_tenant_id(shared_cluster.api_key), request_id)
+    )
+    readers = (Caller(shared_cluster.gateway_urls[0]), caller, auditor)
+    pages = [
+        reader.send_request("GET", f"/v1/log/rounds?first={first_round}") for reader in readers
+    ]
+    assert [request_key in page.body for page in pages] == [False, False, True]

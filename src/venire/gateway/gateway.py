@@ -6,6 +6,7 @@ append to the log. Its outcome returns in a signed round, from which `reads` ans
 
 import asyncio
 import socket
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 from venire.gateway.accounts import Accounts
@@ -19,6 +20,7 @@ from venire.gateway.frontends import FrontendConnection
 from venire.gateway.health import Health
 from venire.gateway.messages import Settings
 from venire.gateway.operations import OperationService
+from venire.gateway.rate_limits import RateLimits
 from venire.gateway.registrar import Registrar
 from venire.gateway.requests import RequestService
 from venire.gateway.response_counts import ResponseCounts
@@ -28,7 +30,9 @@ from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import AnswerReader
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.reads import LedgerReads
+from venire.gateway.store.records import SharedRecords
 from venire.gateway.store.takeover import Takeover
+from venire.gateway.usage import UsageMeter
 from venire.protocol.header import SignedHeader
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
@@ -70,14 +74,16 @@ class Gateway:
             verifiers=children.pools.general,
         )
         self._health = Health(follower, self.driver)
-        self._accounts = Accounts(config.tenants_path)
+        self._records = SharedRecords(follower, keyring)
+        self.accounts = Accounts(config.tenants_path, follower, self._records)
+        self._usage = UsageMeter(config.name, self._records, self.accounts)
         self._requests = RequestService(
             follower=follower,
             reads=self._reads,
             acceptor=acceptor,
             driver=self.driver,
             keyring=keyring,
-            accounts=self._accounts,
+            rate_limits=RateLimits(follower, self._records, self.accounts),
             health=self._health,
         )
         reporter = StatusReporter(
@@ -90,7 +96,7 @@ class Gateway:
             shipped_model_id=shipped_model_id,
             secret_file=self._secret_file,
         )
-        operations = OperationService(follower, self._health, reporter, tasks)
+        operations = OperationService(follower, self._health, reporter, self._usage, tasks)
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
         self._frontends = {
             FrontendConnection(self._requests, operations): end for end in children.frontend_sockets
@@ -113,6 +119,8 @@ class Gateway:
             self.follower.monitor_catch_up(),
             self.registrar.run(),
             self.driver.run(),
+            self.accounts.run(),
+            self._usage.run(),
             self._requests.run(),
             self._follow_rounds(),
             self._monitor_health(),
@@ -122,12 +130,14 @@ class Gateway:
 
     async def _drain_requests(self, task: asyncio.Task[None]) -> None:
         self._health.start_draining()
-        loop = asyncio.get_running_loop()
-        end_time_s = loop.time() + _DRAIN_TIMEOUT_S
-        while self.driver.requests and self.follower.is_current():
-            if task.done() or loop.time() >= end_time_s:
-                break
-            await asyncio.sleep(_HEALTH_INTERVAL_S)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                while self.follower.is_current() and not task.done():
+                    is_drained = not self.driver.requests
+                    await self._usage.publish_usage()
+                    if is_drained:
+                        break
+                    await asyncio.sleep(_HEALTH_INTERVAL_S)
         await asyncio.sleep(0)  # The last results are sent in the next iteration of the loop.
 
     async def _follow_rounds(self) -> None:
@@ -138,6 +148,9 @@ class Gateway:
             self.driver.remove_requests(
                 self._takeover.handle_round(completed, self.driver.requests)
             )
+            if update.is_single_round:
+                own_requests = filter(None, map(self.driver.requests.get, completed.bound_keys))
+                self._usage.record_requests(own_requests, time_ms=completed.header.time_ms)
             self.driver.handle_round(
                 RoundSummary(
                     SignedHeader(completed.header, update.signature),
@@ -147,6 +160,7 @@ class Gateway:
                     completed.finished_keys,
                 )
             )
+            self._records.handle_round(update)
             self._reads.handle_round(update)
             self._requests.handle_round(update)
 
@@ -162,8 +176,7 @@ class Gateway:
                     served_model_ids=self._health.served_model_ids,
                 ):
                     self.driver.add_request(request)
-            self._accounts.reload_tenants()
-            settings = Settings(self._accounts.tenants, self.follower.get_epoch().policy)
+            settings = Settings(self.accounts.tenants, self.follower.get_epoch().policy)
             for frontend in self._frontends:
                 frontend.update_settings(settings)
             await asyncio.sleep(_HEALTH_INTERVAL_S)

@@ -67,6 +67,10 @@ class GetMetrics(Message, frozen=True):
     pass
 
 
+class GetUsage(Message, frozen=True):
+    tenant_id: bytes | None  # None for all tenants.
+
+
 class GetLogHead(Message, frozen=True):
     pass
 
@@ -81,6 +85,7 @@ class ReadLog(Message, frozen=True):
     kind: LogKind
     first: int
     stop: int
+    is_redacted: bool
 
 
 class ApplyEntry(Message, frozen=True):
@@ -99,6 +104,7 @@ Operation: TypeAlias = (
     CheckReadiness
     | GetStatus
     | GetMetrics
+    | GetUsage
     | GetLogHead
     | GetPolicies
     | ReadLog

@@ -13,6 +13,7 @@ from venire.gateway.status import StatusReporter
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.operator_entries import apply_operator_entry, check_operator_signature
 from venire.gateway.store.public_log import PublicLog
+from venire.gateway.usage import UsageMeter
 from venire.protocol.api import RevocationLists, StoredRevocations
 from venire.replica.metrics import register_replica_metrics
 from venire.runtime import BackgroundTasks
@@ -21,11 +22,17 @@ from venire.transport.tls import TlsError
 
 class OperationService:
     def __init__(
-        self, follower: Follower, health: Health, reporter: StatusReporter, tasks: BackgroundTasks
+        self,
+        follower: Follower,
+        health: Health,
+        reporter: StatusReporter,
+        usage: UsageMeter,
+        tasks: BackgroundTasks,
     ) -> None:
         self._follower = follower
         self._health = health
         self._reporter = reporter
+        self._usage = usage
         self._tasks = tasks
         self._public_log = PublicLog(follower)
         self._registry = CollectorRegistry()
@@ -60,6 +67,9 @@ class OperationService:
             case messages.GetMetrics():
                 async with cpu_slice:
                     return generate_latest(self._registry)
+            case messages.GetUsage():
+                async with cpu_slice:
+                    return self._usage.build_report(operation.tenant_id)
             case messages.GetRevocations():
                 async with cpu_slice:
                     return RevocationLists(self._follower.peers.revocations.encode_pem())

@@ -11,18 +11,18 @@ from collections.abc import Iterable
 from typing import TypeAlias
 
 from venire.gateway import errors
-from venire.gateway.accounts import Accounts
 from venire.gateway.budgets import CpuBudget
 from venire.gateway.driver import Driver
 from venire.gateway.health import Health
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Caller, Cancel, Failure, Read, Submit
+from venire.gateway.rate_limits import RateLimits
 from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import commit_input
 from venire.gateway.store.follower import Follower, RoundUpdate
 from venire.gateway.store.reads import CallKey, LedgerReads
 from venire.gateway.store.takeover import BULK_DEADLINE_MS, build_request
-from venire.runtime import run_together
+from venire.runtime import BackgroundTasks, run_together
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
 
@@ -36,7 +36,7 @@ class RequestService:
         acceptor: Acceptor,
         driver: Driver,
         keyring: Keyring,
-        accounts: Accounts,
+        rate_limits: RateLimits,
         health: Health,
     ) -> None:
         self._follower = follower
@@ -44,13 +44,16 @@ class RequestService:
         self._acceptor = acceptor
         self._driver = driver
         self._keyring = keyring
-        self._accounts = accounts
+        self._rate_limits = rate_limits
         self._health = health
         # By the key of each request whose `Accept` is not yet in the log: the reads that wait.
         self._unappended: dict[bytes, dict[CallKey, Read]] = {}
         # Reads and bulk submissions, by tenant and type. The queues are served in rotation.
         self._queues: OrderedDict[tuple[bytes, type], _Queue] = OrderedDict()
         self._queue_event = asyncio.Event()
+        # By each tenant whose rate limit is leasing tokens: the submissions that wait.
+        self._leases: dict[bytes, dict[CallKey, Submit]] = {}
+        self._tasks = BackgroundTasks()
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
         if isinstance(call, Cancel):
@@ -65,7 +68,7 @@ class RequestService:
         self._release_reads(filter(self._unappended.__contains__, update.completed.bound_keys))
 
     async def run(self) -> None:
-        await run_together(self._serve_queues(), self._follow_appends())
+        await run_together(self._tasks.run(), self._serve_queues(), self._follow_appends())
 
     def _submit_request(self, caller: Caller, submit: Submit) -> None:
         read = submit.read
@@ -73,15 +76,16 @@ class RequestService:
         is_executing = key in self._unappended or key in self._driver.requests
         try:
             if is_executing or self._reads.is_bound(key):
-                self._accounts.consume_token(read.tenant_id, is_read=False)
                 self._queue_call(caller, read)
-            else:
-                self._admit_request(submit)
+            elif self._admit_request(submit):
                 self._start_read(caller, read)
+            else:
+                self._start_lease(read.tenant_id)[caller, read.call_id] = submit
         except errors.RequestError as error:
             caller.send_result(Failure.from_error(read.call_id, error))
 
-    def _admit_request(self, submit: Submit) -> None:
+    def _admit_request(self, submit: Submit) -> bool:
+        """Return False if the tenant's rate limit needs a lease first."""
         read = submit.read
         text, is_bulk = read.text or b"", submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
         if error := self._health.find_admission_error(submit.model_id):
@@ -96,7 +100,10 @@ class RequestService:
         if delay_ms is not None:
             retry_after_s = max(1, math.ceil(delay_ms / 1000))
             raise errors.OverloadedError("the gateway's queue is full", retry_after_s)
-        self._accounts.consume_token(read.tenant_id, is_read=False)
+        if not self._rate_limits.take_submission_token(read.tenant_id):
+            return False
+        if self._rate_limits.needs_lease(read.tenant_id):
+            self._start_lease(read.tenant_id)
         request = build_request(
             read.request_key,
             commit_input(self._keyring, read.request_key, text),
@@ -108,6 +115,23 @@ class RequestService:
         self._unappended[request.key] = {}
         self._acceptor.add_request(request)
         self._driver.add_request(request)
+        return True
+
+    def _start_lease(self, tenant_id: bytes) -> dict[CallKey, Submit]:
+        if tenant_id not in self._leases:
+            self._leases[tenant_id] = {}
+            self._tasks.start(self._finish_lease(tenant_id))
+        return self._leases[tenant_id]
+
+    async def _finish_lease(self, tenant_id: bytes) -> None:
+        try:
+            await self._rate_limits.lease_tokens(tenant_id, len(self._leases[tenant_id]))
+        except errors.UnavailableError as error:
+            for caller, call_id in self._leases.pop(tenant_id):
+                caller.send_result(Failure.from_error(call_id, error))
+        else:
+            for (caller, _), submit in self._leases.pop(tenant_id).items():
+                self._queue_call(caller, submit)
 
     def _start_read(self, caller: Caller, read: Read) -> None:
         waiting_reads = self._unappended.get(read.request_key)
@@ -146,6 +170,7 @@ class RequestService:
             if queue := self._queues.get((cancel.tenant_id, call_type)):
                 queue.pop(call_key, None)
         self._unappended.get(cancel.request_key, {}).pop(call_key, None)
+        self._leases.get(cancel.tenant_id, {}).pop(call_key, None)
         self._reads.cancel_read(caller, cancel)
 
     async def _serve_queues(self) -> None:
@@ -169,8 +194,8 @@ class RequestService:
             self._submit_request(caller, call)
             return
         try:
-            if call.text is None and not call.is_repeated:
-                self._accounts.consume_token(call.tenant_id, is_read=True)
+            if not call.is_repeated:
+                self._rate_limits.take_read_token(call.tenant_id)
         except errors.OverloadedError as error:
             caller.send_result(Failure.from_error(call_id, error))
         else:

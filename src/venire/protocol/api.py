@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from venire.errors import VenireError
 from venire.protocol.encoding import Hash, Uint
-from venire.protocol.entries import LoggedEntry
+from venire.protocol.entries import LoggedEntry, PublicEntry
 from venire.protocol.limits import MAX_DEADLINE_MS, MAX_REQUEST_ID_SIZE_BYTES, MAX_TEXT_SIZE_BYTES
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Policy
@@ -79,6 +79,18 @@ class ModelList(Struct, frozen=True):
     object: str = "list"
 
 
+class MonthlyUsage(Struct, frozen=True):
+    tenant: str
+    tenant_id: str
+    month: str  # YYYY-MM in UTC.
+    request_count: int
+    text_size_bytes: int
+
+
+class UsageReport(Struct, frozen=True):
+    usage: list[MonthlyUsage]
+
+
 class AppliedEntry(Struct, frozen=True):
     """The entry is part of the ledger as of `round`."""
 
@@ -118,7 +130,7 @@ class EvictionProof(Struct, frozen=True, kw_only=True):
 
     index: Uint
     eviction: LoggedEntry
-    settlement: LoggedEntry
+    settlement: PublicEntry
 
 
 class DurationHistogram(Struct, kw_only=True):

@@ -3,18 +3,26 @@
 import base64
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Final
+from datetime import UTC, datetime
+from typing import Final, NamedTuple
 
 from venire.gateway.tenants import Tenant, hash_api_key
 
-ANONYMOUS_TENANT: Final = Tenant("anonymous", b"", [])
+
+class Identity(NamedTuple):
+    tenant: Tenant
+    is_auditor: bool = False
+    error: str | None = None  # Why the caller is anonymous.
+
+
+_ANONYMOUS_TENANT: Final = Tenant("anonymous", b"", [])
 
 
 class Authenticator:
     def __init__(self, tenants: Iterable[Tenant]) -> None:
-        self._tenants = {record.key_hash: tenant for tenant in tenants for record in tenant.keys}
+        self._keys = {key.key_hash: (tenant, key) for tenant in tenants for key in tenant.keys}
 
-    def find_tenant(self, authorization: str) -> Tenant:
+    def identify_caller(self, authorization: str) -> Identity:
         """Accept the key as a Bearer token or as the password of Basic authentication."""
         scheme, _, credentials = authorization.partition(" ")
         api_key = ""
@@ -23,4 +31,10 @@ class Authenticator:
         elif scheme.lower() == "basic":
             with suppress(ValueError):
                 api_key = base64.b64decode(credentials).decode().partition(":")[2]
-        return self._tenants.get(hash_api_key(api_key), ANONYMOUS_TENANT)
+        error = "the Authorization header must be 'Bearer <valid API key>'"
+        if match := self._keys.get(hash_api_key(api_key)):
+            tenant, key = match
+            if key.expiry_time is None or datetime.now(UTC) < key.expiry_time:
+                return Identity(tenant, key.is_auditor)
+            error = f"the API key expired at {key.expiry_time.isoformat()}"
+        return Identity(_ANONYMOUS_TENANT, error=error)

@@ -31,6 +31,7 @@ _ENCODER: Final = msgspec.json.Encoder()
 class Call(NamedTuple):
     request: web.BaseRequest
     tenant: Tenant
+    is_auditor: bool
     cpu_budget: CpuBudget
     reservation: Reservation
     path_arguments: tuple[str, ...]  # Still percent-encoded.

@@ -11,7 +11,6 @@ from aiohttp.http import HttpProcessingError
 
 from venire.errors import VenireError
 from venire.gateway.budgets import CpuBudget
-from venire.gateway.frontend.authentication import ANONYMOUS_TENANT
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.budgets import MemoryBudget, Reservation
 from venire.gateway.frontend.calls import NDJSON_TYPE, Call, Route
@@ -81,19 +80,20 @@ class Router:
     async def _call_route(
         self, request: web.BaseRequest, route: Route, arguments: tuple[str, ...]
     ) -> web.StreamResponse:
-        tenant = self._backend.authenticator.find_tenant(request.headers.get("Authorization", ""))
-        if tenant is not ANONYMOUS_TENANT:
+        authorization = request.headers.get("Authorization", "")
+        tenant, is_auditor, error = self._backend.authenticator.identify_caller(authorization)
+        if error is None:
             budget = self._tenant_budget
         elif route.is_public:
             budget = self._anonymous_budgets[route.path]
         else:
-            raise HttpError(401, "the Authorization header must be 'Bearer <valid API key>'")
+            raise HttpError(401, error)
         max_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
         with Reservation(budget, tenant.tenant_id, request.transport) as reservation:
             reservation.add_bytes(route.memory_bytes)
             body = await _read_body(request, max_size_bytes, reservation) if max_size_bytes else b""
             cpu_budget = self._cpu_budgets[tenant.tenant_id]
-            call = Call(request, tenant, cpu_budget, reservation, arguments, body)
+            call = Call(request, tenant, is_auditor, cpu_budget, reservation, arguments, body)
             return await route.handle_call(call)
 
 

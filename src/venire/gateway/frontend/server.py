@@ -15,7 +15,7 @@ from venire.gateway.frontend.inference import InferenceRoutes
 from venire.gateway.frontend.open_inference import OpenInferenceRoutes
 from venire.gateway.frontend.openai import OpenAiRoutes
 from venire.gateway.frontend.openapi import create_openapi_route
-from venire.gateway.frontend.public import PublicRoutes
+from venire.gateway.frontend.operations import OperationRoutes
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
 from venire.gateway.response_counts import ResponseCounts
@@ -74,7 +74,7 @@ async def serve_api(
         *InferenceRoutes(requests, response_counts).list_routes(),
         *OpenInferenceRoutes(backend, requests).list_routes(),
         *OpenAiRoutes(backend, requests).list_routes(),
-        *PublicRoutes(backend).list_routes(),
+        *OperationRoutes(backend).list_routes(),
         create_dashboard_route(),
     ]
     server = HttpServer(Router([*routes, create_openapi_route(routes)], backend, response_counts))

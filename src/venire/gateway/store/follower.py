@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import suppress
 from typing import Final, NamedTuple
 
@@ -14,6 +14,7 @@ from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
+from venire.ledger.schema import SharedRecord
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record
@@ -35,6 +36,7 @@ class RoundUpdate(NamedTuple):
     completed: CompletedRound
     signature: bytes
     epoch: Epoch  # The one that the round's header pins.
+    is_single_round: bool  # False for the summary of the rounds that catch-up installed.
 
 
 class Follower(Replica):
@@ -43,6 +45,7 @@ class Follower(Replica):
         # Reported to the other gateways, which take over this one's requests while it is false.
         self.is_serving = False
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
+        self._updated_round = self.signed_header.round
         self._records: deque[LogRecord] = deque()
         self._barrier_event = asyncio.Event()
         self._barrier_waiters: list[asyncio.Future[None]] = []
@@ -54,6 +57,9 @@ class Follower(Replica):
 
     def get_epoch(self) -> Epoch:
         return self.ledger.membership.epoch
+
+    def get_records(self) -> Mapping[bytes, SharedRecord]:
+        return self.ledger.tables.records.rows
 
     async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
         """Yield each signed round to one consumer. The ledger may already hold later rounds."""
@@ -147,7 +153,11 @@ class Follower(Replica):
             self._records.popleft()
         self._log_clock.add_reading(self.ledger.time_ms)
         signature = self.ledger.tables.signatures[completed.header.round]
-        self._updates.put_nowait(RoundUpdate(completed, signature, self.get_epoch()))
+        is_single_round = completed.header.round == self._updated_round + 1
+        self._updated_round = completed.header.round
+        self._updates.put_nowait(
+            RoundUpdate(completed, signature, self.get_epoch(), is_single_round)
+        )
         for logged in completed.entries:
             if isinstance(logged.entry, Sync):
                 for waiter in self._waiters_by_nonce.pop(logged.entry.nonce, ()):

@@ -10,7 +10,7 @@ from venire.gateway.errors import UnavailableError
 from venire.gateway.messages import LogKind, ReadLog
 from venire.gateway.store.follower import Follower
 from venire.protocol.api import EvictionProof, LogHead, Policies
-from venire.protocol.entries import Evict
+from venire.protocol.entries import Evict, redact_entry, redact_round
 
 # A barrier costs the network a round, so anonymous callers share a few per second.
 _BARRIER_INTERVAL_S: Final = 0.2
@@ -60,10 +60,11 @@ class PublicLog:
     def _read_record(self, query: ReadLog, number: int) -> object:
         tables = self._ledger.tables
         if query.kind == "rounds":
-            return tables.read_public_round(number)
+            public_round = tables.read_public_round(number)
+            return redact_round(public_round) if query.is_redacted else public_round
         if query.kind == "epochs":
             return tables.epochs[number]
         eviction = tables.entries[tables.evictions[number]]
         assert isinstance(eviction.entry, Evict)
-        settlement = tables.entries[eviction.entry.settle_position]
+        settlement = redact_entry(tables.entries[eviction.entry.settle_position])
         return EvictionProof(index=number, eviction=eviction, settlement=settlement)

@@ -1,4 +1,4 @@
-"""The routes that need no API key: monitoring, the public log and the operator's signed changes."""
+"""The routes for monitoring, usage, the public log and the operator's signed changes."""
 
 from collections.abc import AsyncGenerator
 from functools import partial
@@ -30,7 +30,7 @@ _REVOCATIONS_DECODER: Final = msgspec.json.Decoder(api.RevocationLists)
 _ENTRY_DECODER: Final[msgspec.json.Decoder[OperatorEntry]] = msgspec.json.Decoder(OperatorEntry)
 
 
-class PublicRoutes:
+class OperationRoutes:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
 
@@ -65,6 +65,13 @@ class PublicRoutes:
                 partial(forward, messages.GetRevocations()),
                 "Get the revocations of TLS certificates",
                 api.RevocationLists,
+            ),
+            Route(
+                "GET",
+                "/v1/usage",
+                self._get_usage,
+                "Get the tenant's usage by month, or with an auditor's key every tenant's",
+                response_type=api.UsageReport,
             ),
             *(
                 Route(
@@ -117,6 +124,10 @@ class PublicRoutes:
         body = await self._backend.perform_operation(messages.GetMetrics(), call.tenant.tenant_id)
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4"})
 
+    async def _get_usage(self, call: Call) -> web.Response:
+        tenant_id = None if call.is_auditor else call.tenant.tenant_id
+        return await self._forward_operation(messages.GetUsage(tenant_id), call)
+
     async def _submit_entry(self, call: Call) -> web.Response:
         entry = calls.decode_body(_ENTRY_DECODER, call.body)
         return await self._forward_operation(messages.ApplyEntry(entry), call)
@@ -133,7 +144,7 @@ class PublicRoutes:
         async def generate_chunks() -> AsyncGenerator[bytes, None]:
             number = first
             while number < stop:
-                operation = messages.ReadLog(kind, number, stop)
+                operation = messages.ReadLog(kind, number, stop, not call.is_auditor)
                 lines = await self._backend.perform_operation(operation, call.tenant.tenant_id)
                 if not lines:
                     return

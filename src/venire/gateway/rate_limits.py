@@ -1,0 +1,103 @@
+"""Tenants' rate limits. Gateways lease submission tokens from one bucket in a shared record."""
+
+import math
+import time
+from collections import Counter
+from typing import Final, NamedTuple
+
+from venire.gateway.accounts import Accounts
+from venire.gateway.errors import OverloadedError
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.records import RateRecord, SharedRecords
+from venire.transport.rates import TokenBucket
+
+_MINUTE_MS: Final = 60_000
+# A client may poll each request that it submits this many times, at each gateway.
+_READS_PER_SUBMISSION: Final = 10
+# The gateways together lease this share of a minute's tokens in advance, so that requests seldom
+# wait for a lease. A burst can exceed the limit by as much.
+_RESERVE_SHARE: Final = 0.05
+
+
+class _SharedBucket(NamedTuple):
+    version: int
+    full_time_ms: float
+    token_count: float
+
+
+class RateLimits:
+    def __init__(self, follower: Follower, records: SharedRecords, accounts: Accounts) -> None:
+        self._follower = follower
+        self._records = records
+        self._accounts = accounts
+        # By tenant ID and limit, so that a changed limit discards the tokens of the previous one.
+        self._leased_counts: Counter[tuple[bytes, int]] = Counter()
+        self._read_buckets: dict[tuple[bytes, int], TokenBucket] = {}
+
+    def take_read_token(self, tenant_id: bytes) -> None:
+        if (limit := self._accounts.get_rate_limit(tenant_id)) is None:
+            return
+        limit *= _READS_PER_SUBMISSION
+        bucket = self._read_buckets.setdefault(
+            (tenant_id, limit), TokenBucket(tokens_per_second=limit / 60, capacity=limit)
+        )
+        if not bucket.take_token(time.monotonic()):
+            raise _build_error(limit, "reads", missing_count=1 - bucket.token_count)
+
+    def take_submission_token(self, tenant_id: bytes) -> bool:
+        """Return False if a lease is needed first. Raise OverloadedError if it would be empty."""
+        if (limit := self._accounts.get_rate_limit(tenant_id)) is None:
+            return True
+        if self._leased_counts[tenant_id, limit]:
+            self._leased_counts[tenant_id, limit] -= 1
+            return True
+        if (missing_count := self._count_missing_tokens(tenant_id, limit)) > 0:
+            raise _build_error(limit, "requests", missing_count=missing_count)
+        return False
+
+    def needs_lease(self, tenant_id: bytes) -> bool:
+        """Return whether half of this gateway's reserve is used, and can be replaced."""
+        limit = self._accounts.get_rate_limit(tenant_id)
+        return (
+            limit is not None
+            and 2 * self._leased_counts[tenant_id, limit] < self._compute_reserve(limit)
+            and self._count_missing_tokens(tenant_id, limit) <= 0
+        )
+
+    async def lease_tokens(self, tenant_id: bytes, request_count: int) -> None:
+        """Try once to lease tokens for `request_count` requests and for the reserve."""
+        if (limit := self._accounts.get_rate_limit(tenant_id)) is None:
+            return
+        bucket = self._read_bucket(tenant_id, limit)
+        required_count = request_count + self._compute_reserve(limit)
+        count = min(required_count - self._leased_counts[tenant_id, limit], int(bucket.token_count))
+        record = RateRecord(bucket.full_time_ms + count * _MINUTE_MS / limit)
+        if count > 0 and await self._records.put_value(
+            _format_label(tenant_id), record, previous_version=bucket.version
+        ):
+            self._leased_counts[tenant_id, limit] += count
+
+    def _compute_reserve(self, limit: int) -> int:
+        return int(limit * _RESERVE_SHARE / len(self._follower.get_epoch().policy.gateways))
+
+    def _count_missing_tokens(self, tenant_id: bytes, limit: int) -> float:
+        """A lease has a minimum size, which bounds the appends of a tenant above its limit."""
+        min_count = max(1, self._compute_reserve(limit) // 2)
+        return min_count - self._read_bucket(tenant_id, limit).token_count
+
+    def _read_bucket(self, tenant_id: bytes, limit: int) -> _SharedBucket:
+        version, record = self._records.get_value(_format_label(tenant_id))
+        time_ms = self._follower.estimate_log_time_ms()
+        full_time_ms = max(record.full_time_ms if isinstance(record, RateRecord) else 0, time_ms)
+        return _SharedBucket(
+            version, full_time_ms, limit * (1 - (full_time_ms - time_ms) / _MINUTE_MS)
+        )
+
+
+def _format_label(tenant_id: bytes) -> bytes:
+    return b"rate/" + tenant_id
+
+
+def _build_error(limit: int, unit: str, *, missing_count: float) -> OverloadedError:
+    detail = f"the tenant exceeded its limit of {limit} {unit} per minute"
+    return OverloadedError(detail, math.ceil(min(missing_count * 60 / limit, 60)))

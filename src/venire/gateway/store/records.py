@@ -1,0 +1,107 @@
+"""Encrypted values that all gateways share through the log, with compare-and-set writes."""
+
+import asyncio
+from collections.abc import Iterator
+from typing import Final, NamedTuple, TypeAlias
+
+import msgspec
+
+from venire.gateway.errors import UnavailableError
+from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.store.follower import Follower, RoundUpdate
+from venire.gateway.tenants import Tenant
+from venire.ledger.schema import SharedRecord
+from venire.protocol.entries import PutRecord
+from venire.protocol.messages import Message
+
+_WRITE_TIMEOUT_S: Final = 3.0
+
+
+class TenantsRecord(Message, frozen=True, tag="tenants/1"):
+    """A gateway's tenants file, with the revocations and settings of its earlier versions."""
+
+    gateway: str
+    tenants: list[Tenant]
+
+
+class RateRecord(Message, frozen=True, tag="rate/1"):
+    """A tenant's token bucket, as the log time at which it is full again."""
+
+    full_time_ms: float
+
+
+class UsageRecord(Message, frozen=True, tag="usage/1"):
+    """By tenant ID: the requests and the bytes of text that one gateway bound in `month`."""
+
+    month: str
+    totals: dict[bytes, tuple[int, int]]
+
+
+RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord
+
+_DECODER: Final[msgspec.msgpack.Decoder[RecordValue]] = msgspec.msgpack.Decoder(RecordValue)
+
+
+class VersionedValue(NamedTuple):
+    version: int
+    value: RecordValue | None  # None if the record is absent or unreadable.
+
+
+class SharedRecords:
+    """Rules version 1 has no records, so under it the values are local to this process."""
+
+    def __init__(self, follower: Follower, keyring: Keyring) -> None:
+        self._follower = follower
+        self._keyring = keyring
+        self._values: dict[bytes, VersionedValue] = {}
+        self._verdicts: dict[PutRecord, asyncio.Future[bool]] = {}
+
+    def is_shared(self) -> bool:
+        return self._follower.signed_header.rules_version > 1
+
+    def get_value(self, label: bytes) -> VersionedValue:
+        key = self._keyring.derive_record_key(label)
+        if row := self._follower.get_records().get(key):
+            return self._decode_row(key, row)
+        local_value = None if self.is_shared() else self._values.get(key)
+        return local_value or VersionedValue(0, None)
+
+    def iterate_values(self) -> Iterator[RecordValue | None]:
+        return (self._decode_row(*item).value for item in self._follower.get_records().items())
+
+    async def put_value(self, label: bytes, value: RecordValue, *, previous_version: int) -> bool:
+        """Return False if another write followed `previous_version` first."""
+        key = self._keyring.derive_record_key(label)
+        if not self.is_shared():
+            self._values[key] = VersionedValue(0, value)
+            return True
+        data = self._keyring.encrypt_record(msgspec.msgpack.encode(value))
+        entry = PutRecord(
+            gateway=self._follower.name, key=key, version=previous_version + 1, value=data
+        )
+        self._verdicts[entry] = asyncio.get_running_loop().create_future()
+        try:
+            await self._follower.append_entry(entry)
+            async with asyncio.timeout(_WRITE_TIMEOUT_S):
+                return await self._verdicts[entry]
+        except TimeoutError:
+            raise UnavailableError("the log did not confirm a shared record") from None
+        finally:
+            del self._verdicts[entry]
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        for logged in update.completed.entries if self._verdicts else ():
+            if isinstance(logged.entry, PutRecord):
+                verdict = self._verdicts.get(logged.entry)
+                if verdict is not None and not verdict.done():
+                    verdict.set_result(logged.is_valid)
+
+    def _decode_row(self, key: bytes, row: SharedRecord) -> VersionedValue:
+        cached = self._values.get(key)
+        if cached is None or cached.version != row.version:
+            try:
+                value = _DECODER.decode(self._keyring.decrypt_record(row.value))
+            except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError):
+                return VersionedValue(row.version, None)
+            cached = self._values[key] = VersionedValue(row.version, value)
+        return cached
