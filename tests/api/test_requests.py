@@ -20,6 +20,18 @@ def test_answer_is_identical_at_every_gateway_and_verifies(callers, verify_docum
     assert (reply.request_id, reply.text, reply.status) == (request_id, CLAUSE, "certified")
 
 
+def test_erased_id_stays_bound_and_spares_its_batch(callers, verify_documents):
+    erased_id, kept_id = generate_id(), generate_id()
+    items = [{"request_id": request_id, "text": CLAUSE} for request_id in (erased_id, kept_id)]
+    callers[0].send_request("POST", "/v1/bulk", {"requests": items})
+    for caller in callers[::-1]:
+        assert caller.send_request("DELETE", f"/v1/requests/{erased_id}").status == 204
+        assert_problem(caller.read_reply(erased_id), 410, "erased")
+        for text in (CLAUSE, "Another text."):
+            assert_problem(caller.submit_text(erased_id, text), 410)
+    verify_documents([caller.read_reply(kept_id).body for caller in callers])
+
+
 def test_acknowledged_request_is_readable_at_another_gateway(callers):
     request_id = generate_id()
     assert_problem(callers[1].read_reply(request_id), 404)

@@ -58,7 +58,7 @@ class LimitedServer:
 
     async def connect(self, data):
         reader, writer = await asyncio.open_connection(*self._address, ssl=self.client_context)
-        self._cleanups.callback(writer.transport.abort)
+        self._cleanups.callback(lambda: writer.transport.abort())
         writer.write(data)
         return reader, writer
 

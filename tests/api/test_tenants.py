@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.api.harness import Caller, assert_problem, generate_id
+from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 from venire.gateway import tenants
 from venire.protocol.api import parse_tenant_id
@@ -44,6 +45,7 @@ def test_tenant_can_neither_read_nor_bind_another_tenants_id(shared_cluster, cal
     request_id = generate_id()
     body = caller.submit_text(request_id, "A confidential clause.").body
     assert_problem(other_caller.read_reply(request_id), 404)
+    assert_problem(other_caller.send_request("DELETE", f"/v1/requests/{request_id}"), 404)
     assert other_caller.submit_text(request_id, "Its own clause.").status == 200
     assert caller.read_reply(request_id).body == body
 
@@ -93,6 +95,16 @@ def test_invalid_edit_leaves_the_file_unchanged(tmp_path):
         with pytest.raises(tenants.TenantsError):
             edit_file(path, argument, **options)
     assert path.read_bytes() == content
+
+
+def test_retention_erases_only_that_tenants_requests(shared_cluster, caller):
+    other_caller, _ = create_caller(shared_cluster, "retaining")
+    request_id, path = generate_id(), shared_cluster.layout.tenants_path
+    assert [item.submit_text(request_id).status for item in (caller, other_caller)] == [200, 200]
+    result = invoke_command("admin", "key", "retention", "retaining", "1s", "--tenants", str(path))
+    assert result.exit_code == 0, result.output
+    wait_until(lambda: other_caller.read_reply(request_id).status == 410, timeout_s=60)
+    assert caller.read_reply(request_id).status == 200
 
 
 def test_expired_key_is_rejected_with_its_cause(shared_cluster):

@@ -14,6 +14,7 @@ from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.driver import Driver
+from venire.gateway.eraser import Eraser
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.frontends import FrontendConnection
@@ -61,6 +62,7 @@ class Gateway:
         self._secret_file.apply_policy(follower.get_epoch().policy)
         reader = AnswerReader(follower.ledger, keyring)
         self._reads = LedgerReads(follower, reader, tasks)
+        self._eraser = Eraser(follower, keyring)
         self._takeover = Takeover(config.name, follower.ledger, reader)
         acceptor = Acceptor(follower, keyring, tasks)
         self.registrar = Registrar(follower, tasks)
@@ -96,7 +98,9 @@ class Gateway:
             shipped_model_id=shipped_model_id,
             secret_file=self._secret_file,
         )
-        operations = OperationService(follower, self._health, reporter, self._usage, tasks)
+        operations = OperationService(
+            follower, self._health, reporter, self._usage, self._eraser, tasks
+        )
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
         self._frontends = {
             FrontendConnection(self._requests, operations): end for end in children.frontend_sockets
@@ -121,6 +125,7 @@ class Gateway:
             self.driver.run(),
             self.accounts.run(),
             self._usage.run(),
+            self._eraser.run(lambda: self.accounts.tenants),
             self._requests.run(),
             self._follow_rounds(),
             self._monitor_health(),

@@ -71,6 +71,10 @@ class GetUsage(Message, frozen=True):
     tenant_id: bytes | None  # None for all tenants.
 
 
+class EraseRequest(Message, frozen=True):
+    request_key: bytes
+
+
 class GetLogHead(Message, frozen=True):
     pass
 
@@ -105,6 +109,7 @@ Operation: TypeAlias = (
     | GetStatus
     | GetMetrics
     | GetUsage
+    | EraseRequest
     | GetLogHead
     | GetPolicies
     | ReadLog

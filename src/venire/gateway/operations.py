@@ -6,6 +6,7 @@ from prometheus_client import CollectorRegistry, generate_latest
 from venire.errors import VenireError
 from venire.gateway import messages
 from venire.gateway.budgets import CpuBudget
+from venire.gateway.eraser import Eraser
 from venire.gateway.errors import ForbiddenError, UnavailableError
 from venire.gateway.health import Health
 from venire.gateway.metrics import StatusCollector
@@ -27,12 +28,14 @@ class OperationService:
         health: Health,
         reporter: StatusReporter,
         usage: UsageMeter,
+        eraser: Eraser,
         tasks: BackgroundTasks,
     ) -> None:
         self._follower = follower
         self._health = health
         self._reporter = reporter
         self._usage = usage
+        self._eraser = eraser
         self._tasks = tasks
         self._public_log = PublicLog(follower)
         self._registry = CollectorRegistry()
@@ -76,6 +79,10 @@ class OperationService:
             case messages.MergeRevocations():
                 async with cpu_slice:
                     return self._merge_revocations(operation.pem)
+            case messages.EraseRequest():
+                await self._follower.wait_for_barrier()
+                await self._eraser.erase_request(operation.request_key)
+                return b""
             case messages.GetLogHead():
                 return await self._public_log.fetch_head()
             case messages.GetPolicies():

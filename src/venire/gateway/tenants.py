@@ -165,6 +165,7 @@ def _merge_copies(copies: list[Tenant]) -> Tenant:
         setattr(merged, name, value)
         if time_ms:
             merged.change_times_ms[name] = time_ms
+    merged.erased_before_ms = max(copy.erased_before_ms for copy in copies)
     return merged
 
 

@@ -195,6 +195,9 @@ class GatewayStatus(Struct, frozen=True, kw_only=True):
     model_errors: dict[str, str] = {}
     # The generations of the gateway secret that this gateway holds.
     secret_count: int = 1
+    # Totals of this process: sent_bytes, direct_tasks, cached_tasks, cache_misses, fallback_tasks.
+    delivery_counts: dict[str, int] = {}
+    usable_cache_count: int = 0
     # By name: the latest ledger rules that this gateway and each live peer support.
     replica_rules_versions: dict[str, int] = {}
 

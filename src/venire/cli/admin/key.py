@@ -91,3 +91,21 @@ def set_rate_limit(
 def set_default_model(tenant_name: str, model: str | None, tenants_path: Path) -> None:
     """Set a tenant's default model by name or ID. Without MODEL, use the policy's first."""
     tenants.update_tenant(tenants_path, tenant_name, default_model=model)
+
+
+@command.command("retention")
+@click.argument("tenant_name", metavar="TENANT")
+@click.argument("duration_s", metavar="[DURATION]", type=_options.parse_duration_s, required=False)
+@_add_existing_tenants
+@click.option(
+    "--unlimited", "is_unlimited", is_flag=True, help="Keep requests until they are erased."
+)
+def set_retention(
+    tenant_name: str, duration_s: int | None, tenants_path: Path, is_unlimited: bool
+) -> None:
+    """Erase a tenant's requests, including stored ones, at the age DURATION, such as 90d."""
+    if is_unlimited == bool(duration_s):
+        raise click.UsageError("Pass either a DURATION above zero or --unlimited.")
+    tenants.update_tenant(
+        tenants_path, tenant_name, retention_ms=duration_s * 1000 if duration_s else None
+    )

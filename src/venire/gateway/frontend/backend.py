@@ -71,7 +71,7 @@ class Backend(ProcessConnection[_Incoming]):
         self._mailboxes: dict[int, Mailbox] = {}
         self._calls: list[messages.Call] = []
         self._flush_time_s = 0.0
-        self._lanes: defaultdict[tuple[type, bytes], _Lane] = defaultdict(_Lane)
+        self._lanes: defaultdict[tuple[type, bytes, bytes], _Lane] = defaultdict(_Lane)
 
     def create_call_id(self) -> int:
         return next(self._call_ids)
@@ -90,7 +90,9 @@ class Backend(ProcessConnection[_Incoming]):
         Callers that wait for an equal operation share its next execution, so the main process's
         work does not grow with their number.
         """
-        lane, arrival_id = self._lanes[type(operation), tenant_id], self.create_call_id()
+        # An erasure mostly waits for the log, so up to 256 run together.
+        shard = operation.request_key[:1] if isinstance(operation, messages.EraseRequest) else b""
+        lane, arrival_id = self._lanes[type(operation), tenant_id, shard], self.create_call_id()
         async with lane.lock:
             if lane.latest:
                 await asyncio.shield(lane.latest[1])

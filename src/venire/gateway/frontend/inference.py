@@ -54,6 +54,13 @@ class InferenceRoutes:
                 statuses=(200, 202),
             ),
             Route(
+                "DELETE",
+                "/v1/requests/{request_id}",
+                self._erase_request,
+                "Erase the text and output of a request at every replica. Its ID stays bound",
+                statuses=(204,),
+            ),
+            Route(
                 "POST",
                 "/v1/bulk",
                 self._submit_bulk,
@@ -78,6 +85,10 @@ class InferenceRoutes:
         )
         reply = await self._requests.read_reply(call.tenant, request_id, wait_ms=wait_ms)
         return _build_reply_response(reply)
+
+    async def _erase_request(self, call: Call) -> web.Response:
+        await self._requests.erase_request(call.tenant, _parse_request_id(call))
+        return web.Response(status=204)
 
     async def _submit_bulk(self, call: Call) -> web.StreamResponse:
         async with call.cpu_budget.acquire_slice(is_busy=False):

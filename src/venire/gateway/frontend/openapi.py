@@ -49,6 +49,7 @@ class _DocumentBuilder:
             str(status): {"description": HTTPStatus(status).phrase + note, "content": content}
             for status in route.statuses
         }
+        responses.get("204", {}).pop("content", None)
         responses["default"] = {
             "description": "An RFC 9457 problem",
             "content": self._describe_content("application/problem+json", Problem),

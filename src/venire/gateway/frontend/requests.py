@@ -12,7 +12,7 @@ from venire.errors import VenireError
 from venire.gateway.errors import OverloadedError, UnavailableError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
 from venire.gateway.frontend.replies import build_reply
-from venire.gateway.messages import Answer, Failure, Read, Submit
+from venire.gateway.messages import Answer, EraseRequest, Failure, Read, Submit
 from venire.gateway.tenants import Tenant
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 from venire.protocol.certificate import Reply
@@ -79,6 +79,10 @@ class RequestClient:
 
     async def read_reply(self, tenant: Tenant, request_id: str, *, wait_ms: int) -> Reply:
         return await _take_reply(self._exchange_calls(tenant, [request_id], wait_ms))
+
+    async def erase_request(self, tenant: Tenant, request_id: str) -> None:
+        operation = EraseRequest(compute_request_key(tenant.tenant_id, request_id))
+        await self._backend.perform_operation(operation, tenant.tenant_id)
 
     async def submit_request(
         self, tenant: Tenant, submission: Submission, *, wait_ms: int | None

@@ -117,7 +117,7 @@ class Follower(Replica):
                 await self.wait_for_barrier()
                 await asyncio.sleep(HEARTBEAT_INTERVAL_MS / 1000)
                 await self.wait_for_barrier()
-                self._has_caught_up = True
+                await self._finish_catch_up()
                 logger.info("caught up", extra={"round": self.signed_header.round})
                 await self.wait_until(lambda: not self.is_current())
                 self._has_caught_up = False
