@@ -165,6 +165,7 @@ async def test_shipped_nginx_configuration_pulls_each_blob_once(network, tmp_pat
         finally:
             process.kill()
     assert network.message_counts[FetchTask] == 0
-    assert network.sender.count_origin_bytes() // TASK_SIZE_BYTES == 1
+    origin_bytes = network.sender.get_counts()["sent_bytes"] - network.relay.sent_bytes
+    assert origin_bytes // TASK_SIZE_BYTES == 1
     [path] = tmp_path.glob("cache/*")
     assert task.inputs[0][:16] not in path.read_bytes()

@@ -19,7 +19,7 @@ from venire.protocol.strict_json import decode_strict_json
 from venire.replica.messages import Transfer
 from venire.replica.transfer import ChainChecker, build_transfer, list_uncovered_signatures
 from venire.transport.authority import create_authority, issue_crl
-from venire.transport.compression import decompress_task, read_claim_outputs
+from venire.transport.compression import decode_claim_outputs, decompress_task
 from venire.transport.messaging import PeerError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import TlsError
@@ -77,8 +77,9 @@ def test_mutated_compressed_frames_are_decoded_or_rejected(seed):
         ):
             with suppress(PeerError):
                 assert isinstance(decompress_task(CompressedTask(frame)), Task)
-            outputs = read_claim_outputs(Claim(1, frame, bytes(48), is_compressed=True), len(data))
-            assert outputs is None or len(outputs) == len(data)
+            claim = Claim(1, frame, bytes(48), is_compressed=True)
+            outputs = decode_claim_outputs(claim, request_count=1, max_size_bytes=len(data))
+            assert outputs is None or len(outputs[0]) <= len(data)
 
 
 def test_accepted_json_mutant_loses_no_member(seed):

@@ -7,7 +7,6 @@ from venire.transport.compression import (
     compress_task,
     decode_claim_outputs,
     decompress_task,
-    read_claim_outputs,
 )
 from venire.transport.messaging import PeerError
 
@@ -49,11 +48,13 @@ def test_invalid_compressed_task_is_rejected(data, expected_error):
 
 
 @pytest.mark.parametrize("size_difference", [-1, 0, 1])
-def test_compressed_claim_is_read_only_at_the_expected_size(size_difference):
+def test_compressed_claim_is_read_only_within_the_size_limit(size_difference):
     claim = compress_claim(Claim(1, TASK.inputs, bytes(48)))
     assert len(claim.outputs) < len(TASK.inputs)
-    outputs = read_claim_outputs(claim, len(TASK.inputs) + size_difference)
-    assert outputs == (None if size_difference else TASK.inputs)
+    outputs = decode_claim_outputs(
+        claim, request_count=1, max_size_bytes=len(TASK.inputs) + size_difference
+    )
+    assert outputs == (None if size_difference < 0 else (TASK.inputs,))
 
 
 @pytest.mark.parametrize("sizes", [(), (5,), (1, 3), (3, 3), (1, 1, 3)])
@@ -64,4 +65,5 @@ def test_claim_whose_sizes_do_not_fit_has_no_outputs(sizes):
 
 @pytest.mark.parametrize("outputs", [b"", bytes(64), zstandard.compress(bytes(64))[:-1]])
 def test_malformed_compressed_claim_has_no_outputs(outputs):
-    assert read_claim_outputs(Claim(1, outputs, bytes(48), is_compressed=True), 64) is None
+    claim = Claim(1, outputs, bytes(48), is_compressed=True)
+    assert decode_claim_outputs(claim, request_count=1, max_size_bytes=64) is None

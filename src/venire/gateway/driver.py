@@ -48,7 +48,7 @@ class Driver:
         self._log = log
         self._acceptor = acceptor
         self._registrar = registrar
-        self._sender = sender
+        self.sender = sender
         self._verifiers = verifiers
         self._loop = asyncio.get_running_loop()
         self._tasks = BackgroundTasks()
@@ -107,14 +107,14 @@ class Driver:
         return self.executor.estimate_batch_duration_ms(model_id)
 
     def handle_round(self, summary: RoundSummary) -> None:
-        self._sender.set_epoch(summary.epoch)
+        self.sender.set_epoch(summary.epoch)
         self._perform_effects(self.executor.handle_round(summary, now_ms=read_clock_ms()))
 
     def handle_events(self, events: list[tuple[Link, messages.NodeMessage | None]]) -> None:
         now_ms = read_clock_ms()
         results: list[effects.Effect] = []
         for link, message in events:
-            if self._sender.handle_message(link, message):
+            if self.sender.handle_message(link, message):
                 continue
             if isinstance(message, _TASK_REPLY_TYPES):
                 results += self.executor.handle_reply(link.join.public_key, message, now_ms=now_ms)
@@ -126,7 +126,7 @@ class Driver:
         self._perform_effects(results)
 
     async def run(self) -> None:
-        await run_together(self._tasks.run(), self._sender.run(), self._run_timer())
+        await run_together(self._tasks.run(), self.sender.run(), self._run_timer())
 
     async def _run_timer(self) -> None:
         while True:
@@ -162,13 +162,13 @@ class Driver:
         for effect in results:
             match effect:
                 case effects.SendTask(task=task):
-                    delivery = self._sender.send_task(task, effect.public_keys, effect.direct_keys)
+                    delivery = self.sender.send_task(task, effect.public_keys, effect.direct_keys)
                     if delivery.cached_keys:
                         self.executor.handle_cached_delivery(task.task_id, delivery.cached_keys)
                 case effects.PrepareInputs():
                     # The commit's append, which has only been scheduled, goes first.
                     self._loop.call_soon(
-                        self._sender.prepare_inputs, effect.task, effect.recipient_count
+                        self.sender.prepare_inputs, effect.task, effect.recipient_count
                     )
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))

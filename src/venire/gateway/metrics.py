@@ -23,6 +23,7 @@ class StatusCollector(Collector):
         for name, description, value in (
             ("gateway_ready", "1 if the gateway admits requests", status.is_ready),
             ("gateway_serving_nodes", "Connected roster members", status.serving_node_count),
+            ("gateway_usable_caches", "Listed caches that work", status.usable_cache_count),
             ("risk_budget_share", "Capture probability so far over 1e-6", status.risk_budget_share),
         ):
             yield GaugeMetricFamily(f"venire_{name}", description, value)
@@ -34,6 +35,10 @@ class StatusCollector(Collector):
             ("segments", "Segments of those batches", counters.segments),
             ("asked_checkers", "Checkers asked to run those segments", counters.asked),
             ("signers", "Checkers in the quorums of those segments", counters.signers),
+            *(
+                (name, f"Delivery to nodes: {name.replace('_', ' ')}", count)
+                for name, count in status.delivery_counts.items()
+            ),
         ):
             yield CounterMetricFamily(f"venire_gateway_{name}", description, count)
         responses = CounterMetricFamily(

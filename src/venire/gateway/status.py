@@ -82,6 +82,8 @@ class StatusReporter:
             model_node_counts=node_counts,
             installed_model_ids=self._list_installed_models(),
             counters=self._driver.statistics.counters,
+            delivery_counts=self._driver.sender.get_counts(),
+            usable_cache_count=self._driver.sender.count_usable_caches(),
             stage_durations=self._driver.statistics.stage_durations,
             response_counts=self._response_counts.get_totals(),
             model_errors={

@@ -52,12 +52,6 @@ def decode_claim_outputs(
     return tuple([data[start:end] for start, end in pairwise(accumulate(sizes, initial=0))])
 
 
-def read_claim_outputs(claim: Claim, size_bytes: int) -> bytes | None:
-    """Return the uncompressed outputs, or None if they are malformed or not `size_bytes` long."""
-    outputs = decode_claim_outputs(claim, request_count=1, max_size_bytes=size_bytes)
-    return outputs[0] if outputs and len(outputs[0]) == size_bytes else None
-
-
 def _decompress_frame(data: bytes, max_size_bytes: int) -> bytes:
     # `decompress` allocates the declared size, whatever its `max_output_size`.
     size_bytes = zstandard.get_frame_parameters(data).content_size

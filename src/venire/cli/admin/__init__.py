@@ -2,7 +2,18 @@
 
 import click
 
-from venire.cli.admin import backup, certificate, dkg, invite, key, model, policy, rotate, setup
+from venire.cli.admin import (
+    backup,
+    cache,
+    certificate,
+    dkg,
+    invite,
+    key,
+    model,
+    policy,
+    rotate,
+    setup,
+)
 
 
 @click.group(
@@ -10,6 +21,7 @@ from venire.cli.admin import backup, certificate, dkg, invite, key, model, polic
         setup.initialize_operator,
         setup.create_genesis,
         setup.write_client_config,
+        cache.command,
         certificate.command,
         dkg.command,
         invite.command,

@@ -26,7 +26,8 @@ def record_counters(client: ClientConfig, schedule: Schedule, stop: Event) -> Ga
         snapshot = {}
         for status in statuses.values():
             if isinstance(status, GatewayStatus):
-                snapshot[status.name] = asdict(status.counters) | {
+                snapshot[status.name] = asdict(status.counters) | status.delivery_counts
+                snapshot[status.name] |= {
                     STAGE_PREFIX + name: histogram.sum_ms
                     for name, histogram in status.stage_durations.items()
                 }

@@ -74,6 +74,7 @@ def _describe_phase(phase: PhaseReport) -> Iterator[tuple[str, str]]:
             "per segment",
             f"asked {batches.asked_per_segment:.1f}, signers {batches.signers_per_segment:.1f}",
         )
+        yield "egress per answer", _format_mapping(batches.delivery_per_answer, ",.2f")
     if phase.role_cores:
         yield "CPU ms per answer", _format_mapping(phase.cpu_ms_per_answer, ".2f")
         yield "cores by role", _format_mapping(phase.role_cores, ".2f")

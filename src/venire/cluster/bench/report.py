@@ -29,6 +29,8 @@ class BatchStatistics(Struct, kw_only=True):
     commits_per_batch: float
     asked_per_segment: float
     signers_per_segment: float
+    # What gateways sent to nodes. Bytes exclude the headers of TLS and TCP.
+    delivery_per_answer: dict[str, float]
     stage_latency_ms: dict[str, float]
 
 
@@ -236,6 +238,16 @@ def _build_batch_statistics(totals: Mapping[str, float], duration_s: float) -> B
         commits_per_batch=totals["commits"] / totals["batches"],
         asked_per_segment=totals["asked"] / totals["segments"],
         signers_per_segment=totals["signers"] / totals["segments"],
+        delivery_per_answer={
+            name: totals.get(name, 0) / totals["requests"]
+            for name in (
+                "sent_bytes",
+                "direct_tasks",
+                "cached_tasks",
+                "cache_misses",
+                "fallback_tasks",
+            )
+        },
         stage_latency_ms={
             name.removeprefix(STAGE_PREFIX): total_ms / totals["requests"]
             for name, total_ms in totals.items()

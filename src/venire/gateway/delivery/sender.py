@@ -9,9 +9,10 @@ from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
+from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.caches import Cache
-from venire.gateway.delivery.links import Link, deliver_frame, deliver_message
+from venire.gateway.delivery.links import Link, RelayConnection, deliver_frame, deliver_message
 from venire.gateway.delivery.models import ModelServer
 from venire.gateway.delivery.publisher import Publication, Publisher
 from venire.gateway.delivery.uplink import CONTROL_INTERVAL_S, Uplink
@@ -71,6 +72,13 @@ class TaskSender:
         self._blobs: dict[Task, _TaskBlob] = {}
         self._fallbacks: dict[int, _Fallback] = {}  # By task ID.
         self._informed_links: set[Link] = set()  # Those that have the list of caches.
+        self._relays: set[RelayConnection] = set()
+        self._counts = {
+            "direct_tasks": 0,
+            "cached_tasks": 0,
+            "cache_misses": 0,
+            "fallback_tasks": 0,
+        }
         self._epoch = epoch
         self._update_caches()
 
@@ -88,9 +96,10 @@ class TaskSender:
     def count_usable_caches(self) -> int:
         return sum(1 for _ in self._pool.iterate_usable_caches())
 
-    def count_origin_bytes(self) -> int:
-        """Return what caches have pulled. Each RelayConnection counts its part of the rest."""
-        return self._publisher.origin_bytes
+    def get_counts(self) -> dict[str, int]:
+        """Return the totals of `GatewayStatus.delivery_counts`."""
+        sent_bytes = self._publisher.origin_bytes + sum(relay.sent_bytes for relay in self._relays)
+        return {"sent_bytes": sent_bytes, **self._counts}
 
     def prepare_inputs(self, task: Task, recipient_count: int) -> None:
         """Announce a task that will differ only in its ID, its times and its draw."""
@@ -120,12 +129,17 @@ class TaskSender:
                 return False
             case messages.Echo():
                 self._uplink.handle_echo(link)
+            case messages.Hello():
+                self._relays.add(link.relay)
             case messages.CacheMiss():
+                self._counts["cache_misses"] += 1
                 self._publisher.handle_miss(link, message.digest)
             case messages.FetchTask():
                 fallback = self._fallbacks.get(message.task_id)
                 if fallback and (task := fallback.tasks.pop(link, None)):
-                    self._send_directly(task, [link])
+                    self._counts["fallback_tasks"] += 1
+                    # The time that the caches took must not expire the task.
+                    self._send_directly(replace(task, sent_ms=read_clock_ms()), [link])
             case messages.FetchModel():
                 self._send_cache_list([link])
                 self._model_server.handle_query(link, message)
@@ -167,6 +181,7 @@ class TaskSender:
         frame = encode_message(compress_task(task))
         deliver_frame(frame, links, max_reply_size_bytes=self._compute_max_reply_size(task))
         self._uplink.charge_task(len(frame), recipient_count=len(links), direct_count=len(links))
+        self._counts["direct_tasks"] += len(links)
         return len(frame) * len(links)
 
     def _compute_max_reply_size(self, task: Task) -> int:
@@ -250,9 +265,10 @@ class TaskSender:
             size_bytes += len(frame) * len(group)
         fallback = self._fallbacks.pop(task.task_id, None) or _Fallback()
         fallback.tasks.update(dict.fromkeys(links, task))
-        fallback.expiry_s = time.monotonic() + task.ttl_ms / 1000
+        fallback.expiry_s = time.monotonic() + _REFERENCE_TIME_S + task.ttl_ms / 1000
         self._fallbacks[task.task_id] = fallback
         self._uplink.charge_task(len(blob.data), recipient_count=len(links), direct_count=0)
+        self._counts["cached_tasks"] += len(links)
         return size_bytes, links
 
 
