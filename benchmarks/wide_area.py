@@ -36,6 +36,8 @@ TUN_FLAGS = 0x0001 | 0x0100 | 0x1000  # IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI
 NODE_NETWORK = "127.1.0.0/16"
 ADDRESS_FIELDS = struct.Struct(">13xBHxBH")
 OPERATOR_INDEX = 2**16
+# A host from this index on is a server inside its site, with no delay or limit toward its nodes.
+FIRST_SERVER_INDEX = 60_000
 # The round trip to the operator and its jitter in ms, and the loss each way in percent.
 DEFAULT_SITES = [(15.0, 5.0, 0.0), (80.0, 15.0, 0.2), (200.0, 30.0, 0.5)]
 
@@ -70,6 +72,9 @@ def forward_packets(descriptor, egress_bytes, departure_times_s, sites, rates, p
                 if not is_from_node:
                     source = OPERATOR_INDEX
                     egress_bytes[0] += len(packet)
+                elif is_to_node and max(source, destination) >= FIRST_SERVER_INDEX:
+                    os.write(descriptor, packet)
+                    continue
                 departure_s = max(departure_times_s[source], now_s)
                 if departure_s > now_s + BUFFER_TIME_S:
                     continue
@@ -123,8 +128,9 @@ def configure_device():
     help="Disconnect the last site between these seconds after the start.",
 )
 @click.option("--processes", "process_count", default=6)
+@click.option("--variant", default="", metavar="MODULE", help="Imported by every Python process.")
 @click.argument("command", nargs=-1, required=True)
-def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, command):
+def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, variant, command):
     Namespaces()
     context = multiprocessing.get_context("fork")
 
@@ -143,8 +149,11 @@ def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, command)
             target=forward_packets, args=[open_device_queue(), counter, *arguments], daemon=True
         ).start()
     configure_device()
-    paths = [str(Path(__file__).with_name("wide_area_startup")), os.environ.get("PYTHONPATH")]
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
+    paths = [Path(__file__).with_name("wide_area_startup"), Path(__file__).parents[1]]
+    environment = os.environ | {
+        "PYTHONPATH": os.pathsep.join(map(str, paths)),
+        "WIDE_AREA_VARIANT": variant,
+    }
     process, previous_bytes = subprocess.Popen(command, env=environment), 0
     for time_s in count(REPORT_INTERVAL_S, REPORT_INTERVAL_S):
         with suppress(subprocess.TimeoutExpired):

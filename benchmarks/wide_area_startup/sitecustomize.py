@@ -1,7 +1,12 @@
 """Makes each node of a local cluster dial from its own loopback address, which selects its site."""
 
+import importlib
+import os
 import socket
 import sys
+
+if module_name := os.environ.get("WIDE_AREA_VARIANT"):
+    importlib.import_module(module_name)
 
 if "venire.cluster.fork_server" in sys.orig_argv:
     from venire.cluster import forked_node
