@@ -9,6 +9,8 @@ from tests.support.keys import NetworkKeys
 from venire.cluster.dishonest import STRATEGY_NAMES, create_dishonest_node
 from venire.cluster.dishonest.forgeries import read_forgeries
 from venire.deploy.operator import OperatorDirectory
+from venire.gateway.executor.failure_detector import VOTES_PER_PENALTY
+from venire.gateway.executor.latency import compute_timeout_ms
 from venire.node.config import Identity, NodeConfig, save_identity
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task
@@ -20,6 +22,7 @@ from venire.protocol.messages import Task
 
 class RecordingSession:
     gateway_name = "gateway-0"
+    round_trip_ms = 0.0
 
     def __init__(self):
         self.messages = []
@@ -154,8 +157,13 @@ async def test_delaying_node_is_late_only_while_it_stays_reliable(create_node, t
     node, timers = create_node("delay"), []
     with monkeypatch.context() as patch:
         patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
-        assert [collect_replies(node, task) for _ in range(34)] == [[]] * 34
-    assert [delay_s for delay_s, _, _ in timers] == [0.463, *[0.013] * 32, 0.463]
+        assert [collect_replies(node, task) for _ in range(VOTES_PER_PENALTY + 2)] == [[]] * len(
+            timers
+        )
+    reply_times_ms = [5 + 1000 * delay_s for delay_s, _, _ in timers]
+    timeout_ms = compute_timeout_ms(5)
+    assert min(reply_times_ms[0], reply_times_ms[-1]) > 2 * timeout_ms
+    assert all(timeout_ms - 3 < time_ms < timeout_ms for time_ms in reply_times_ms[1:-1])
     assert {reply for _, _, reply in timers} == {compute_honest_reply(node, task)}
 
 

@@ -12,6 +12,9 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.cluster.dishonest.forgeries import forge_result, record_forgery
+from venire.gateway.executor.executor import PROBE_TASK_ID
+from venire.gateway.executor.failure_detector import VOTES_PER_PENALTY
+from venire.gateway.executor.latency import compute_timeout_ms
 from venire.node.config import NodeConfig
 from venire.node.execution import TaskResult, build_reply
 from venire.node.node import Node
@@ -19,14 +22,8 @@ from venire.node.session import Session
 from venire.protocol.messages import CachedTask, Task
 from venire.transport.blob_server import BlobConnection
 
-# A gateway awaits a checker for twice the median reply time and a worker for three times, plus
-# 10 ms. The margin here leaves 2 ms for the timer and the reply.
-_CHECKER_TIME_FACTOR: Final = 2
-_WORKER_TIME_FACTOR: Final = 3
-_MARGIN_MS: Final = 8
-# The timely votes that undo the back-off of one late reply.
-_RECOVERY_VOTE_COUNT: Final = 32
-_PROBE_TASK_ID: Final = 0
+# What a delayed reply leaves of its timeout, for the timer and the way back.
+_MARGIN_MS: Final = 2
 _LATE_REPLY_TIME_MS: Final = 450
 _INTERMITTENT_PERIOD_MS: Final = 10_000
 _INTERMITTENT_SILENCE_MS: Final = 1_000
@@ -58,7 +55,7 @@ class AnswerProbesOnly(Strategy):
     """Withholds every task but the probes that readmit it."""
 
     def is_withheld(self, task: Task | CachedTask) -> bool:
-        return task.task_id != _PROBE_TASK_ID
+        return task.task_id != PROBE_TASK_ID
 
 
 class Intermittent(Strategy):
@@ -77,12 +74,14 @@ class Delay(Strategy):
 
     def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
         reply = self._node.sign_result(task, result)
-        # This node's own reply time is its estimate of the median.
+        # This node's own service time is its estimate of the median. A worker gets twice that.
         elapsed_ms = task.ttl_ms - session.compute_remaining_ms(task)
-        factor = _WORKER_TIME_FACTOR if task.draw is None else _CHECKER_TIME_FACTOR
-        delay_ms = (factor - 1) * elapsed_ms + _MARGIN_MS
+        timeout_ms = compute_timeout_ms(
+            elapsed_ms if task.draw else 2 * elapsed_ms, round_trip_ms=session.round_trip_ms
+        )
+        delay_ms = timeout_ms - session.round_trip_ms - elapsed_ms - _MARGIN_MS
         if self._required_vote_counts[session.gateway_name] == 0:
-            self._required_vote_counts[session.gateway_name] = _RECOVERY_VOTE_COUNT
+            self._required_vote_counts[session.gateway_name] = VOTES_PER_PENALTY
             delay_ms += _LATE_REPLY_TIME_MS
         elif task.draw is not None:
             self._required_vote_counts[session.gateway_name] -= 1
