@@ -24,7 +24,7 @@ a few percent; a difference of 10% in latency or CPU is within the spread betwee
 
 Groups 0 and 1 ran at 615c68a and 1740030 with drafts of the wide-area scheduling, and with the
 experiments as committed in 692a25d. Group 0 still suffered from hedges. Group 2 ran at e8523e6 with
-a draft of c2e5106, against `experiments/scale_out/compression_gateway.py never`.
+a draft of c2e5106, against `experiments/archive/compression_gateway.patch never`.
 
 ### Compression
 

@@ -2,7 +2,7 @@
 
 Extra workers, spare checkers and frequent batches each shorten a wait and cost CPU. These trials
 change one `scheduling` setting at a time. The
-[method and its limits](../experiments/alternatives/README.md) apply. The defaults at both commits
+[method and its limits](../experiments/archive/README.md) apply. The defaults at both commits
 were 2 workers, 1 to 5 spares, 45 batches/s, at most 128 requests a batch and 3 partial batches.
 "No spares" extends only after a failure; 8 or 18 spares ask wide at once.
 

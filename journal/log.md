@@ -6,7 +6,7 @@ receive every record, and a failed member may stall them for at most 700 ms.
 Figures come from `python -m benchmarks.log` unless stated: 3 members of etcd 3.4.16, mutual TLS,
 fsync, 10 clients that append and subscribe, 400 appends/s open loop, 0.2 to 60 KiB log-uniform, runs
 of 6 to 12 s. Other jobs took the 32-core machine's load average from 5 to 600, so latencies are
-comparable only at a similar load. The losing clients are in `experiments/log_clients.py` at
+comparable only at a similar load. The losing clients are in `experiments/archive/log_clients.patch` at
 84b95ba.
 
 | Back end | Load average | p50, ms | p99, ms | Cores per client | Member cores |

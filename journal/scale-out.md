@@ -64,7 +64,7 @@ Rows are cumulative, except those marked as dropped. They were not alternated.
   relays were not used for this, because handshakes would have delayed tasks instead.
 - **Unequal gateways.** The same load took 0.39 to 1.02 cores on different machines, and round-robin
   overloaded the slowest. Weighting by latency as well made no measurable difference; it is
-  `experiments/scale_out/latency_weighted_balancer.patch`, against 53f3a3c.
+  `experiments/archive/latency_weighted_balancer.patch`, against 53f3a3c.
 - **The turn.** Sanctions were paced per gateway, and each ban cut a round. Twelve gateways thus caused
   299 rounds in one second, and draw and settle each took over 400 ms. They now peak near 120 ms.
 - **The beacon.** A replica needed one job and one loop iteration per round, at 122 rounds a second.
@@ -111,7 +111,7 @@ Each pair ran alternately on the same 8 machines at 2c52a6b, with 2,560 nodes at
 
 ### Replay: signers' verdicts, or own verification
 
-`experiments/scale_out/verifying_gateway.py` checks every entry's signatures, as a signer does.
+`experiments/archive/verifying_gateway.patch` checks every entry's signatures, as a signer does.
 Values are for three pairs, the last on other machines.
 
 | Gateway | p50 ms | p99 ms | Its verifiers' CPU ms per answer |

@@ -118,7 +118,7 @@ most settings did. "Shed" means that over 1% of the requests were rejected.
 | C with the saturation allowance | 433 / 1,250 / 1,305 | 1,006 / 2,610 / 2,296 | 11.8 / 12.1 / 12.8 | |
 | C at niceness 3 | 598 / 1,371 | 1,255 / shed | 12.3 / 12.4 | |
 
-The variants are `experiments/alternatives/saturation_variants.patch`. The wider window showed no gain
+The variants are `experiments/archive/saturation_variants.patch`. The wider window showed no gain
 of its own, so it stayed at three batches. The first version of sharing rejected about 13% of the
 requests: a status with 128 keys exceeded the frame limit, and the replicas disconnected each other.
 
@@ -153,7 +153,7 @@ cause in one run of 50 s at 20,000 a minute:
 
 Our reading: with sharing, a timeout at any gateway makes all of them plan without a node that is merely
 late. The larger committees add load, and so more timeouts. Sharing is now
-`experiments/alternatives/shared_silence.patch`; sharing only overdue nodes was not tried. The allowance
+`experiments/archive/shared_silence.patch`; sharing only overdue nodes was not tried. The allowance
 stays, because its removal alone was not run on 32 machines. Nothing yet stops suspensions of honest
 nodes from feeding such an overload once it has begun.
 

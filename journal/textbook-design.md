@@ -3,7 +3,7 @@
 Batching, one draw for six segments, aggregate verification and the adaptive quorum all add code.
 The requirement was 5 times the rate of a design without them, at equal safety.
 
-Commit `de5c362`. The [method and its limits](../experiments/alternatives/README.md) apply: short
+Commit `de5c362`. The [method and its limits](../experiments/archive/README.md) apply: short
 trials, on a machine without VNNI. The designs ran alternately.
 
 ## What was built

@@ -2,7 +2,7 @@
 
 A batch costs over 200 node signatures. BLS signs slowly and aggregates; Ed25519 signs quickly and
 does not. One invalid BLS vote also spoils its aggregate. The
-[method and its limits](../experiments/alternatives/README.md) apply to both comparisons.
+[method and its limits](../experiments/archive/README.md) apply to both comparisons.
 
 ## Ed25519 against BLS aggregates
 

@@ -48,7 +48,7 @@ That missed the goal of p99 at 1 s: the six sequential worker stages alone avera
 
 `benchmarks/wide_area.py` delays and drops the kernel's own TCP packets in a TUN device, because the
 kernel at hand had no netem. A real 200-node cluster behind it took 956 ms to execute, close to the
-916 ms above. The runs below use `experiments/scale_out/one_gateway.py`: one scheduler with a sixth
+916 ms above. The runs below use `experiments/archive/one_gateway.patch`: one scheduler with a sixth
 of 30,000/min and 4,000 **modeled** nodes on real connections, 5% of them paused. They are single runs
 of 20 to 120 s under `chrt -f 1`; without that, waiting for a core added 160 to 580 ms to p50.
 
