@@ -20,6 +20,7 @@ from venire.cluster.chaos.report import render_report
 from venire.cluster.chaos.trial import Trial
 from venire.cluster.fork_client import SERVER_NAME
 from venire.cluster.launcher import LocalCluster
+from venire.gateway.tenants import create_api_key
 from venire.runtime import split_chunks
 
 RELEASE_COMMIT = "747e526"
@@ -54,7 +55,6 @@ def upgrade_processes(trial):
     assert certify_clause(cluster.config_path).certificate.version == 2
     cluster.remove(*trial.sample_nodes(0.1))
     cluster.wait_until_serving([node.name for node in cluster.add_nodes(5)])
-    trial.observe_service("rules version 2", 5)
 
 
 @pytest.mark.timeout(1200)
@@ -76,10 +76,12 @@ def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
         try:
             time.sleep(2 * START_DELAY_S)
             upgrade_processes(trial)
+            auditor_key = create_api_key(cluster.layout.tenants_path, "auditor", is_auditor=True)
+            trial.observe_service("rules version 2", 5)
         finally:
             load.end_event.set()
         recording.result()
-    export_logs(load.client, load.directory)
+    export_logs(load.client, load.directory, auditor_key=auditor_key)
     report = check_history(load.directory)
     print(render_report(report))
     assert trial.timeline.failures == []

@@ -12,6 +12,12 @@ CallbackT = TypeVar("CallbackT", bound=Callable[..., object])
 add_genesis_option = click.option(
     "--genesis", "genesis_path", required=True, type=EXISTING_FILE, help="Genesis file."
 )
+add_auditor_key_option = click.option(
+    "--auditor-key",
+    envvar="VENIRE_AUDITOR_KEY",
+    show_envvar=True,
+    help="Export the request keys too, which an audit of outcomes needs. Keep them private.",
+)
 
 
 def add_config_options(callback: CallbackT) -> CallbackT:

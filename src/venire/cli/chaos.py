@@ -12,7 +12,9 @@ import msgspec
 
 from venire.cli._cluster_options import (
     add_gateway_overrides_option,
+    add_span_option,
 )
+from venire.cli._options import add_auditor_key_option
 from venire.cli._signals import interrupt_on_termination
 from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.cluster.chaos.scenarios import SCENARIOS
@@ -70,6 +72,7 @@ def command() -> None:
     help="Seconds of random-faults.",
 )
 @click.option("--seed", default=0, help="Chooses the processes and the random faults.")
+@add_span_option
 @add_gateway_overrides_option
 @_add_output_option
 @_add_json_option
@@ -132,8 +135,10 @@ def run_scenarios(
 )
 @_add_rate_option
 @click.option("--duration", "duration_s", type=FiniteFloatRange(1, 86_400), default=60)
+@add_auditor_key_option
 @_add_output_option
 def record_history(
+    auditor_key: str | None,
     config_path: Path,
     other_key_paths: tuple[Path, ...],
     rate_per_minute: float,
@@ -164,7 +169,7 @@ def record_history(
         duration_s=duration_s,
     )
     record_load(config, Event())
-    export_logs(client, output_directory)
+    export_logs(client, output_directory, auditor_key=auditor_key)
 
 
 @command.command("check")

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from venire.cli._client_options import add_gateway_options
+from venire.cli._options import add_auditor_key_option
 from venire.cli._types import DIRECTORY
 
 
@@ -18,8 +19,13 @@ from venire.cli._types import DIRECTORY
     help="Directory to create, or an earlier export to bring up to date.",
 )
 @click.option("--epochs-only", is_flag=True, help="Skip the rounds, which only an audit needs.")
+@add_auditor_key_option
 def command(
-    gateway_urls: tuple[str, ...], ca_path: Path | None, output_directory: Path, epochs_only: bool
+    gateway_urls: tuple[str, ...],
+    ca_path: Path | None,
+    output_directory: Path,
+    epochs_only: bool,
+    auditor_key: str | None,
 ) -> None:
     """Download the public beacon log and node keys, covering every reply so far.
 
@@ -31,7 +37,11 @@ def command(
 
     manifest = asyncio.run(
         export_public_log(
-            gateway_urls, output_directory, include_rounds=not epochs_only, ca_path=ca_path
+            gateway_urls,
+            output_directory,
+            include_rounds=not epochs_only,
+            ca_path=ca_path,
+            auditor_key=auditor_key,
         )
     )
     click.echo(f"{output_directory} holds {manifest.round} rounds and {manifest.epoch + 1} epochs.")

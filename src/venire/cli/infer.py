@@ -38,6 +38,9 @@ _FILE_NAME_PATTERN: Final = re.compile(r"\S+\.(jsonl?|ndjson|[ct]sv|txt|docx?|pd
     help="The JSON Lines file for the replies to --file. Repeat the command to resume.",
 )
 @add_client_options
+@click.option(
+    "--model", metavar="NAME|ID", help="Use and pin this model, not the tenant's default."
+)
 @click.option("--request-id", help="Idempotency key. Random by default.")
 @click.option(
     "--deadline-ms",
@@ -52,6 +55,7 @@ def command(
     ca_path: Path | None,
     api_key: str,
     genesis_path: Path,
+    model: str | None,
     request_id: str | None,
     deadline_ms: int | None,
 ) -> None:
@@ -75,16 +79,18 @@ def command(
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     with Client(gateway_urls, api_key, genesis_path, ca_path=ca_path) as client:
         if input_path and output_path:
-            _infer_file(client, input_path, output_path, deadline_ms or DEFAULT_BULK_DEADLINE_MS)
+            _infer_file(
+                client, input_path, output_path, deadline_ms or DEFAULT_BULK_DEADLINE_MS, model
+            )
         elif text is not None:
             text = _read_standard_input() if text == "-" else text
-            _infer_text(client, text, request_id, deadline_ms)
+            _infer_text(client, text, request_id, deadline_ms, model)
 
 
 def _infer_text(
-    client: "Client", text: str, request_id: str | None, deadline_ms: int | None
+    client: "Client", text: str, request_id: str | None, deadline_ms: int | None, model: str | None
 ) -> None:
-    reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms)
+    reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms, model=model)
     click.echo(msgspec.json.encode(reply))
     if reply.output is None:
         raise click.ClickException(f"refused: {reply.reason}; retry under a new request ID")
@@ -103,7 +109,9 @@ def _describe_output(output: "Output") -> str:
     return f"No category (closest label {output.label}, confidence {output.confidence})"
 
 
-def _infer_file(client: "Client", input_path: Path, output_path: Path, deadline_ms: int) -> None:
+def _infer_file(
+    client: "Client", input_path: Path, output_path: Path, deadline_ms: int, model: str | None
+) -> None:
     from venire.client.file_job import FileJob
 
     job = FileJob(input_path, output_path)
@@ -111,7 +119,7 @@ def _infer_file(client: "Client", input_path: Path, output_path: Path, deadline_
         length=len(job.submissions), label="Certifying", show_pos=True, file=sys.stderr
     ) as progress_bar:
         progress_bar.update(len(job.replies))
-        job.run(client, deadline_ms=deadline_ms, advance_progress=progress_bar.update)
+        job.run(client, deadline_ms=deadline_ms, model=model, advance_progress=progress_bar.update)
     outputs = [reply.output for reply in job.replies.values() if reply.output]
     click.echo(f"{len(outputs):,} of {len(job.submissions):,} certified: {output_path}", err=True)
     if refusal_count := len(job.submissions) - len(outputs):

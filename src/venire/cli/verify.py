@@ -23,6 +23,7 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 @click.option(
     "--tenant", "tenant_id", type=bytes.fromhex, metavar="HEX", help="Reject any other tenant ID."
 )
+@click.option("--model", metavar="NAME|ID", help="Reject an answer from any other model.")
 @click.option(
     "--document",
     "document_path",
@@ -41,6 +42,7 @@ def command(
     log_directory: Path | None,
     genesis_path: Path,
     tenant_id: bytes | None,
+    model: str | None,
     document_path: Path | None,
     report_directory: Path | None,
     min_confidence: float,
@@ -56,6 +58,7 @@ def command(
             Path(answers_file.name),
             genesis_path=genesis_path,
             tenant_id=tenant_id,
+            model=model,
             document_path=document_path,
             report_directory=report_directory,
             min_confidence=min_confidence,
@@ -63,18 +66,24 @@ def command(
     elif document_path or report_directory:
         raise click.UsageError("--document and --write-report are for a bundle: omit --log.")
     else:
-        _verify_answers(answers_file, log_directory, genesis_path, tenant_id)
+        _verify_answers(answers_file, log_directory, genesis_path, tenant_id, model)
 
 
 def _verify_answers(
-    answers_file: TextIO, log_directory: Path, genesis_path: Path, tenant_id: bytes | None
+    answers_file: TextIO,
+    log_directory: Path,
+    genesis_path: Path,
+    tenant_id: bytes | None,
+    model: str | None,
 ) -> None:
+    from venire.cli._model_summary import ModelSummary
     from venire.client.public_log import load_verifier
     from venire.client.reply_files import convert_reply, iterate_documents
     from venire.protocol.errors import VerificationError
 
     verifier = load_verifier(log_directory, genesis_path)
     status_counts: dict[bytes, Counter[str]] = {}
+    models = ModelSummary(verifier)
     reply_count = failure_count = 0
     for line_number, document in iterate_documents(answers_file):
         if isinstance(document, dict) and "replies" in document and reply_count == 0:
@@ -82,7 +91,7 @@ def _verify_answers(
         reply_count += 1
         try:
             reply = convert_reply(document)
-            verifier.verify_reply(reply, tenant_id=tenant_id)
+            verifier.verify_reply(reply, tenant_id=tenant_id, model=model)
         except VerificationError as error:
             failure_count += 1
             # The message can quote a member name, which must not control the terminal.
@@ -91,6 +100,8 @@ def _verify_answers(
         else:
             assert reply.certificate is not None
             status_counts.setdefault(reply.certificate.tenant_id, Counter())[reply.status] += 1
+            models.add_reply(reply)
+    models.print_lines()
     for tenant, counts in status_counts.items():
         click.echo(
             f"tenant {tenant.hex()}: {counts['certified']} certified, {counts['refused']} refused"

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Final, Self
 from urllib.parse import quote
@@ -25,13 +25,14 @@ from venire.protocol.epochs import EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.policy import decode_genesis
-from venire.runtime import run_together
+from venire.runtime import run_together, split_chunks
 
 DEFAULT_RETRY_TIMEOUT_S: Final = 10.0
 # Bulk calls of up to 256 requests each.
 DEFAULT_CONCURRENCY: Final = 12
 DEFAULT_RESUBMISSION_COUNT: Final = 2
 _EPOCH_FETCH_TIMEOUT_S: Final = 60.0
+_VERIFICATION_CHUNK_SIZE: Final = 64
 
 
 class AsyncClient:
@@ -75,11 +76,19 @@ class AsyncClient:
         await self._session.close()
 
     async def infer(
-        self, text: str, *, request_id: str | None = None, deadline_ms: int | None = None
+        self,
+        text: str,
+        *,
+        request_id: str | None = None,
+        deadline_ms: int | None = None,
+        model: str | None = None,
     ) -> Reply:
-        """Return the verified outcome of `text`, whose status is "certified" or "refused"."""
+        """Return the verified outcome of `text`, whose status is "certified" or "refused".
+
+        `model` is a name or an ID in hex, and the certificate must be for that model.
+        """
         request_id = _generate_request_id() if request_id is None else request_id
-        submission = Submission(request_id, text, deadline_ms)
+        submission = Submission(request_id, text, deadline_ms, model)
         submission.check_limits()
         body = msgspec.json.encode(submission)
 
@@ -92,9 +101,7 @@ class AsyncClient:
 
     async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
         """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
-        api.check_request_id(request_id)
-        encoded_id = quote(request_id, safe="").replace(".", "%2E")
-        path = f"/v1/requests/{encoded_id}?wait_ms={wait_ms}"
+        path = f"{_format_request_path(request_id)}?wait_ms={wait_ms}"
 
         async def read_request(endpoint: Endpoint) -> Reply:
             reply = await endpoint.fetch_value(path, Reply)
@@ -107,12 +114,25 @@ class AsyncClient:
         timeout_s = wait_ms / 1000 + self._retry_timeout_s
         return await HedgedCall(self._pool, read_request).run(timeout_s)
 
+    async def erase_request(self, request_id: str) -> None:
+        """Erase the text and the output of `request_id` everywhere. The ID stays bound."""
+        path = _format_request_path(request_id)
+        call = HedgedCall(self._pool, lambda endpoint: endpoint.delete_resource(path))
+        await call.run(self._retry_timeout_s)
+
+    async def list_models(self) -> list[api.ModelDescription]:
+        call = HedgedCall(
+            self._pool, lambda endpoint: endpoint.fetch_value("/v1/models", api.ModelList)
+        )
+        return (await call.run(self._retry_timeout_s)).data
+
     async def infer_many(
         self,
         texts: Iterable[str],
         *,
         request_ids: Iterable[str] | None = None,
         deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
+        model: str | None = None,
         concurrency: int = DEFAULT_CONCURRENCY,
         max_resubmission_count: int = DEFAULT_RESUBMISSION_COUNT,
         handle_reply: Callable[[int, Reply], None] | None = None,
@@ -130,7 +150,9 @@ class AsyncClient:
             raise ValueError("texts must be an iterable of strings, and concurrency at least 1")
         identifiers = iter(_generate_request_id, None) if request_ids is None else request_ids
         pairs = zip(texts, identifiers, strict=request_ids is not None)
-        submissions = (Submission(request_id, text, deadline_ms) for text, request_id in pairs)
+        submissions = (
+            Submission(request_id, text, deadline_ms, model) for text, request_id in pairs
+        )
         # Every request is checked against the limits before any is sent.
         chunks = iter(list(split_submissions(submissions)))
         results: dict[int, Reply | GatewayError] = {}
@@ -160,6 +182,16 @@ class AsyncClient:
                 raise result
             replies.append(result)
         return replies
+
+    async def verify_replies(self, replies: Sequence[Reply], *, model: str | None = None) -> None:
+        """Raise VerificationError unless each saved reply is a proven outcome of this tenant."""
+
+        async def verify_chunk(chunk: Sequence[Reply], endpoint: Endpoint) -> None:
+            for reply in chunk:
+                await self._verifiers[endpoint].verify_reply(reply, model=model)
+
+        for chunk in split_chunks(replies, _VERIFICATION_CHUNK_SIZE):
+            await HedgedCall(self._pool, partial(verify_chunk, chunk)).run(_EPOCH_FETCH_TIMEOUT_S)
 
     async def fetch_epoch_records(self, replies: Sequence[Reply]) -> list[EpochRecord]:
         """Return the part of the public log with which `replies` verify offline."""
@@ -194,7 +226,12 @@ class AsyncClient:
             raise VerificationError(f"{endpoint.url} replied for another request ID or text")
         if reply.status == "pending":
             raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
-        return await self._verifiers[endpoint].verify_reply(reply)
+        return await self._verifiers[endpoint].verify_reply(reply, model=expected.model)
+
+
+def _format_request_path(request_id: str) -> str:
+    api.check_request_id(request_id)
+    return "/v1/requests/" + quote(request_id, safe="").replace(".", "%2E")
 
 
 def _generate_request_id() -> str:

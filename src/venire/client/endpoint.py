@@ -62,6 +62,10 @@ class Endpoint:
         async with self._open_response(path, body) as response:
             return self.decode_value(await self._read_body(response), value_type)
 
+    async def delete_resource(self, path: str) -> None:
+        async with self._open_response(path, None, method="DELETE"):
+            pass
+
     async def stream_lines(
         self, path: str, body: bytes | None = None
     ) -> AsyncGenerator[bytes, None]:
@@ -81,9 +85,9 @@ class Endpoint:
 
     @asynccontextmanager
     async def _open_response(
-        self, path: str, body: bytes | None
+        self, path: str, body: bytes | None, *, method: str = "GET"
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        method, url = "GET" if body is None else "POST", URL(self.url + path, encoded=True)
+        method, url = method if body is None else "POST", URL(self.url + path, encoded=True)
         try:
             async with self._session.request(
                 method, url, data=body, allow_redirects=False

@@ -30,26 +30,46 @@ async def export_public_log(
     *,
     include_rounds: bool = True,
     ca_path: Path | None = None,
+    auditor_key: str | None = None,
 ) -> LogManifest:
     """Export from one gateway, or from several in parallel. Check `is_current` of the result.
 
-    Verifying replies needs only the epoch records; an audit also needs the rounds.
+    Verifying replies needs only the epoch records; an audit also needs the rounds. With
+    `auditor_key`, the rounds include the request keys, so the export is confidential.
     """
+    # The mode of the directory keeps an auditor's export private.
+    if auditor_key:
+        output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     manifest_path = output_directory / public_log.MANIFEST_NAME
     previous = public_log.read_manifest(output_directory) if manifest_path.exists() else None
     if previous is None and any((output_directory / s.name).exists() for s in (EPOCHS, ROUNDS)):
         raise PublicLogError(f"{output_directory} has records but no {manifest_path.name}")
 
+    if previous and previous.has_request_keys != bool(auditor_key):
+        raise PublicLogError(
+            f"{output_directory} was exported {'with' if previous.has_request_keys else 'without'} "
+            "an auditor's key; use another directory"
+        )
+
     def write_manifest(manifest: LogManifest) -> LogManifest:
         write_file_atomically(manifest_path, msgspec.json.encode(manifest) + b"\n", mode=_FILE_MODE)
         return manifest
 
-    async with create_session(ca_path=ca_path, read_timeout_s=_READ_TIMEOUT_S) as session:
+    async with create_session(
+        api_key=auditor_key, ca_path=ca_path, read_timeout_s=_READ_TIMEOUT_S
+    ) as session:
         endpoints = [Endpoint(session, url) for url in ([urls] if isinstance(urls, str) else urls)]
         head = await _fetch_head(endpoints)
         # An interrupted first export must already name the network of its pages.
         previous = previous or write_manifest(
-            LogManifest(version=1, network_id=head.network_id, round=0, epoch=0, is_current=False)
+            LogManifest(
+                version=1,
+                network_id=head.network_id,
+                round=0,
+                epoch=0,
+                is_current=False,
+                has_request_keys=bool(auditor_key),
+            )
         )
         if previous.network_id != head.network_id:
             raise PublicLogError(

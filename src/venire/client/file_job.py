@@ -49,9 +49,16 @@ class FileJob:
             )
 
     def run(
-        self, client: Client, *, deadline_ms: int, advance_progress: Callable[[int], None]
+        self,
+        client: Client,
+        *,
+        deadline_ms: int,
+        model: str | None,
+        advance_progress: Callable[[int], None],
     ) -> None:
         """Append replies as they arrive, and finally put them in the order of the records."""
+        # This rejects stored replies that are altered, or from another network, tenant or model.
+        client.verify_replies(list(self.replies.values()), model=model)
         request_ids = {
             index: derive_request_id(reply.request_id) if reply else submission.request_id
             for index, submission in enumerate(self.submissions)
@@ -71,6 +78,7 @@ class FileJob:
                     [self.submissions[index].text for index in indices],
                     request_ids=request_ids.values(),
                     deadline_ms=deadline_ms,
+                    model=model,
                     handle_reply=store_reply,
                 )
         finally:

@@ -31,13 +31,15 @@ class PublicLogError(VerificationError):
     """An exported log is missing, malformed or from another network."""
 
 
-class LogManifest(Record, frozen=True, kw_only=True):
+class LogManifest(Record, frozen=True, kw_only=True, omit_defaults=True):
     version: Literal[1]
     network_id: Hash
     round: Uint  # 0 if no round has been exported.
     epoch: Uint
     # Whether the export covered every reply that any gateway had given when it started.
     is_current: bool
+    # Whether an auditor's key was used.
+    has_request_keys: bool = False
 
 
 @dataclass(frozen=True)

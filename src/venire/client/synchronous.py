@@ -62,6 +62,9 @@ class Client:
     infer = _make_blocking(AsyncClient.infer)
     get_reply = _make_blocking(AsyncClient.get_reply)
     infer_many = _make_blocking(AsyncClient.infer_many)
+    erase_request = _make_blocking(AsyncClient.erase_request)
+    list_models = _make_blocking(AsyncClient.list_models)
+    verify_replies = _make_blocking(AsyncClient.verify_replies)
     fetch_epoch_records = _make_blocking(AsyncClient.fetch_epoch_records)
 
     def close(self) -> None:

@@ -27,14 +27,14 @@ class OnlineVerifier:
         self._fetch_lock = asyncio.Lock()
         self._discard_records()
 
-    async def verify_reply(self, reply: Reply) -> Reply:
+    async def verify_reply(self, reply: Reply, *, model: str | None = None) -> Reply:
         try:
             with suppress(MissingEpochError):
-                return self._verifier.verify_reply(reply, tenant_id=self._tenant_id)
+                return self._verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
             # The epoch number comes from a header whose signature has been verified.
             assert isinstance(reply.certificate, Certificate)
             verifier = await self._fetch_records(reply.certificate.draw.header.epoch)
-            return verifier.verify_reply(reply, tenant_id=self._tenant_id)
+            return verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
         except VerificationError as error:
             self._discard_records()
             raise VerificationError(

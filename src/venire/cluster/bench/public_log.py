@@ -9,7 +9,7 @@ import msgspec
 
 from venire.client.public_log import create_epoch_loader, iterate_rounds, read_manifest
 from venire.cluster.bench.results import CheckResult, NodeSummary
-from venire.protocol.entries import Ban, Evict, PublicRound, Settle
+from venire.protocol.entries import Ban, Evict, PublicRound, RedactedSettle, Settle
 from venire.protocol.epochs import EpochRecord
 
 
@@ -33,7 +33,7 @@ def summarize_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) 
         summary.round_hashes.append(_hash_record(public_round))
         for entry in (logged.entry for logged in public_round.entries if logged.is_valid):
             match entry:
-                case Settle():
+                case Settle() | RedactedSettle():
                     summary.settled_inputs.update(enumerate(entry.evidence.roots[:-1]))
                 case Evict():
                     summary.evicted_keys.add(entry.public_key)

@@ -42,14 +42,18 @@ def check_history(directory: Path, model_paths: Sequence[Path] = ()) -> Report:
         paths = (log_directory, genesis_path, DEFAULT_MODEL_PATH, *model_paths)
         observed = _load_observations(executor, directory, sessions, paths)
 
-    check_durability = partial(public_log.check_durability, bound_keys=bound_keys.result())
+    checkers = dict(REQUEST_CHECKERS)
+    if (keys := bound_keys.result()) is not None:
+        checkers["durability"] = partial(public_log.check_durability, bound_keys=keys)
+    if hashes := public_log.collect_hashes(directory / public_log.ANONYMOUS_LOG_NAME):
+        checkers["key privacy"] = partial(public_log.check_key_privacy, public_hashes=hashes)
     violations = {
         name: [
             f"request_id={request.calls[0].request_id!r}: {violation}"
             for request in observed.requests
             for violation in check_request(request)
         ]
-        for name, check_request in (REQUEST_CHECKERS | {"durability": check_durability}).items()
+        for name, check_request in checkers.items()
     }
     violations["P5 audit"] = list(
         public_log.check_audit(log_directory, genesis_path, process_count=process_count)

@@ -2,8 +2,12 @@
 
 import asyncio
 import base64
+import re
 from collections.abc import Collection, Iterable, Iterator
+from functools import partial
+from itertools import starmap
 from pathlib import Path
+from typing import Final
 
 from venire.analysis.audit.replay import audit_log
 from venire.client.config import ClientConfig
@@ -17,39 +21,56 @@ from venire.client.public_log import (
 from venire.cluster.chaos.history import ChaosError
 from venire.cluster.chaos.promises import RequestHistory
 from venire.errors import VenireError
-from venire.protocol.entries import Accept
+from venire.protocol.entries import Accept, RedactedAccept
 from venire.protocol.policy import decode_genesis
 from venire.protocol.requests import compute_request_key
 
+ANONYMOUS_LOG_NAME: Final = "anonymous-log"
+_BASE64_HASH_PATTERN: Final = re.compile(rb"[A-Za-z0-9+/]{43}=")
 
-def export_logs(client: ClientConfig, directory: Path) -> None:
-    """Export the log of every gateway that responds."""
 
-    async def export_log(index: int, url: str) -> str | None:
+def export_logs(client: ClientConfig, directory: Path, *, auditor_key: str | None) -> None:
+    """Export the log of every gateway that responds, and once more without any key."""
+    export_log = partial(export_public_log, ca_path=client.ca_path)
+
+    async def export_gateway_log(index: int, url: str) -> str | None:
         try:
-            await export_public_log(url, directory / "logs" / str(index), ca_path=client.ca_path)
+            await export_log(url, directory / "logs" / str(index), auditor_key=auditor_key)
         except GatewayError as error:
             return str(error)
         return None
 
-    async def export_all_logs() -> list[str | None]:
-        return await asyncio.gather(*(export_log(*item) for item in enumerate(client.gateway_urls)))
+    async def export_all_logs() -> None:
+        errors = await asyncio.gather(*starmap(export_gateway_log, enumerate(client.gateway_urls)))
+        if all(errors):
+            raise ChaosError(f"no gateway exported the public log: {errors}")
+        await export_log(client.gateway_urls, directory / ANONYMOUS_LOG_NAME)
 
-    if all(errors := asyncio.run(export_all_logs())):
-        raise ChaosError(f"no gateway exported the public log: {errors}")
+    asyncio.run(export_all_logs())
 
 
 def list_log_directories(directory: Path) -> list[Path]:
     return sorted(path.parent for path in directory.glob(f"logs/*/{MANIFEST_NAME}"))
 
 
-def collect_bound_keys(log_directory: Path) -> set[bytes]:
+def collect_bound_keys(log_directory: Path) -> set[bytes] | None:
+    """Return None if the log was exported without an auditor's key."""
+    keys: set[bytes] = set()
+    for public_round in iterate_rounds(log_directory):
+        for logged in public_round.entries:
+            if isinstance(logged.entry, RedactedAccept):
+                return None
+            if logged.is_valid and isinstance(logged.entry, Accept):
+                keys.update(logged.entry.request_keys)
+    return keys
+
+
+def collect_hashes(log_directory: Path) -> set[bytes]:
+    """Return every 32-byte value in an export, whatever its field."""
     return {
-        key
-        for public_round in iterate_rounds(log_directory)
-        for logged in public_round.entries
-        if logged.is_valid and isinstance(logged.entry, Accept)
-        for key in logged.entry.request_keys
+        base64.b64decode(encoded)
+        for path in log_directory.glob("*/*.jsonl")
+        for encoded in _BASE64_HASH_PATTERN.findall(path.read_bytes())
     }
 
 
@@ -66,6 +87,12 @@ def check_durability(request: RequestHistory, bound_keys: Collection[bytes]) -> 
     key = compute_request_key(request.calls[0].tenant_id, request.calls[0].request_id)
     if request.is_acknowledged() and key not in bound_keys:
         yield "acknowledged, but no signed round binds it"
+
+
+def check_key_privacy(request: RequestHistory, public_hashes: Collection[bytes]) -> Iterator[str]:
+    key = compute_request_key(request.calls[0].tenant_id, request.calls[0].request_id)
+    if key in public_hashes:
+        yield "the anonymous export contains its request key"
 
 
 def check_privacy(log_directory: Path, private_values: Iterable[bytes]) -> Iterator[str]:

@@ -40,6 +40,7 @@ class RunOptions:
     rate_per_minute: float
     duration_s: float
     seed: int
+    segments_per_committee: int
     gateway_overrides: Sequence[str]
 
 
@@ -69,11 +70,13 @@ def record_scenario(
         gateway_overrides=options.gateway_overrides,
         gateway_count=requirements.gateway_count,
         log_member_count=requirements.log_member_count,
+        segments_per_committee=options.segments_per_committee,
         is_https=requirements.is_https,
     )
     with ExitStack() as mounts, ExitStack() as stack:
         stack.callback(cluster.down)
         other_api_key = create_api_key(cluster.layout.tenants_path, "other")
+        auditor_key = create_api_key(cluster.layout.tenants_path, "auditor", is_auditor=True)
         injector = _prepare_injector(cluster, requirements, namespaces, mounts)
         if requirements.has_distant_nodes:
             mounts.enter_context(delay_node_connections(cluster))
@@ -95,7 +98,7 @@ def record_scenario(
             module.run_scenario, trial, _list_monitors(cluster, requirements, activity_collector)
         )
         save_result(directory, activity_collector.collect_activity(start_duration_s=None))
-        export_logs(load.client, directory)
+        export_logs(load.client, directory, auditor_key=auditor_key)
 
 
 def _prepare_injector(
