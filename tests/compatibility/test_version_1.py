@@ -86,7 +86,7 @@ def test_network_resumes_from_its_disks_and_backups_and_upgrades(directory, requ
     }
     request.addfinalizer(nodes["unused"].kill)
     assert "revoked" in finish_command(nodes["revoked"], expected_exit_code=1)
-    wait_for_node_status(directory / "unused", "active")
+    wait_for_node_status(directory / "unused/data", "active")
 
     run_command(f"export --output export {CONFIG}")
     assert "The audit passed" in run_command(f"audit export {GENESIS}")

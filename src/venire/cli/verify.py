@@ -45,7 +45,7 @@ def command(
     model: str | None,
     document_path: Path | None,
     report_directory: Path | None,
-    min_confidence: float,
+    min_confidence: float | None,
 ) -> None:
     """Verify a .json or .jsonl file of answers and refusals, or a review bundle, offline.
 
