@@ -56,7 +56,7 @@ def test_invalid_certificate_is_detected(network):
 
 def test_wrong_output_with_a_valid_certificate_is_detected():
     network = InMemoryNetwork(node_count=10)
-    network.set_behavior(network.nodes, network.forge_reply)
+    network.set_behavior(network.nodes, network.forge_final_output)
     (violation,) = check_reply(network, network.infer(TEXT, "answered")).violations
     assert "differs from the locally computed" in violation
 

@@ -40,7 +40,7 @@ def test_invalid_certificate_is_detected(history, answer):
 
 def test_wrong_output_with_a_valid_certificate_is_detected():
     network = InMemoryNetwork(node_count=10)
-    network.set_behavior(network.nodes, network.forge_reply)
+    network.set_behavior(network.nodes, network.forge_final_output)
     forged = network.infer(TEXT, REQUEST_ID)
     history = HistoryBuilder(network).add_post(200, forged).add_final_reads(forged)
     assert list_violated_promises(history) == ["P1 certificates"]

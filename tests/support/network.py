@@ -29,7 +29,7 @@ from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
 from venire.protocol.certificate import Reply
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.requests import compute_input_commitment, compute_request_key
 from venire.protocol.verifier import Verifier
 
@@ -109,6 +109,10 @@ class InMemoryNetwork:
 
     def forge_reply(self, node, task):
         return self.compute_reply(node, task, forge_result)
+
+    def forge_final_output(self, node, task):
+        is_final = task.segment_index + task.segment_count == SEGMENT_COUNT
+        return self.forge_reply(node, task) if is_final else self.compute_reply(node, task)
 
     def create_request(self, text, request_id, *, tenant_id=TENANT_ID, deadline_ms=None, **fields):
         key, deadline_ms = (
