@@ -36,16 +36,17 @@ def export_models(source, directory, calibration_inputs):
     class Encoder(torch.nn.Module):
         def __init__(self):
             super().__init__()
-            self.model = transformers.AutoModel.from_pretrained(source, attn_implementation="eager")
+            self.model = transformers.AutoModel.from_pretrained(source)
 
         def forward(self, input_ids):
             return self.model(input_ids=input_ids).last_hidden_state
 
     directory.mkdir(parents=True, exist_ok=True)
     float_path, fused_path = str(directory / "float.onnx"), str(directory / "float-fused.onnx")
+    example = (torch.tensor(calibration_inputs[0]["input_ids"]),)
     torch.onnx.export(
         Encoder().eval(),
-        (torch.tensor(calibration_inputs[0]["input_ids"]),),
+        example,
         float_path,
         input_names=["input_ids"],
         dynamic_axes={"input_ids": {0: "batch", 1: "tokens"}},
@@ -59,7 +60,7 @@ def export_models(source, directory, calibration_inputs):
     for path, name in ((float_path, "int8"), (fused_path, "int8-fused")):
         quantize_dynamic(path, directory / f"{name}.onnx", extra_options=options)
     quantized = nncf.quantize(
-        openvino.Core().read_model(float_path),
+        openvino.convert_model(Encoder().eval(), example_input=example),
         nncf.Dataset(calibration_inputs),
         model_type=nncf.ModelType.TRANSFORMER,
         subset_size=len(calibration_inputs),

@@ -35,7 +35,7 @@ def encode_tensors(tensors: Mapping[str, Tensor], formats: Mapping[str, TensorFo
 
 
 def decode_tensors(data: memoryview, formats: Mapping[str, TensorFormat]) -> dict[str, Tensor]:
-    """Validate untrusted `data`, and return views of it."""
+    """Validate untrusted `data`, and return views of it, or copies where it is misaligned."""
     if len(data) != (expected_size := compute_tensors_size(formats)):
         raise InvalidModelError(f"model has {len(data)} bytes of weights, expected {expected_size}")
     tensors = {}
@@ -45,7 +45,7 @@ def decode_tensors(data: memoryview, formats: Mapping[str, TensorFormat]) -> dic
         offset += tensor.nbytes
         if max_magnitude and max(-int(tensor.min()), int(tensor.max())) > max_magnitude:
             raise InvalidModelError(f"model {name} exceeds the magnitude {max_magnitude}")
-        tensors[name] = tensor
+        tensors[name] = np.require(tensor, requirements=["ALIGNED"])
     return tensors
 
 

@@ -14,7 +14,7 @@ EMBEDDING_VALUE_SIZE_BYTES: Final = 2
 TOKEN_COUNT_SIZE_BYTES: Final = 4
 # Every tokenized text starts with [CLS] and ends with [SEP].
 CONTROL_TOKEN_COUNT: Final = 2
-# English contract clauses average 5.2 bytes per WordPiece token. The minimum is 1.
+# English contract clauses average 4.8 bytes per WordPiece token. The minimum is 1.
 TYPICAL_TOKEN_SIZE_BYTES: Final = 5
 
 # A manifest without a profile describes the mixer architecture, whose cost is constant.

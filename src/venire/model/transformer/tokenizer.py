@@ -40,8 +40,8 @@ class TokenizerTables(Record, frozen=True, kw_only=True):
             raise ValueError(f"the vocabulary lacks the token {min(missing_tokens)!r}")
         for ranges in (self.deleted_ranges, self.isolated_ranges):
             bounds = [bound for first, last in ranges for bound in (first, last + 1)]
-            if not bounds or bounds != sorted(set(bounds)):
-                raise ValueError("character ranges must be sorted, disjoint and not empty")
+            if bounds != sorted(set(bounds)) or bounds == [0, sys.maxunicode + 1]:
+                raise ValueError("character ranges must be sorted and disjoint, and omit a character")
         # The manifest's cost assumes at most one token per byte.
         for code_point, replacement in self.replacements.items():
             if len(replacement.replace(" ", "")) > len(chr(code_point).encode(errors="ignore")):
@@ -62,10 +62,10 @@ class Tokenizer:
         self._max_continuation_length = max(map(len, self._continuation_ids), default=0)
         literals = sorted(tables.literal_tokens, key=len, reverse=True)
         self._literal_pattern = re.compile(f"({'|'.join(map(re.escape, literals))})")
-        self._deleted_pattern = re.compile(f"[{_format_ranges(tables.deleted_ranges)}]")
+        self._deleted_pattern = re.compile(f"[^{_format_complement(tables.deleted_ranges)}]")
         self._replacements = tables.replacements
-        isolated = _format_ranges(tables.isolated_ranges)
-        self._word_pattern = re.compile(f"[^ {isolated}]+|[^ ]")
+        word_class = _format_complement([*tables.isolated_ranges, (ord(" "), ord(" "))])
+        self._word_pattern = re.compile(f"[{word_class}]+|[^ ]")
 
     def encode_text(self, text: bytes) -> list[int]:
         """Return the IDs of all tokens of `text`, less any bytes that are not valid UTF-8."""
@@ -95,5 +95,11 @@ class Tokenizer:
         return [self._unknown_id] if word else token_ids
 
 
-def _format_ranges(ranges: Sequence[tuple[int, int]]) -> str:
-    return "".join(f"\\U{first:08x}-\\U{last:08x}" for first, last in ranges)
+def _format_complement(ranges: Sequence[tuple[int, int]]) -> str:
+    """Return the class of all other characters. In `re`, a match is faster than a mismatch."""
+    parts, start = [], 0
+    for first, last in sorted([*ranges, (sys.maxunicode + 1, 0)]):
+        if start < first:
+            parts.append(f"\\U{start:08x}-\\U{first - 1:08x}")
+        start = max(start, last + 1)
+    return "".join(parts)
