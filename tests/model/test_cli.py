@@ -1,4 +1,7 @@
 import json
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -68,3 +71,9 @@ def test_user_error_is_reported_before_training(tmp_path, arguments, expected_me
     assert expected_message in result.stderr
     assert "epoch" not in result.stderr
     assert (tmp_path / "train.csv").read_text() == TRAINING_CSV
+
+
+def test_engine_benchmark_runs():
+    script = Path(__file__).parents[2] / "benchmarks" / "engine.py"
+    output = subprocess.check_output([sys.executable, script, "texts.jsonl", "--repeat-count=1"])
+    assert b"cold segment 5" in output

@@ -18,7 +18,7 @@ COMMAND_SUMMARIES: Final = {
     "audit": "Replay an exported public log offline.",
     "status": "Show the state of a running network.",
     "plan": "Compute quorum size, cost and forgery risk for a pool.",
-    "model": "Run or train a model locally.",
+    "model": "Run, train or import a model locally.",
     "node": "Run a volunteer node.",
     "gateway": "Run a gateway.",
     "signer": "Run a beacon signer.",

@@ -41,7 +41,9 @@ class TokenizerTables(Record, frozen=True, kw_only=True):
         for ranges in (self.deleted_ranges, self.isolated_ranges):
             bounds = [bound for first, last in ranges for bound in (first, last + 1)]
             if bounds != sorted(set(bounds)) or bounds == [0, sys.maxunicode + 1]:
-                raise ValueError("character ranges must be sorted and disjoint, and omit a character")
+                raise ValueError(
+                    "character ranges must be sorted and disjoint, and omit a character"
+                )
         # The manifest's cost assumes at most one token per byte.
         for code_point, replacement in self.replacements.items():
             if len(replacement.replace(" ", "")) > len(chr(code_point).encode(errors="ignore")):
