@@ -127,11 +127,13 @@ def main(directory, answer_count, batch_size, node_count, process_counts):
         )
         while process.poll() is None:
             sizes_mib.append(psutil.Process(process.pid).memory_info().rss >> 20)
+            replay_cpu_s = sum(psutil.Process(process.pid).cpu_times()[:2])
             time.sleep(0.1)
         cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_cpu_s
         peaks_mib = [max(sizes_mib[: len(sizes_mib) * quarter // 4 + 1]) for quarter in range(1, 5)]
         click.echo(
             f"{process_count=}: {time.monotonic() - start_s:.1f} s, {cpu_s:.1f} CPU s, "
+            f"{replay_cpu_s:.1f} of them sequential, "
             f"peak MiB of the replay process after each quarter: {peaks_mib}"
         )
 

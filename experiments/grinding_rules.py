@@ -97,7 +97,7 @@ async def distribute_unlisted_model(gateway, model_directory):
         gateway.registrar._build_directory(), model_ids=(gateway.model_id, model.model_id)
     )
     deliver_message(directory, gateway.registrar.links.values())
-    async with asyncio.timeout(120):
+    async with asyncio.timeout(120 + 2 * len(gateway.roster)):
         while any(
             model.model_id not in link.model_ids for link in gateway.registrar.links.values()
         ):
