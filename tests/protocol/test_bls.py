@@ -123,3 +123,14 @@ def test_share_keys_match_the_beacon_key_only_complete_and_in_order():
     assert are_shares_of_key(SHARE_KEYS, GENESIS.beacon_key)
     for keys in (SHARE_KEYS[::-1], SHARE_KEYS[:3], [*SHARE_KEYS[:4], KEYS[0]]):
         assert not are_shares_of_key(keys, GENESIS.beacon_key)
+
+
+def test_error_in_a_single_signature_does_not_cancel_one_in_the_statements():
+    def sign_statement(secret_key, message, offset):
+        terms = [(bls.sign_message(secret_key, message), 1), (bls.sign_message(1, b""), offset)]
+        return (bls.derive_public_key(secret_key),), message, bls.combine_signatures(terms)
+
+    for offset in (0, 1):
+        statement, single = sign_statement(2, b"a", offset), sign_statement(3, b"b", -offset)
+        assert bls.verify_statements([statement, single])
+        assert bls.verify_statements_and_signature([statement], single) == (offset == 0)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.simulation.checks import check_agreement, check_answers, check_termination
 from tests.simulation.sockets import read_message_type
-from tests.simulation.storage import DiskStore
+from tests.simulation.storage import LOG_NAME, DiskStore
 from venire.ledger.ledger import Ledger
 from venire.protocol import bls
 from venire.protocol.entries import Sync, encode_record
@@ -212,6 +212,29 @@ def test_empty_gateway_catches_up_after_pruning_and_keeps_bindings(cluster, clie
     ]
     clients.wait_for_results(operations)
     assert [item.get_status() for item in operations] == ["PrunedError"] * 2
+
+
+def test_gateway_with_an_old_disk_serves_no_pruned_request_while_it_is_isolated(cluster, clients):
+    def read_status():
+        operation = clients.start_operation(machine, request_id, wait_ms=0)
+        clients.wait_for_results([operation])
+        return operation.get_status()
+
+    cluster.loop.run_for(0.5)
+    machine, request_id = cluster.machines["gateway-0"], clients.history[-1].request_id
+    machine.process.crash()
+    change = replace(
+        cluster.keys.genesis.policy, sequence=1, pruned_round=cluster.read_header().round
+    )
+    cluster.log.append_record(encode_record(cluster.keys.sign_policy(change)))
+    links = [(name, machine.name) for name in (*cluster.machines, LOG_NAME) if name != machine.name]
+    cluster.loop.block_links(links)
+    cluster.start_machine(machine)
+    cluster.loop.run_for(2)
+    assert read_status() == "UnavailableError"
+    cluster.loop.unblock_links(links)
+    assert clients.wait_for_service(timeout_s=30)
+    assert read_status() == "PrunedError"
 
 
 def test_another_replica_cannot_request_a_snapshot(cluster):

@@ -19,6 +19,14 @@ from venire.transport.tls import format_identity
 _KEEPALIVE_TIMEOUT_S = 10.0
 
 
+def _split_frames(data):
+    """A signer sends several shares in one write."""
+    while data:
+        size_bytes = 4 + int.from_bytes(data[:4])
+        yield data[:size_bytes]
+        data = data[size_bytes:]
+
+
 def read_message_type(frame):
     """Return the tag of the framed MessagePack array, without decoding the other fields."""
     return frame[6 : 6 + (frame[5] & 0x1F)].decode("latin-1") if len(frame) > 5 else ""
@@ -44,6 +52,9 @@ class Endpoint(asyncio.Transport):
         if self._is_closing:
             self.process.call_soon(protocol.connection_lost, None)
         self.process.call_soon(self.deliver)
+
+    def set_protocol(self, protocol):
+        self.protocol = protocol
 
     def get_extra_info(self, name, default=None):
         identity = format_identity(self.peer.process.role, self.peer.process.name)
@@ -150,6 +161,8 @@ class NetworkLoop(SimulatedLoop):
         frames = [(frame, 0.0)]
         if source is not destination:
             self.trace_hash.update(f"{self.now_s}{source.name}{destination.name}".encode() + frame)
+            if self.frame_filters and source.role == "signer":
+                frames = [(item, 0.0) for item in _split_frames(frame)]
             for filter_frame in self.frame_filters:
                 frames = [
                     (result, delay_s + extra_delay_s)

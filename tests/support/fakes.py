@@ -59,11 +59,15 @@ class _Point(int):
     def __add__(self, other):
         return type(self)((int(self) + int(other)) % bls.GROUP_ORDER)
 
-    # The target group of the pairing is written multiplicatively.
-    __mul__ = __add__
+    def __mul__(self, other):
+        """The target group of the pairing is written multiplicatively."""
+        return self + other if isinstance(other, _Point) else self.scalar_mul(other)
 
     def scalar_mul(self, scalar):
         return type(self)(int(self) * int(scalar) % bls.GROUP_ORDER)
+
+    def __neg__(self):
+        return self.scalar_mul(-1)
 
     def compress(self):
         return self.to_bytes(self.size_bytes)
@@ -88,7 +92,9 @@ def _load_fake_bls():
             miller_loop=_Point.scalar_mul,
             final_verify=int.__eq__,
         ),
-        "py_arkworks_bls12381": SimpleNamespace(G1Point=_Point, G2Point=lambda: _KeyPoint(1)),
+        "py_arkworks_bls12381": SimpleNamespace(
+            Scalar=int, G1Point=_Point, G2Point=lambda: _KeyPoint(1)
+        ),
     }
     module = importlib.util.module_from_spec(bls.__spec__)
     with patch.dict(sys.modules, libraries):

@@ -176,16 +176,22 @@ def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[Signature
         statements = resolve_statements(evidence, SignedHeader(header, entry.randomness), epoch)
     except VerificationError:
         return None
-    checks = [
-        SignatureCheck(bls.verify_statements, (statements.committees,)),
-        SignatureCheck(_verify_opening, (entry, statements.workers)),
-    ]
+    draw = None
     # A stored signature was verified when it arrived, so skipping it changes no verdict.
     if ledger.tables.signatures.get(header.round) != entry.randomness:
-        arguments = (ledger.genesis.beacon_key, header.compute_hash(), entry.randomness)
-        checks.append(SignatureCheck(bls.verify_signature, arguments))
-    return checks
+        draw = ((ledger.genesis.beacon_key,), header.compute_hash(), entry.randomness)
+    # Two checks run in parallel. One would save a tenth of their CPU time and double the wait.
+    return [
+        SignatureCheck(bls.verify_statements, (statements.committees,)),
+        SignatureCheck(_verify_opening, (entry, statements.workers, draw)),
+    ]
 
 
-def _verify_opening(entry: entries.Settle, workers: tuple[bls.Statement, ...]) -> bool:
-    return entry.has_matching_root() and bls.verify_statements(workers)
+def _verify_opening(
+    entry: entries.Settle, workers: tuple[bls.Statement, ...], draw: bls.Statement | None = None
+) -> bool:
+    return entry.has_matching_root() and (
+        bls.verify_statements_and_signature(workers, draw)
+        if draw
+        else bls.verify_statements(workers)
+    )

@@ -1,7 +1,7 @@
 """BLS12-381 signatures in G1 with public keys in G2. Only `roster_keys` also uses a curve library.
 
-blst handles every secret, key and verification. arkworks only converts and adds uncompressed
-votes, and blst checks the sum.
+blst handles every secret, key and verification. arkworks only converts and adds votes and
+beacon shares, and blst checks the sum.
 """
 
 import secrets
@@ -11,7 +11,7 @@ from operator import add, mul
 from typing import Annotated, Final, TypeAlias
 
 from msgspec import Meta
-from py_arkworks_bls12381 import G1Point, G2Point
+from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
 
 from venire.protocol.errors import InvalidPointError
@@ -85,6 +85,11 @@ def verify_statements(statements: Sequence[Statement], domain: bytes = SIGNATURE
     return _verify_pairings(statements, domain, _sum_keys)
 
 
+def verify_statements_and_signature(statements: Sequence[Statement], single: Statement) -> bool:
+    """Equal to verifying `statements` and then `[single]`, with one final exponentiation."""
+    return _verify_pairings(statements, SIGNATURE_DOMAIN, _sum_keys, single)
+
+
 def verify_aggregated_statements(
     statements: Sequence[Statement], aggregate_keys: Callable[[Sequence[bytes]], bytes]
 ) -> bool:
@@ -108,6 +113,7 @@ def _verify_pairings(
     statements: Sequence[Statement],
     domain: bytes,
     sum_keys: Callable[[Sequence[bytes]], BlstP2Element],
+    single: Statement | None = None,
 ) -> bool:
     try:
         total = reduce(add, (_decode_signature(signature) for _, _, signature in statements))
@@ -117,6 +123,12 @@ def _verify_pairings(
             point, keys = BlstP1Element.hash_to_group(message, domain), tuple(public_keys)
             points[keys] = points[keys] + point if keys in points else point
         loops = [miller_loop(point, sum_keys(keys)) for keys, point in points.items()]
+        if single:
+            # The random weight prevents an error in this signature from cancelling another.
+            (public_keys, message, signature), weight = single, secrets.randbits(128)
+            point = BlstP1Element.hash_to_group(message, domain).scalar_mul(weight)
+            loops.append(miller_loop(point, sum_keys(public_keys)))
+            total += _decode_signature(signature).scalar_mul(weight)
     except InvalidPointError:
         return False
     return bool(final_verify(miller_loop(total, _GENERATOR), reduce(mul, loops)))
@@ -185,10 +197,22 @@ def aggregate_signatures(uncompressed_signatures: Iterable[bytes]) -> bytes:
         raise InvalidPointError(f"signature is not on the curve: {error}") from error
 
 
-def combine_signatures(terms: Iterable[tuple[bytes, int]]) -> bytes:
-    """Return the linear combination of (signature, coefficient) `terms`."""
-    points = (_decode_signature(signature).scalar_mul(factor) for signature, factor in terms)
-    return bytes(reduce(add, points).compress())
+def combine_signatures(terms: Iterable[tuple[bytes, int]], *, divisor: int = 1) -> bytes:
+    """Return the linear combination of (signature, coefficient) `terms`, which is unverified.
+
+    arkworks' time grows with the magnitude of a coefficient, while blst's is constant.
+    """
+    total = G1Point.identity()
+    for signature, coefficient in terms:
+        try:
+            point = G1Point.from_compressed_bytes_unchecked(signature) * Scalar(abs(coefficient))
+        except ValueError as error:
+            raise InvalidPointError(f"signature is not on the curve: {error}") from error
+        total += -point if coefficient < 0 else point
+    if divisor == 1:
+        return total.to_compressed_bytes()
+    inverse = pow(divisor, -1, GROUP_ORDER)
+    return bytes(_decode_signature(total.to_compressed_bytes()).scalar_mul(inverse).compress())
 
 
 def combine_keys(terms: Iterable[tuple[bytes, int]]) -> bytes:

@@ -2,7 +2,8 @@
 
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
-from math import prod
+from fractions import Fraction
+from math import lcm, prod
 
 from venire.protocol import bls
 from venire.protocol.errors import InvalidPointError
@@ -12,12 +13,17 @@ def compute_threshold(signer_count: int) -> int:
     return signer_count // 2 + 1
 
 
+def _compute_lagrange_fraction(signer_index: int, signer_indices: Collection[int]) -> Fraction:
+    others = [index for index in signer_indices if index != signer_index]
+    return Fraction(
+        prod(index + 1 for index in others), prod(index - signer_index for index in others)
+    )
+
+
 def compute_lagrange_coefficient(signer_index: int, signer_indices: Collection[int]) -> int:
     """Return the weight of one share in the interpolation of `signer_indices` at zero."""
-    others = [index for index in signer_indices if index != signer_index]
-    numerator = prod(index + 1 for index in others)
-    denominator = prod(index - signer_index for index in others)
-    return numerator * pow(denominator, -1, bls.GROUP_ORDER) % bls.GROUP_ORDER
+    weight = _compute_lagrange_fraction(signer_index, signer_indices)
+    return weight.numerator * pow(weight.denominator, -1, bls.GROUP_ORDER) % bls.GROUP_ORDER
 
 
 def are_shares_of_key(share_keys: Sequence[bytes], public_key: bytes) -> bool:
@@ -39,9 +45,10 @@ def are_shares_of_key(share_keys: Sequence[bytes], public_key: bytes) -> bool:
 
 def combine_shares(shares: Mapping[int, bytes]) -> bytes:
     """Interpolate signature `shares`, keyed by signer index. The result is unverified."""
-    return bls.combine_signatures(
-        (share, compute_lagrange_coefficient(index, shares)) for index, share in shares.items()
-    )
+    weights = {index: _compute_lagrange_fraction(index, shares) for index in shares}
+    divisor = lcm(*(weight.denominator for weight in weights.values()))
+    terms = [(share, int(weights[index] * divisor)) for index, share in shares.items()]
+    return bls.combine_signatures(terms, divisor=divisor)
 
 
 def recover_signatures(

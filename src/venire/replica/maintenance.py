@@ -23,7 +23,7 @@ ERASURE_DEADLINE_S: Final = 60.0
 _PURGE_INTERVAL_S: Final = ERASURE_DEADLINE_S / 4
 _SYNC_INTERVAL_S: Final = 2.0
 # Each step of these two scans takes a few milliseconds at most.
-_SCRUB_INTERVAL_S: Final = 0.5
+_SCRUB_INTERVAL_S: Final = 1.0
 _SWEEP_STEP_INTERVAL_S: Final = 0.005
 
 

@@ -45,9 +45,9 @@ _MIN_INSTALLED_ROUND_COUNT: Final = 16
 _REPLAYED_ROUNDS_PER_LOOP_ITERATION: Final = 32
 # Rounds that arrive during one recovery share the next. With one round per job and loop
 # iteration, a busy replica falls behind the beacon.
-_MAX_RECOVERED_ROUND_COUNT: Final = 8
+_MAX_RECOVERED_ROUND_COUNT: Final = 16
 # Longer than the idle heartbeat plus an election of the log's leader.
-_STALL_TIMEOUT_S: Final = 2.5
+STALL_TIMEOUT_S: Final = 2.5
 _GAP_CHECK_INTERVAL_S: Final = 2.0
 # Small jobs, so that preloading delays a verification by about a millisecond at most.
 _PRELOAD_KEY_COUNT: Final = 16
@@ -133,7 +133,9 @@ class Replica(ABC):
                 self._maintenance.run(),
                 self._fill_gaps(),
                 self._delete_quarantined_stores(),
-                self._preload_roster_keys(),
+                preload_roster_keys(
+                    self.pools.general, lambda: self.ledger.membership.epoch.roster
+                ),
                 *coroutines,
             )
         finally:
@@ -158,11 +160,11 @@ class Replica(ABC):
         """Return whether the ledger holds every erasure that is past its deadline."""
         return (
             self.is_current()
-            or self._loop.time() - self._last_current_s < ERASURE_DEADLINE_S - _STALL_TIMEOUT_S
+            or self._loop.time() - self._last_current_s < ERASURE_DEADLINE_S - STALL_TIMEOUT_S
         )
 
     def is_beacon_advancing(self) -> bool:
-        return self._loop.time() - self._last_round_s < _STALL_TIMEOUT_S
+        return self._loop.time() - self._last_round_s < STALL_TIMEOUT_S
 
     def get_signers_after(self, header: Header) -> tuple[SignerSpec, ...]:
         """Return the signers of the round that follows `header`."""
@@ -343,14 +345,17 @@ class Replica(ABC):
             await self.store.sync_in_thread()
             await asyncio.to_thread(shutil.rmtree, directory)
 
-    async def _preload_roster_keys(self) -> None:
-        """Decompressing the keys of one batch on demand would add 18 ms to its settlement."""
-        loaded_roster: tuple[bytes, ...] = ()
-        while True:
-            await asyncio.sleep(1.0)
-            roster = self.ledger.membership.epoch.roster
-            if roster is not loaded_roster:
-                new_keys = list(set(roster).difference(loaded_roster))
-                for chunk in split_chunks(new_keys, _PRELOAD_KEY_COUNT):
-                    self.pools.general.broadcast(bls.preload_keys, chunk)
-                loaded_roster = roster
+
+async def preload_roster_keys(
+    pool: ProcessPool, get_roster: Callable[[], tuple[bytes, ...]]
+) -> None:
+    """Decompressing the keys of one batch on demand would add 18 ms to its settlement."""
+    loaded_roster: tuple[bytes, ...] = ()
+    while True:
+        await asyncio.sleep(1.0)
+        roster = get_roster()
+        if roster is not loaded_roster:
+            new_keys = list(set(roster).difference(loaded_roster))
+            for chunk in split_chunks(new_keys, _PRELOAD_KEY_COUNT):
+                pool.broadcast(bls.preload_keys, chunk)
+            loaded_roster = roster

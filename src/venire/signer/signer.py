@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterable
 from contextlib import closing, suppress
 from functools import lru_cache
 from typing import Any, Final, NamedTuple
@@ -14,7 +14,7 @@ from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord, LogUnavailableError
 from venire.protocol import bls
-from venire.protocol.entries import Entry, LoggedEntry, decode_record
+from venire.protocol.entries import Entry, LoggedEntry, Tick, decode_record
 from venire.protocol.header import Header
 from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Poll, Proposal, Query, Share
@@ -31,6 +31,9 @@ from venire.transport.messaging import encode_message
 logger = logging.getLogger(__name__)
 
 _MAX_QUEUED_ENTRY_COUNT: Final = 64
+# No request waits for a signer to learn a signature. It receives shares with the answer to each
+# poll, or once this many are due, and verifies their rounds together.
+_MAX_UNSENT_SHARE_COUNT: Final = SIGNATURE_LAG_ROUND_COUNT // 4
 
 
 class _QueuedEntry(NamedTuple):
@@ -57,6 +60,7 @@ class Signer(Replica):
         self._guard = HeaderGuard(config.data_directory, config.name)
         self.is_clock_confirmed = False
         self._synced_round = 0
+        self._last_cut_round: CompletedRound | None = None
         self._round_event = asyncio.Event()
         self._signature_event = asyncio.Event()
 
@@ -78,7 +82,7 @@ class Signer(Replica):
         for record in records:
             entry, payload = decode_record(record.data)
             verdicts: dict[SignatureCheck, asyncio.Future[bool]] = {}
-            if record.position > self.ledger.position:
+            if record.position > self.ledger.position and not isinstance(entry, Tick):
                 # Earlier entries may still change the checks, but they seldom do.
                 self._start_checks(entry, verdicts)
             await self._queue.put(_QueuedEntry(record.position, entry, payload, verdicts))
@@ -92,6 +96,16 @@ class Signer(Replica):
                 verdicts[check] = self.pools.general.submit(check.function, *check.arguments)
         return checks
 
+    async def _validate_entry(
+        self, entry: Entry, verdicts: dict[SignatureCheck, asyncio.Future[bool]]
+    ) -> bool:
+        if isinstance(entry, Tick):
+            # One Ed25519 verification costs this loop less than a job for another process.
+            checks = list_signature_checks(self.ledger, entry)
+            return checks is not None and all(check.function(*check.arguments) for check in checks)
+        checks = self._start_checks(entry, verdicts)
+        return checks is not None and all([await verdicts[check] for check in checks])
+
     async def _apply_entries(self) -> None:
         while True:
             position, entry, payload, verdicts = await self._queue.get()
@@ -100,8 +114,7 @@ class Signer(Replica):
                 await self._signature_event.wait()
             is_valid = False
             if position > self.ledger.position:
-                checks = self._start_checks(entry, verdicts)
-                is_valid = checks is not None and all([await verdicts[check] for check in checks])
+                is_valid = await self._validate_entry(entry, verdicts)
             if position <= self.ledger.position:
                 logged = self.ledger.tables.entries.get(position)
                 if logged is None or logged.entry != entry:
@@ -110,6 +123,7 @@ class Signer(Replica):
                 LoggedEntry(position, entry, is_valid), payload
             ):
                 self.ledger.tables.buffer.flush()
+                self._last_cut_round = completed
                 self._handle_new_round(completed)
 
     def _can_cut_round(self) -> bool:
@@ -157,9 +171,10 @@ class Signer(Replica):
             self.store.sync()
             shared_round = max(self._synced_round, self.signed_header.round)
             self._synced_round = self.ledger.header.round
-            # Requests wait for the gateways, whose role sorts first.
-            for peer in sorted(self.peers.inbound.values(), key=lambda peer: peer.role):
-                self._send_shares(peer)
+            for peer in self.peers.inbound.values():
+                unsent_count = self._synced_round - peer.last_shared_round
+                if peer.role == "gateway" or unsent_count >= _MAX_UNSENT_SHARE_COUNT:
+                    self._send_shares(peer)
             # With its own shares, a bare threshold of signers needs no gateway to advance.
             with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
                 for round_number in range(shared_round + 1, self._synced_round + 1):
@@ -202,15 +217,14 @@ class Signer(Replica):
         oldest_round = self.signed_header.round - RESENT_ROUND_COUNT
         start = max(peer.last_shared_round, peer.signed_round, oldest_round)
         stop = min(self._synced_round, peer.signed_round + SHARE_WINDOW_ROUND_COUNT)
-        for round_number in range(start + 1, stop + 1):
-            try:
-                share = self._get_share(round_number)
-            except (ConfigError, InvalidFileError) as error:
-                logger.error("cannot sign", extra={"error": error})
-                return
-            if share is not None and not peer.send_frame(share.frame):
-                return
-            peer.last_shared_round = round_number
+        try:
+            shares = [self._get_share(number) for number in range(start + 1, stop + 1)]
+        except (ConfigError, InvalidFileError) as error:
+            logger.error("cannot sign", extra={"error": error})
+            return
+        frames = b"".join([share.frame for share in shares if share])
+        if frames and peer.send_frame(frames):
+            peer.last_shared_round = stop
 
     def _sign_round(self, round_number: int) -> _EncodedShare | None:
         """Return None if the policy or the guard rules out a share of `round_number`."""
@@ -222,8 +236,13 @@ class Signer(Replica):
         header = tables.rounds[round_number].header
         if not self._guard.record_header(header):
             return None
-        rows = tables.entries.scan(range(previous.log_position + 1, header.log_position + 1))
-        proposal = Proposal(header, tuple(row.position for _, row in rows if not row.is_valid))
+        entries: Iterable[LoggedEntry]
+        if self._last_cut_round and self._last_cut_round.header.round == round_number:
+            entries = self._last_cut_round.entries
+        else:
+            positions = range(previous.log_position + 1, header.log_position + 1)
+            entries = (row for _, row in tables.entries.scan(positions))
+        proposal = Proposal(header, tuple(row.position for row in entries if not row.is_valid))
         secret_share = self._get_secret_share(signers[self.name].share_key)
         share = Share(proposal, bls.sign_message(secret_share, header.compute_hash()))
         return _EncodedShare(share, encode_message(share))
