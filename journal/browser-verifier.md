@@ -40,7 +40,6 @@ another step, because the certificate's version was checked after the signature.
 | Choice | Alternative | Reason |
 | --- | --- | --- |
 | Verify again on `cancel` | Only on `change` | Chromium fires `cancel` when the same path is chosen again, which left a green verdict on an edited file. |
-| A hidden copy of all rows for print | Render them on `beforeprint` and on the print media query | Tried first: the printouts of both browsers lacked rows. |
-| One block per printed row | One table | Firefox did not print 1,162 rows within 120 s on a loaded machine. |
+| A hidden copy of all rows for print | Render them on `beforeprint` and on the print media query | Tried first: a headless printout lacked rows. |
 | Commit the built page | A build hook | Every installation from git, a volunteer's too, would need Node.js and npm. |
 | Puppeteer | Playwright | It drives the distribution's Firefox through WebDriver BiDi. |

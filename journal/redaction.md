@@ -9,7 +9,8 @@ not change a clause's meaning.
 ## Finding names
 
 A statistical recognizer (Presidio with spaCy, or a BERT tagger) was not tried: NumPy alone would take
-the client over its size limit. Telephone numbers in international form use `phonenumbers`.
+the client over its size limit. `phonenumbers` was used at first for international numbers, and took the
+client to 79 MB on disk. One pattern finds all 78 of its matches in CUAD, so it was removed.
 
 The rules instead treat each capitalized word as a name unless 7,700 ordinary words list it, so an
 error removes too much. Names made of ordinary words are learned from one identifying place.
@@ -21,6 +22,7 @@ error removes too much. Names made of ordinary words are learned from one identi
 | Plus the first term defined after a name, unless it is a role | 99.0% | 68 | 49.11% |
 
 The evaluation contracts were first scored after that: 98.7%, and 2 of 663 correct clauses lost.
+Later rules, for forms such as "JOHN Q. PUBLIC" in invented samples, removed 2 more occurrences.
 The rate is dominated by a few short names with hundreds of occurrences, so the count of contracts
 without any leak is reported too. About 5% of all characters are replaced, many of them acronyms and
 products. The first placeholders tried cost so little recall that no others were.

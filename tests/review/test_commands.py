@@ -86,12 +86,19 @@ def test_directory_review_verifies_and_survives_bad_file(
 def test_finished_review_is_reused_and_kept_after_edit(config_path, contract_path, tmp_path):
     bundle_path = tmp_path / "review" / "services.txt.bundle.json"
 
-    def review_contract():
-        assert invoke_command("review", contract_path, "--config", config_path).exit_code == 0
+    def review_contract(*options):
+        assert (
+            invoke_command("review", contract_path, "--config", config_path, *options).exit_code
+            == 0
+        )
         return read_bundle(bundle_path)
 
     first_bundle = review_contract()
     assert review_contract() == first_bundle
+    model_id = first_bundle.summarize_batches()[0].model_id
+    assert review_contract("--model", model_id.hex()) == first_bundle
+    result = invoke_command("review", contract_path, "--config", config_path, "--model", "absent")
+    assert (result.exit_code, "absent" in result.stderr) == (1, True)
     contract_path.write_text("Fees are due monthly.")
     assert review_contract().list_clauses() == ["Fees are due monthly."]
     assert list(map(read_bundle, bundle_path.parent.glob("*.bundle.*.json"))) == [first_bundle]

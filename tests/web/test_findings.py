@@ -117,6 +117,5 @@ def test_every_clause_is_printed_and_fits_a_phone(name, views):
         return "".join(filter(str.isalnum, text))
 
     printed_text = remove_layout(views[f"{name}.pdf"])
-    endings = [remove_layout(text.split()[-1]) for text in TEXTS]
-    assert [ending for ending in endings if ending not in printed_text] == []
+    assert [text for text in TEXTS if remove_layout(text) not in printed_text] == []
     assert not views[f"narrow {name}"]["overflows"]

@@ -71,7 +71,7 @@ const ACTIONS = {
   focus: (selector) => page.focus(selector),
   press: (key) => page.keyboard.press(key),
   resize: (width) => page.setViewport({ width, height: 800 }),
-  print: (path) => page.pdf({ path }),
+  print: (path) => page.pdf({ path, format: "A4" }),
 };
 
 function describePage() {

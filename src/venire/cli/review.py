@@ -29,6 +29,9 @@ from venire.review.redaction import Redaction, redact_texts
     default="review",
     help="Directory for the reports and bundles.",
 )
+@click.option(
+    "--model", metavar="NAME|ID", help="Use and pin this classifier, not the tenant's default."
+)
 @add_min_confidence_option
 @click.option(
     "--redaction/--no-redaction",
@@ -59,6 +62,7 @@ def command(
     api_key: str,
     genesis_path: Path,
     output_directory: Path,
+    model: str | None,
     min_confidence: float | None,
     has_redaction: bool,
     names: tuple[str, ...],
@@ -81,7 +85,9 @@ def command(
 
     _configure_logging()
     client = AsyncClient(gateway_urls, api_key, genesis_path, ca_path=ca_path)
-    batch = ReviewBatch(output_directory, min_confidence=min_confidence, deadline_ms=deadline_ms)
+    batch = ReviewBatch(
+        output_directory, min_confidence=min_confidence, deadline_ms=deadline_ms, model=model
+    )
     batch.read_documents(source_path, encoding=encoding, redact_clauses=redact_clauses)
 
     async def review_documents(advance_progress: Callable[[int], None]) -> None:

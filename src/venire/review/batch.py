@@ -34,7 +34,12 @@ class ReviewResult(NamedTuple):
 
 class ReviewBatch:
     def __init__(
-        self, output_directory: Path, *, min_confidence: float | None, deadline_ms: int
+        self,
+        output_directory: Path,
+        *,
+        min_confidence: float | None,
+        deadline_ms: int,
+        model: str | None,
     ) -> None:
         self.clause_count = 0
         self.results: list[ReviewResult] = []
@@ -43,6 +48,7 @@ class ReviewBatch:
         self._output_directory = output_directory
         self._min_confidence = min_confidence
         self._deadline_ms = deadline_ms
+        self._model = model
         self._pending: deque[tuple[Path, DocumentIdentity, list[Redaction], OutputPaths]] = deque()
 
     def read_documents(
@@ -95,6 +101,7 @@ class ReviewBatch:
                     output_paths,
                     deadline_ms=self._deadline_ms,
                     advance_progress=advance_progress,
+                    model=self._model,
                 )
                 findings = await asyncio.to_thread(
                     write_reports, bundle, output_paths, min_confidence=self._min_confidence

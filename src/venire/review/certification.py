@@ -10,6 +10,7 @@ import msgspec
 from venire.client import AsyncClient
 from venire.client.errors import PrunedError
 from venire.files import write_file_atomically
+from venire.protocol.encoding import hash_fields
 from venire.review.bundle import (
     Bundle,
     build_bundle,
@@ -33,15 +34,18 @@ async def certify_document(
     *,
     deadline_ms: int,
     advance_progress: Callable[[int], None],
+    model: str | None = None,
 ) -> Bundle:
     """Return the verified bundle at `paths.bundle`, creating it unless an earlier run did.
 
     `advance_progress` receives the number of clauses finished since its last call.
     """
-    bundle = await asyncio.to_thread(_load_matching_bundle, paths.bundle, document, clauses, client)
+    bundle = await asyncio.to_thread(
+        _load_matching_bundle, paths.bundle, document, clauses, client, model
+    )
     if bundle is None:
         bundle = await _request_bundle(
-            client, document, clauses, paths.checkpoint, deadline_ms, advance_progress
+            client, document, clauses, paths.checkpoint, deadline_ms, advance_progress, model
         )
         await asyncio.to_thread(_store_bundle, bundle, paths.bundle)
     else:
@@ -51,7 +55,11 @@ async def certify_document(
 
 
 def _load_matching_bundle(
-    path: Path, document: DocumentIdentity, clauses: Sequence[Redaction], client: AsyncClient
+    path: Path,
+    document: DocumentIdentity,
+    clauses: Sequence[Redaction],
+    client: AsyncClient,
+    model: str | None,
 ) -> Bundle | None:
     try:
         bundle = read_bundle(path)
@@ -60,7 +68,7 @@ def _load_matching_bundle(
             clauses = [Redaction(clause.text, ()) for clause in clauses]
         if (bundle.document, list(bundle.list_redactions())) != (document, list(clauses)):
             return None
-        return verify_bundle(bundle, client.genesis, tenant_id=client.tenant_id)
+        return verify_bundle(bundle, client.genesis, tenant_id=client.tenant_id, model=model)
     except (FileNotFoundError, BundleError):
         return None
 
@@ -72,11 +80,14 @@ async def _request_bundle(
     checkpoint_path: Path,
     deadline_ms: int,
     advance_progress: Callable[[int], None],
+    model: str | None,
 ) -> Bundle:
     # The nonce must be durable before the first request. The network stores the answers.
     checkpoint = await asyncio.to_thread(load_or_create_checkpoint, checkpoint_path)
     run_counts = checkpoint.failed_run_counts
-    review_id = compute_review_id(checkpoint.nonce, document, clauses)
+    # A request ID stays bound to its first model, so another model needs other IDs.
+    nonce = hash_fields("review-nonce", checkpoint.nonce, model)
+    review_id = compute_review_id(nonce, document, clauses)
     # Neighbors in a batch, and consecutive batches, must not be neighbors in the document.
     indices = SystemRandom().sample(range(len(clauses)), len(clauses))
     try:
@@ -87,6 +98,7 @@ async def _request_bundle(
                 for index in indices
             ),
             deadline_ms=deadline_ms,
+            model=model,
             handle_reply=lambda _index, _reply: advance_progress(1),
         )
     except PrunedError as error:
@@ -106,7 +118,7 @@ async def _request_bundle(
             f"{deadline_ms=}: run the command again to retry only those"
         )
     records = {record.epoch: record for record in await client.fetch_epoch_records(replies)}
-    return build_bundle(document, checkpoint.nonce, clauses, replies, records.get)
+    return build_bundle(document, nonce, clauses, replies, records.get)
 
 
 def _store_bundle(bundle: Bundle, path: Path) -> None:

@@ -4,8 +4,6 @@ import re
 from collections.abc import Iterator
 from typing import Final
 
-from phonenumbers import Leniency, PhoneNumberMatcher
-
 from venire.review.redaction.replacements import NUMBER_WORD_PATTERN, Kind, Replacement
 
 # Every repetition is bounded, so the time is linear in the length of a text.
@@ -56,6 +54,7 @@ _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1
 _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("email", r"(?<![\w.+'-])([\w.+'-]{1,64}@[\w-]{1,63}(?:\.[\w-]{1,63}){1,5})"),
     ("url", r"\b((?i:https?://|www\.)[!#-~]{1,240})"),
+    ("phone", r"\+ ?\(?(\d(?:[ ()./-]{0,3}\d){6,16})"),
     ("account", r"\b([A-Z]{2}\d\d(?: ?[A-Z\d]{4}){3,7}(?: ?\d{1,3})?)\b"),
     ("amount", rf"(?:{_CURRENCY}) ?\.?({_NUMBER})"),
     ("amount", rf"\b({_NUMBER})\)? ?(?:{_UNIT})"),
@@ -86,9 +85,6 @@ _COMPILED_PATTERNS: Final = [(kind, re.compile(pattern)) for kind, pattern in _P
 
 def find_formatted_values(text: str) -> Iterator[Replacement]:
     """Yield candidates, which may overlap, in order of precedence."""
-    if "+" in text:
-        for number in PhoneNumberMatcher(text, None, leniency=Leniency.POSSIBLE):
-            yield Replacement(number.start, number.end, "phone")
     for kind, pattern in _COMPILED_PATTERNS:
         for match in pattern.finditer(text):
             yield Replacement(*match.span(1), kind)
