@@ -1,4 +1,4 @@
-"""Three gateways, of which only the first has its tenants file edited."""
+"""Three gateways, of which only the first has its tenants file edited. The last is light."""
 
 import shutil
 import signal
@@ -17,7 +17,7 @@ from venire.gateway import tenants
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("shared-tenants")
     cluster = LocalCluster(directory)
-    cluster.create(4, signer_count=1, epoch_duration_ms=400)
+    cluster.create(4, light_gateway_count=1, signer_count=1, epoch_duration_ms=400)
     for name in ("gateway-1", "gateway-2"):
         path = directory / f"{name}.toml"
         path.write_text(path.read_text().replace("tenants.json", f"tenants-{name}.json"))

@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from contextlib import ExitStack, contextmanager
-from functools import lru_cache
+from functools import lru_cache, partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -17,7 +17,8 @@ from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.server import open_api_sockets, serve_api
-from venire.gateway.gateway import Gateway
+from venire.gateway.gateway import LedgerGateway
+from venire.gateway.light.gateway import LightGateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
 from venire.model.weights import decode_model
@@ -84,8 +85,8 @@ def simulate_environment(cluster, *, is_real):
 
     cluster.frontends = {}
 
-    def publish_gateway(*arguments):
-        gateway = cluster.gateways[CURRENT_PROCESS.get()] = Gateway(*arguments)
+    def publish_gateway(gateway_type, *arguments):
+        gateway = cluster.gateways[CURRENT_PROCESS.get()] = gateway_type(*arguments)
         return gateway
 
     async def publish_frontend(backend, *arguments):
@@ -123,7 +124,8 @@ def simulate_environment(cluster, *, is_real):
                 (RocksStore, lambda directory: cluster.open_store(CURRENT_PROCESS.get())),
                 (open_server_sockets, cluster.loop.open_server_sockets),
                 (LogClient, connect_log),
-                (Gateway, publish_gateway),
+                (LedgerGateway, partial(publish_gateway, LedgerGateway)),
+                (LightGateway, partial(publish_gateway, LightGateway)),
                 (serve_api, publish_frontend),
                 (open_api_sockets, lambda *arguments, **options: []),
                 (tls.create_server_context, _do_nothing),

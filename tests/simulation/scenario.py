@@ -26,6 +26,7 @@ class Scenario:
     rules_version: int = 2
     node_count: int = 10
     gateway_count: int = 3
+    light_gateway_count: int = 0  # In addition to `gateway_count`.
     strategy: str | None = None
     mean_latency_s: float = 0.002
     epoch_duration_ms: int = 400
@@ -72,7 +73,8 @@ def generate_scenario(seed, *, is_real=False):
         fault_names=tuple(random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES)))),
         faults_per_second=random.choice((0.2, 1.0) if is_long else (1.0, 2.0, 5.0)),
         mean_fault_duration_s=random.choice((1.0, 12.0) if is_long else (0.05, 0.3, 1.5)),
-        rules_version=random.choice((1, 2, 2, 2)),
+        rules_version=(rules_version := random.choice((1, 2, 2, 2))),
+        light_gateway_count=random.choice((0, 0, 1, 2)) if rules_version > 1 else 0,
     )
 
 
@@ -97,6 +99,7 @@ def run_scenario(scenario):
             planned_size=scenario.node_count,
             rules_version=scenario.rules_version,
             gateway_count=scenario.gateway_count,
+            light_gateway_count=scenario.light_gateway_count,
             epoch_duration_ms=scenario.epoch_duration_ms,
             max_commits_per_second=scenario.max_commits_per_second,
         ) as cluster,
@@ -111,7 +114,7 @@ def run_scenario(scenario):
         counts = _apply_load(scenario, cluster, clients)
         fault_end_s = loop.now_s
         if not clients.wait_for_service(timeout_s=RECOVERY_TIMEOUT_S):
-            probes = "; ".join(map(str, clients.history[-scenario.gateway_count :]))
+            probes = "; ".join(map(str, clients.history[-len(cluster.list_machines("gateway")) :]))
             stalls.append(f"no service {RECOVERY_TIMEOUT_S} s after the last fault: {probes}")
         recovery_s = loop.now_s - fault_end_s
         if not clients.wait_for_calls(timeout_s=RECOVERY_TIMEOUT_S):

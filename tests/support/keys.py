@@ -19,7 +19,16 @@ class NodeKeys(NamedTuple):
 
 
 class NetworkKeys:
-    def __init__(self, manifest, *, planned_size, seed=0, gateway_count=3, **policy_fields):
+    def __init__(
+        self,
+        manifest,
+        *,
+        planned_size,
+        seed=0,
+        gateway_count=3,
+        light_gateway_count=0,
+        **policy_fields,
+    ):
         self.random = Random(f"keys-{seed}")
         self.operator_secret = self.random.randbytes(32)
         self.gateway_secret = self.random.randbytes(32)
@@ -39,9 +48,10 @@ class NetworkKeys:
             )
             for index, share in enumerate(self.shares)
         )
-        names = [f"gateway-{index}" for index in range(gateway_count)]
+        names = [f"gateway-{index}" for index in range(gateway_count + light_gateway_count)]
         gateways = tuple(
-            GatewaySpec(name, f"{name}.invalid:1", f"{name}.invalid:2") for name in names
+            GatewaySpec(name, f"{name}.invalid:1", f"{name}.invalid:2", index < gateway_count)
+            for index, name in enumerate(names)
         )
         fields = {"models": (manifest,), "signers": signers, "gateways": gateways, **policy_fields}
         self.genesis = Genesis(

@@ -57,6 +57,7 @@ class ClusterDirectory:
         node_count: int,
         *,
         gateway_count: int = 3,
+        light_gateway_count: int | None = None,
         signer_count: int = 5,
         log_backend: str = "embedded",
         log_member_count: int = 3,
@@ -77,6 +78,7 @@ class ClusterDirectory:
 
         With `starts_honest`, dishonest nodes behave honestly until `switch_path` exists. Overrides
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
+        Of more than 5 gateways, by default only 3 keep a ledger.
         """
         from venire.cluster.provisioning import Provisioner, load_named_models
         from venire.gateway.tenants import create_api_key
@@ -86,10 +88,13 @@ class ClusterDirectory:
         if cache_count > node_count:
             raise ClusterError(f"{cache_count=} exceeds {node_count=}; every cache is a node")
         models = load_named_models(model_paths)
+        if light_gateway_count is None:
+            light_gateway_count = gateway_count - 3 if gateway_count > 5 else 0
         fields = {
             "first_port": 0,
             "planned_size": planned_size or max(node_count, 2),
             "gateway_count": gateway_count,
+            "light_gateway_count": light_gateway_count,
             "signer_count": signer_count,
             "log_backend": log_backend,
             "log_member_count": log_member_count if log_backend == "etcd" else 1,

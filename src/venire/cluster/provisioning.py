@@ -95,6 +95,7 @@ class Provisioner:
             f"gateway-{index}",
             peer_address=self.get_address("gateway-peer", index),
             node_address=self.get_address("gateway-node", index),
+            has_ledger=index < self._settings.gateway_count - self._settings.light_gateway_count,
         )
 
     def configure_gateway(self, index: int) -> ProcessSpec:
@@ -109,6 +110,8 @@ class Provisioner:
             tenants_path=self._layout.tenants_path,
             secret_path=self._operator.gateway_secret_path,
             model_directory=self._layout.model_directory,
+            has_ledger=spec.has_ledger,
+            frontend_count=max(2, self._compute_child_count()),
             relay_count=self._compute_child_count(),
         )
         self._layout.model_directory.mkdir(exist_ok=True)

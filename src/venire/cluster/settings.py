@@ -24,6 +24,7 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     gateway_overrides: tuple[str, ...]
     signer_overrides: tuple[str, ...]
     is_https: bool = False
+    light_gateway_count: int = 0  # The last gateways keep no ledger.
     segments_per_committee: Literal[1, 2, 3, 6] = 1
     # The first nodes also serve as activation caches.
     # In hexadecimal. The shipped model is served after these.

@@ -110,7 +110,15 @@ class Inventory(Struct, frozen=True, kw_only=True):
 
     def list_gateway_specs(self) -> list[GatewaySpec]:
         return [
-            GatewaySpec(name, machine.get_address("gateway"), machine.get_address("node"))
+            GatewaySpec(
+                name,
+                machine.get_address("gateway"),
+                machine.get_address("node"),
+                has_ledger=(
+                    self.settings.get("gateway", {}) | machine.settings.get("gateway", {})
+                ).get("has_ledger")
+                is not False,
+            )
             for _, name, _, machine in self.iterate_processes("gateway")
         ]
 

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.gateway.errors import UnavailableError
-from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Store
 from venire.gateway.store.records import SharedRecords, TenantsRecord
 from venire.gateway.tenants import Tenant, TenantsError, list_tenants, merge_tenants
 from venire.runtime import run_together
@@ -20,9 +20,9 @@ _POLL_INTERVAL_S: Final = 0.2
 
 
 class Accounts:
-    def __init__(self, tenants_path: Path, follower: Follower, records: SharedRecords) -> None:
+    def __init__(self, tenants_path: Path, store: Store, records: SharedRecords) -> None:
         self._tenants_path = tenants_path
-        self._follower = follower
+        self._store = store
         self._records = records
         self._file_version = self._read_file_version()
         self._file_tenants = list_tenants(tenants_path)
@@ -47,13 +47,13 @@ class Accounts:
             self._merge_sources()
 
     async def _publish_file(self) -> None:
-        name, published_tenants = self._follower.name, None
+        name, published_tenants = self._store.name, None
         label = f"tenants/{name}".encode()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             file_tenants = self._file_tenants
             if file_tenants is published_tenants or not (
-                self._follower.is_current() and self._records.is_shared()
+                self._store.is_current() and self._records.is_shared()
             ):
                 continue
             version, stored = self._records.get_value(label)
@@ -73,11 +73,12 @@ class Accounts:
         return None
 
     def _merge_sources(self) -> None:
+        self.is_current = self._store.is_current()
         records = [
             item for item in self._records.iterate_values() if isinstance(item, TenantsRecord)
         ]
-        peer_names = {spec.name for spec in self._follower.get_epoch().policy.gateways}
-        peer_names.discard(self._follower.name)
+        peer_names = {spec.name for spec in self._store.get_epoch().policy.gateways}
+        peer_names.discard(self._store.name)
         if (sources := (self._file_tenants, records, peer_names)) == self._sources:
             return
         self._sources, tenants = sources, list(self._file_tenants)

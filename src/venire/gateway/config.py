@@ -31,6 +31,8 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     max_direct_mbit_s: Annotated[float, Meta(ge=0)] | None = None
     # Where HTTP caches other than volunteers' pull ciphertext: docs/caches.md.
     origin_listen_address: str | None = None
+    # False for a light gateway, which reads through the others. The policy must agree.
+    has_ledger: bool = True
     # Child processes that share the client connections: HTTP, TLS and encoding.
     frontend_count: Annotated[int, Meta(ge=1, le=64)] = 3
     # Child processes that share the node connections and their TLS work.

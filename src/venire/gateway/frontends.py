@@ -4,26 +4,20 @@ import msgspec
 
 from venire.gateway import messages
 from venire.gateway.children import ChildConnection
-from venire.gateway.operations import OperationService
-from venire.gateway.requests import RequestService
 
 
 class FrontendConnection(ChildConnection[list[messages.Call]]):
     decoder = msgspec.msgpack.Decoder(list[messages.Call])
 
-    def __init__(self, requests: RequestService, operations: OperationService) -> None:
+    def __init__(self, handler: messages.CallHandler) -> None:
         super().__init__("frontend")
-        self._requests = requests
-        self._operations = operations
+        self._handler = handler
         self._results: list[messages.Result] = []
         self._settings: messages.Settings | None = None
 
     def handle_message(self, message: list[messages.Call]) -> None:
         for call in message:
-            if isinstance(call, messages.Perform):
-                self._operations.handle_call(self, call)
-            else:
-                self._requests.handle_call(self, call)
+            self._handler.handle_call(self, call)
 
     def update_settings(self, settings: messages.Settings) -> None:
         if settings != self._settings and self.send_message(settings):

@@ -6,8 +6,12 @@ append to the log. Its outcome returns in a signed round, from which `reads` ans
 
 import asyncio
 import socket
+from abc import ABC, abstractmethod
+from collections.abc import Coroutine
 from contextlib import suppress
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
+
+from prometheus_client import CollectorRegistry
 
 from venire.gateway.accounts import Accounts
 from venire.gateway.config import GatewayConfig
@@ -19,22 +23,27 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.frontends import FrontendConnection
 from venire.gateway.health import Health
-from venire.gateway.messages import Settings
+from venire.gateway.messages import Call, Caller, Perform, Settings
 from venire.gateway.operations import OperationService
 from venire.gateway.rate_limits import RateLimits
-from venire.gateway.registrar import Registrar
+from venire.gateway.registrar import LedgerRegistrar, Registrar
 from venire.gateway.requests import RequestService
 from venire.gateway.response_counts import ResponseCounts
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.status import StatusReporter
 from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.feed import FeedServer
 from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Operations, Reads, RoundUpdate, Store
+from venire.gateway.store.operations import LedgerOperations
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.store.takeover import Takeover
 from venire.gateway.usage import UsageMeter
 from venire.protocol.header import SignedHeader
+from venire.protocol.policy import decode_genesis
+from venire.replica.metrics import register_replica_metrics
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 
@@ -50,61 +59,83 @@ class ChildProcesses(NamedTuple):
     relay_sockets: list[socket.socket]
 
 
-class Gateway:
+class Gateway(ABC):
     def __init__(
-        self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
+        self,
+        config: GatewayConfig,
+        children: ChildProcesses,
+        shipped_model_id: bytes,
+        *,
+        secret_file: SecretFile,
+        store: Store,
+        reads: Reads,
+        store_operations: Operations,
+        registrar: Registrar,
     ) -> None:
-        self._secret_file = SecretFile(config.secret_path, config.tls.key_path)
-        keyring = self._secret_file.keyring
-        self._tasks = tasks = BackgroundTasks()
+        network_id = decode_genesis(config.genesis_path.read_bytes()).compute_network_id()
+        self._secret_file, keyring = secret_file, secret_file.keyring
+        secret_file.apply_policy(store.get_epoch().policy)
+        self._store = store
+        self._tasks = BackgroundTasks()
         self._pools = children.pools
-        self.follower = follower = Follower(config, children.pools)
-        self._secret_file.apply_policy(follower.get_epoch().policy)
-        reader = AnswerReader(follower.ledger, keyring)
-        self._reads = LedgerReads(follower, reader, tasks)
-        self._eraser = Eraser(follower, keyring)
-        self._takeover = Takeover(config.name, follower.ledger, reader)
-        acceptor = Acceptor(follower, keyring, tasks)
-        self.registrar = Registrar(follower, tasks)
+        acceptor = Acceptor(store, keyring, self._tasks)
+        self.registrar = registrar
         self.driver = Driver(
-            GatewayIdentity(config.name, follower.ledger.network_id, keyring),
-            follower.get_epoch(),
-            log=follower,
+            GatewayIdentity(config.name, network_id, keyring),
+            store.get_epoch(),
+            log=store,
             acceptor=acceptor,
-            registrar=self.registrar,
-            sender=TaskSender(config, self.registrar.links, follower.get_epoch()),
+            registrar=registrar,
+            sender=TaskSender(config, registrar.links, store.get_epoch()),
             verifiers=children.pools.general,
         )
-        self._health = Health(follower, self.driver)
-        self._records = SharedRecords(follower, keyring)
-        self.accounts = Accounts(config.tenants_path, follower, self._records)
+        self._health = Health(store, self.driver)
+        self._records = SharedRecords(store, keyring)
+        self.accounts = Accounts(config.tenants_path, store, self._records)
         self._usage = UsageMeter(config.name, self._records, self.accounts)
         self._requests = RequestService(
-            follower=follower,
-            reads=self._reads,
+            store=store,
+            reads=reads,
             acceptor=acceptor,
             driver=self.driver,
             keyring=keyring,
-            rate_limits=RateLimits(follower, self._records, self.accounts),
+            rate_limits=RateLimits(store, self._records, self.accounts),
             health=self._health,
         )
         reporter = StatusReporter(
             config,
-            follower=follower,
-            registrar=self.registrar,
+            store=store,
+            registrar=registrar,
             driver=self.driver,
             health=self._health,
             response_counts=children.response_counts,
             shipped_model_id=shipped_model_id,
-            secret_file=self._secret_file,
+            secret_file=secret_file,
         )
-        operations = OperationService(
-            follower, self._health, reporter, self._usage, self._eraser, tasks
+        self._registry = CollectorRegistry()
+        self._operations = OperationService(
+            store_operations,
+            health=self._health,
+            reporter=reporter,
+            registry=self._registry,
+            usage=self._usage,
+            tasks=self._tasks,
         )
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
-        self._frontends = {
-            FrontendConnection(self._requests, operations): end for end in children.frontend_sockets
-        }
+        self._frontends = {FrontendConnection(self): end for end in children.frontend_sockets}
+
+    @abstractmethod
+    def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...
+
+    @abstractmethod
+    def _handle_store_round(self, update: RoundUpdate) -> None:
+        """Called before the driver learns of the round."""
+
+    def handle_call(self, caller: Caller, call: Call) -> None:
+        if isinstance(call, Perform):
+            self._operations.handle_call(caller, call)
+        else:
+            self._requests.handle_call(caller, call)
 
     async def run(self) -> None:
         """Serve until cancelled, and then let the admitted requests finish."""
@@ -117,15 +148,12 @@ class Gateway:
         await task
 
     async def _run_parts(self) -> None:
-        await self.follower.run(
+        await self._store.run(
             self._tasks.run(),
-            self.follower.append_barriers(),
-            self.follower.monitor_catch_up(),
-            self.registrar.run(),
+            *self._list_store_tasks(),
             self.driver.run(),
             self.accounts.run(),
             self._usage.run(),
-            self._eraser.run(lambda: self.accounts.tenants),
             self._requests.run(),
             self._follow_rounds(),
             self._monitor_health(),
@@ -137,7 +165,7 @@ class Gateway:
         self._health.start_draining()
         with suppress(TimeoutError):
             async with asyncio.timeout(_DRAIN_TIMEOUT_S):
-                while self.follower.is_current() and not task.done():
+                while self._store.is_current() and not task.done():
                     is_drained = not self.driver.requests
                     await self._usage.publish_usage()
                     if is_drained:
@@ -146,13 +174,11 @@ class Gateway:
         await asyncio.sleep(0)  # The last results are sent in the next iteration of the loop.
 
     async def _follow_rounds(self) -> None:
-        async for update in self.follower.follow_rounds():
-            self._secret_file.apply_policy(self.follower.get_epoch().policy)
+        async for update in self._store.follow_rounds():
+            self._secret_file.apply_policy(self._store.get_epoch().policy)
             completed = update.completed
             self.registrar.handle_round()
-            self.driver.remove_requests(
-                self._takeover.handle_round(completed, self.driver.requests)
-            )
+            self._handle_store_round(update)
             if update.is_single_round:
                 own_requests = filter(None, map(self.driver.requests.get, completed.bound_keys))
                 self._usage.record_requests(own_requests, time_ms=completed.header.time_ms)
@@ -166,7 +192,6 @@ class Gateway:
                 )
             )
             self._records.handle_round(update)
-            self._reads.handle_round(update)
             self._requests.handle_round(update)
 
     async def _monitor_health(self) -> None:
@@ -174,6 +199,62 @@ class Gateway:
             self._health.update(
                 [self._pools.beacon, self._pools.general, *self._relays, *self._frontends]
             )
+            settings = Settings(
+                self.accounts.tenants, self._store.get_epoch().policy, self.accounts.is_current
+            )
+            for frontend in self._frontends:
+                frontend.update_settings(settings)
+            await asyncio.sleep(_HEALTH_INTERVAL_S)
+
+
+class LedgerGateway(Gateway):
+    """Keeps the whole ledger, takes over other gateways' requests and serves the light gateways."""
+
+    def __init__(
+        self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
+    ) -> None:
+        secret_file = SecretFile(config.secret_path, config.tls.key_path)
+        self._store_tasks = BackgroundTasks()
+        self.follower = follower = Follower(config, children.pools)
+        reader = AnswerReader(follower.ledger, secret_file.keyring)
+        self._reads = LedgerReads(follower, reader, self._store_tasks)
+        self._eraser = Eraser(follower, secret_file.keyring)
+        self._takeover = Takeover(config.name, follower.ledger, reader)
+        self._ledger_registrar = LedgerRegistrar(follower, self._store_tasks)
+        super().__init__(
+            config,
+            children,
+            shipped_model_id,
+            secret_file=secret_file,
+            store=follower,
+            reads=self._reads,
+            store_operations=LedgerOperations(follower, self._eraser),
+            registrar=self._ledger_registrar,
+        )
+        self._feed = FeedServer(follower, self._reads, self._takeover, self)
+        register_replica_metrics(follower, self._registry)
+
+    def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
+        return [
+            self._store_tasks.run(),
+            self.follower.append_barriers(),
+            self.follower.monitor_catch_up(),
+            self._ledger_registrar.run(),
+            self._eraser.run(lambda: self.accounts.tenants),
+            self._feed.run(),
+            self._adopt_requests(),
+        ]
+
+    def _handle_store_round(self, update: RoundUpdate) -> None:
+        self._feed.handle_round(update)
+        self._reads.handle_round(update)
+        self.driver.remove_requests(
+            self._takeover.handle_round(update.completed, self.driver.requests)
+        )
+
+    async def _adopt_requests(self) -> None:
+        while True:
+            await asyncio.sleep(_HEALTH_INTERVAL_S)
             if self.follower.is_current():
                 for request in self._takeover.adopt_requests(
                     self.driver.requests,
@@ -181,7 +262,3 @@ class Gateway:
                     served_model_ids=self._health.served_model_ids,
                 ):
                     self.driver.add_request(request)
-            settings = Settings(self.accounts.tenants, self.follower.get_epoch().policy)
-            for frontend in self._frontends:
-                frontend.update_settings(settings)
-            await asyncio.sleep(_HEALTH_INTERVAL_S)

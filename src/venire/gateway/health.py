@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from venire.gateway.driver import Driver
-from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Store
 
 
 class Child(Protocol):
@@ -14,28 +14,27 @@ class Child(Protocol):
 class Health:
     """Holds the result of the latest `update`, so that admitting a request costs one lookup."""
 
-    def __init__(self, follower: Follower, driver: Driver) -> None:
-        self._follower = follower
+    def __init__(self, store: Store, driver: Driver) -> None:
+        self._store = store
         self._driver = driver
         self._is_draining = False
         self.update(())
 
     def update(self, children: Sequence[Child]) -> None:
         self._has_stalled_child = not all(child.is_responsive() for child in children)
-        statuses = self._follower.get_gateway_statuses()
-        self.serving_peers = {name for name, status in statuses.items() if status.is_serving}
+        self.serving_peers = self._store.list_serving_peers()
         # By model ID, for each model of the policy: why its requests get no answer here.
         self.serving_errors = {
             model_id: self._find_serving_error(model_id)
-            for model_id in self._follower.get_epoch().manifests
+            for model_id in self._store.get_epoch().manifests
         }
         is_stalled = self._driver.is_stalled()
         self.served_model_ids = {
             model_id for model_id, error in self.serving_errors.items() if not (error or is_stalled)
         }
-        self._follower.is_serving = bool(self.served_model_ids)
+        self._store.is_serving = bool(self.served_model_ids)
         # If no gateway can do better, requests are still bound, and end in provable refusals.
-        self._is_last_resort = self._follower.is_current() and not self.serving_peers
+        self._is_last_resort = self._store.is_current() and not self.serving_peers
 
     def start_draining(self) -> None:
         """Let admitted requests finish, and send new ones to other gateways."""
@@ -55,7 +54,7 @@ class Health:
         return self.find_admission_error(model_id) or self.serving_errors[model_id]
 
     def _find_serving_error(self, model_id: bytes) -> str | None:
-        if not self._follower.is_current():
+        if not self._store.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
         if self._has_stalled_child:
             return "a child process of the gateway is not responding"

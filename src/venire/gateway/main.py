@@ -3,7 +3,8 @@
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.frontend.server import fork_frontends
-from venire.gateway.gateway import ChildProcesses, Gateway
+from venire.gateway.gateway import ChildProcesses, LedgerGateway
+from venire.gateway.light.gateway import LightGateway
 from venire.gateway.response_counts import ResponseCounts
 from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
 from venire.protocol.policy import decode_genesis
@@ -23,6 +24,7 @@ def run_gateway(config: GatewayConfig) -> None:
 
     async def serve() -> None:
         children = ChildProcesses(frontend_sockets, response_counts, pools, relay_sockets)
-        await Gateway(config, children, shipped_model_id).run()
+        gateway_type = LedgerGateway if config.has_ledger else LightGateway
+        await gateway_type(config, children, shipped_model_id).run()
 
     run_service(serve(), name=config.name)

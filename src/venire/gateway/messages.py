@@ -7,6 +7,7 @@ from msgspec import Struct
 from venire.errors import VenireError
 from venire.gateway import errors
 from venire.gateway.tenants import Tenant
+from venire.protocol.encoding import Uint
 from venire.protocol.entries import OperatorEntry
 from venire.protocol.messages import Message
 from venire.protocol.policy import Policy
@@ -87,7 +88,7 @@ class ReadLog(Message, frozen=True):
     """Returns JSON lines for a prefix of `range(first, stop)`, which is empty only at the end."""
 
     kind: LogKind
-    first: int
+    first: Uint
     stop: int
     is_redacted: bool
 
@@ -104,11 +105,12 @@ class MergeRevocations(Message, frozen=True):
     pem: str
 
 
-Operation: TypeAlias = (
-    CheckReadiness
-    | GetStatus
-    | GetMetrics
-    | GetUsage
+class GetNetworkStatus(Message, frozen=True):
+    pass
+
+
+StoreOperation: TypeAlias = (
+    GetNetworkStatus
     | EraseRequest
     | GetLogHead
     | GetPolicies
@@ -117,6 +119,7 @@ Operation: TypeAlias = (
     | GetRevocations
     | MergeRevocations
 )
+Operation: TypeAlias = CheckReadiness | GetStatus | GetMetrics | GetUsage | StoreOperation
 
 
 class Perform(Message, frozen=True):
@@ -190,6 +193,8 @@ class Settings(Message, frozen=True):
 
     tenants: list[Tenant]
     policy: Policy
+    # Unless it is true, a key or a model that is missing here may exist all the same.
+    is_current: bool
 
 
 Call: TypeAlias = Submit | Read | Cancel | Perform
@@ -204,3 +209,15 @@ class Caller(Protocol):
     """The return address of a call."""
 
     def send_result(self, result: Result) -> None: ...
+
+
+class CallHandler(Protocol):
+    def handle_call(self, caller: Caller, call: Call) -> None: ...
+
+
+def get_body(result: Result) -> bytes:
+    """Return the body that a `Perform` produced, or raise its error."""
+    if isinstance(result, Failure):
+        raise result.to_error()
+    assert isinstance(result, Document)
+    return result.body

@@ -1,6 +1,6 @@
 """A gateway's own Prometheus metrics, derived from its status."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import accumulate
 
 from prometheus_client.core import (
@@ -15,11 +15,11 @@ from venire.protocol.api import GatewayStatus
 
 
 class StatusCollector(Collector):
-    def __init__(self, build_status: Callable[[], GatewayStatus]) -> None:
-        self._build_status = build_status
+    def __init__(self, status: GatewayStatus) -> None:
+        self._status = status
 
     def collect(self) -> Iterator[Metric]:
-        status = self._build_status()
+        status = self._status
         for name, description, value in (
             ("gateway_ready", "1 if the gateway admits requests", status.is_ready),
             ("gateway_serving_nodes", "Connected roster members", status.serving_node_count),

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 from venire.gateway.accounts import Accounts
 from venire.gateway.errors import OverloadedError
-from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Store
 from venire.gateway.store.records import RateRecord, SharedRecords
 from venire.transport.rates import TokenBucket
 
@@ -26,8 +26,8 @@ class _SharedBucket(NamedTuple):
 
 
 class RateLimits:
-    def __init__(self, follower: Follower, records: SharedRecords, accounts: Accounts) -> None:
-        self._follower = follower
+    def __init__(self, store: Store, records: SharedRecords, accounts: Accounts) -> None:
+        self._store = store
         self._records = records
         self._accounts = accounts
         # By tenant ID and limit, so that a changed limit discards the tokens of the previous one.
@@ -78,7 +78,7 @@ class RateLimits:
             self._leased_counts[tenant_id, limit] += count
 
     def _compute_reserve(self, limit: int) -> int:
-        return int(limit * _RESERVE_SHARE / len(self._follower.get_epoch().policy.gateways))
+        return int(limit * _RESERVE_SHARE / len(self._store.get_epoch().policy.gateways))
 
     def _count_missing_tokens(self, tenant_id: bytes, limit: int) -> float:
         """A lease has a minimum size, which bounds the appends of a tenant above its limit."""
@@ -87,7 +87,7 @@ class RateLimits:
 
     def _read_bucket(self, tenant_id: bytes, limit: int) -> _SharedBucket:
         version, record = self._records.get_value(_format_label(tenant_id))
-        time_ms = self._follower.estimate_log_time_ms()
+        time_ms = self._store.estimate_log_time_ms()
         full_time_ms = max(record.full_time_ms if isinstance(record, RateRecord) else 0, time_ms)
         return _SharedBucket(
             version, full_time_ms, limit * (1 - (full_time_ms - time_ms) / _MINUTE_MS)

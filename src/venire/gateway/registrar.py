@@ -1,21 +1,24 @@
 """Admits connected nodes, appends their joins and leaves, and tells each its membership status."""
 
 import asyncio
-from bisect import bisect_left, insort
+from abc import ABC, abstractmethod
 from collections import Counter
 from itertools import islice
-from typing import Final
+from typing import Final, TypeAlias
 
 from msgspec.structs import asdict, replace
 
 from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Store
 from venire.ledger.validation import build_signature_check
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
 from venire.protocol.messages import MembershipUpdate
 from venire.runtime import BackgroundTasks
+
+_LinkMessage: TypeAlias = messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None
 
 # Every gateway hears a join or a leave. One appends it at once, and the others after this delay
 # if it is still missing.
@@ -31,66 +34,109 @@ _DEPARTURE_UPDATES: Final = {
 }
 
 
-class Registrar:
-    def __init__(self, follower: Follower, tasks: BackgroundTasks) -> None:
-        self._follower = follower
-        self._ledger = follower.ledger
-        self._tasks = tasks
-        # By public key: the admitted links, those that are joining or leaving, and the suspended.
-        self.links: dict[bytes, Link] = {}
-        self._pending_links: dict[bytes, Link] = {}
-        self._suspended_links: dict[bytes, Link] = {}
+def replace_invite_key(link: Link, invite_key: bytes | None) -> None:
+    """A member's join is not verified again, so it could name another node's invite."""
+    if invite_key:
+        link.join = replace(link.join, invite=replace(link.join.invite, invite_key=invite_key))
+
+
+class Registrar(ABC):
+    """Holds the admitted links. A subclass decides which links to admit."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.links: dict[bytes, Link] = {}  # By public key.
         self._serving_counts: Counter[bytes] = Counter()
-        self._sorted_round_trips_ms: list[float] = []
-        # By invite key: links admitted before their join. Their holder can create any number of
-        # keys, so each invite keeps only its latest, unless the earlier one has joined.
-        self._joining_links: dict[bytes, Link] = {}
-        self._epoch = self._ledger.membership.epoch
+        self._epoch = store.get_epoch()
         self._roster_keys = set(self._epoch.roster)
-        self._append_slots = asyncio.Semaphore(_MAX_CONCURRENT_APPEND_COUNT)
-        # A wave of joins occupies one verifier process, and leaves the others to the votes.
-        self._verification_lock = asyncio.Lock()
+
+    @abstractmethod
+    def _handle_hello(self, link: Link) -> None: ...
+
+    @abstractmethod
+    def _handle_close(self, link: Link) -> None: ...
+
+    @abstractmethod
+    def _handle_roster_change(self, public_key: bytes) -> None: ...
 
     def count_serving_nodes(self, model_id: bytes) -> int:
         """Return how many roster members are connected and can run `model_id`."""
         return self._serving_counts[model_id]
 
-    def get_median_round_trip_ms(self) -> float:
-        """`links` must not be empty."""
-        return self._sorted_round_trips_ms[len(self.links) // 2]
-
-    def handle_message(
-        self,
-        link: Link,
-        message: messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None,
-    ) -> None:
-        public_key = link.join.public_key
+    def handle_message(self, link: Link, message: _LinkMessage) -> None:
         if isinstance(message, messages.Hello):
-            self._tasks.start(self._admit_node(link))
-            return
-        link.is_open = message is not None
-        if self.links.get(public_key) is not link:
+            self._handle_hello(link)
             return
         if message is None:
-            del self.links[public_key]
-            if self._joining_links.get(link.join.invite.invite_key) is link:
-                del self._joining_links[link.join.invite.invite_key]
-            self._pending_links.pop(public_key, None)
-            self._suspended_links.pop(public_key, None)
-            round_trips_ms = self._sorted_round_trips_ms
-            del round_trips_ms[bisect_left(round_trips_ms, link.round_trip_ms)]
+            link.is_open = False
+            self._handle_close(link)
+        if self.links.get(link.join.public_key) is not link:
+            return
+        if message is None:
+            del self.links[link.join.public_key]
             self._set_link_models(link, ())
         elif isinstance(message, messages.Ready):
             # A node without a listed model gets no task, and must count as absent.
             model_ids = self._epoch.manifests.keys() & message.model_ids
             self._set_link_models(link, tuple(sorted(model_ids)))
-            self._schedule_append(link)
-        elif isinstance(message, messages.Rejoin):
+
+    def handle_round(self) -> None:
+        previous, self._epoch = self._epoch, self._store.get_epoch()
+        if self._epoch is previous:
+            return
+        if self._epoch.policy != previous.policy:
+            deliver_message(self._build_directory(), self.links.values())
+        changed_keys = self._epoch.find_changed_keys(previous)
+        self._roster_keys ^= changed_keys
+        for public_key in sorted(changed_keys):
+            if link := self.links.get(public_key):
+                for model_id in link.model_ids:
+                    self._serving_counts[model_id] += 1 if public_key in self._roster_keys else -1
+            self._handle_roster_change(public_key)
+
+    def _set_link_models(self, link: Link, model_ids: tuple[bytes, ...]) -> None:
+        if link.join.public_key in self._roster_keys:
+            self._serving_counts.subtract(link.model_ids)
+            self._serving_counts.update(model_ids)
+        link.model_ids = model_ids
+
+    def _drop_link(self, link: Link | None) -> None:
+        if link is not None:
+            link.close()
+            self.handle_message(link, None)
+
+    def _build_directory(self) -> messages.Directory:
+        policy = self._epoch.policy
+        gateways = {spec.name: spec.node_address for spec in policy.gateways}
+        return messages.Directory(tuple(self._epoch.manifests), gateways)
+
+
+class LedgerRegistrar(Registrar):
+    def __init__(self, follower: Follower, tasks: BackgroundTasks) -> None:
+        super().__init__(follower)
+        self._follower = follower
+        self._ledger = follower.ledger
+        self._tasks = tasks
+        # By public key: the links that are joining or leaving, and the suspended.
+        self._pending_links: dict[bytes, Link] = {}
+        self._suspended_links: dict[bytes, Link] = {}
+        # By invite key: links admitted before their join. Their holder can create any number of
+        # keys, so each invite keeps only its latest, unless the earlier one has joined.
+        self._joining_links: dict[bytes, Link] = {}
+        self._append_slots = asyncio.Semaphore(_MAX_CONCURRENT_APPEND_COUNT)
+        # A wave of joins occupies one verifier process, and leaves the others to the votes.
+        self._verification_lock = asyncio.Lock()
+
+    def handle_message(self, link: Link, message: _LinkMessage) -> None:
+        super().handle_message(link, message)
+        public_key = link.join.public_key
+        if self.links.get(public_key) is not link:
+            return
+        if isinstance(message, messages.Rejoin):
             link.join = replace(link.join, **asdict(message))
-            self._schedule_append(link)
-        elif message.leave.public_key == public_key:
+        elif isinstance(message, messages.Depart) and message.leave.public_key == public_key:
             link.leave = message.leave
-            self._schedule_append(link)
+        self._schedule_append(link)
 
     async def run(self) -> None:
         while True:
@@ -99,11 +145,19 @@ class Registrar:
             for link in [*self._pending_links.values(), *suspended_links]:
                 self._update_link(link)
 
-    def _set_link_models(self, link: Link, model_ids: tuple[bytes, ...]) -> None:
-        if link.join.public_key in self._roster_keys:
-            self._serving_counts.subtract(link.model_ids)
-            self._serving_counts.update(model_ids)
-        link.model_ids = model_ids
+    def _handle_hello(self, link: Link) -> None:
+        self._tasks.start(self._admit_node(link))
+
+    def _handle_close(self, link: Link) -> None:
+        if self._joining_links.get(link.join.invite.invite_key) is link:
+            del self._joining_links[link.join.invite.invite_key]
+        for links in (self._pending_links, self._suspended_links):
+            if links.get(link.join.public_key) is link:
+                del links[link.join.public_key]
+
+    def _handle_roster_change(self, public_key: bytes) -> None:
+        if link := self.links.get(public_key):
+            self._update_link(link)
 
     async def _verify_entry(self, entry: Join | Leave) -> bool:
         async with self._verification_lock:
@@ -120,11 +174,7 @@ class Registrar:
             link.close()
         elif link.is_open:
             if is_member:
-                invite_key = self._ledger.membership.get_invite_key(public_key) or invite_key
-                # A member's join is not verified again, so it could name another node's invite.
-                link.join = replace(
-                    link.join, invite=replace(link.join.invite, invite_key=invite_key)
-                )
+                replace_invite_key(link, self._ledger.membership.get_invite_key(public_key))
             self._drop_link(self.links.get(public_key))
             if not is_member:
                 previous = self._joining_links.get(invite_key)
@@ -132,36 +182,11 @@ class Registrar:
                     self._drop_link(previous)
                 self._joining_links[invite_key] = link
             self.links[public_key] = link
-            insort(self._sorted_round_trips_ms, link.round_trip_ms)
             self._update_link(link)
             deliver_message(self._build_directory(), [link])
 
-    def _drop_link(self, link: Link | None) -> None:
-        if link is not None:
-            link.close()
-            self.handle_message(link, None)
-
-    def _build_directory(self) -> messages.Directory:
-        policy = self._epoch.policy
-        gateways = {spec.name: spec.node_address for spec in policy.gateways}
-        return messages.Directory(tuple(self._epoch.manifests), gateways)
-
-    def handle_round(self) -> None:
-        previous, self._epoch = self._epoch, self._ledger.membership.epoch
-        if self._epoch is previous:
-            return
-        if self._epoch.policy != previous.policy:
-            deliver_message(self._build_directory(), self.links.values())
-        changed_keys = self._epoch.find_changed_keys(previous)
-        self._roster_keys ^= changed_keys
-        for public_key in sorted(changed_keys):
-            if link := self.links.get(public_key):
-                for model_id in link.model_ids:
-                    self._serving_counts[model_id] += 1 if public_key in self._roster_keys else -1
-                self._update_link(link)
-
     def _schedule_append(self, link: Link) -> None:
-        gateways = self._epoch.policy.gateways
+        gateways = self._epoch.policy.list_ledger_gateways()
         is_first = gateways[link.join.public_key[-1] % len(gateways)].name == self._follower.name
         if link.append_time_ms <= (now_ms := read_clock_ms()):
             link.append_time_ms = now_ms + (0 if is_first else _APPEND_RETRY_MS)

@@ -19,8 +19,7 @@ from venire.gateway.messages import Caller, Cancel, Failure, Read, Submit
 from venire.gateway.rate_limits import RateLimits
 from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import commit_input
-from venire.gateway.store.follower import Follower, RoundUpdate
-from venire.gateway.store.reads import CallKey, LedgerReads
+from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
 from venire.gateway.store.takeover import BULK_DEADLINE_MS, build_request
 from venire.runtime import BackgroundTasks, run_together
 
@@ -31,15 +30,15 @@ class RequestService:
     def __init__(
         self,
         *,
-        follower: Follower,
-        reads: LedgerReads,
+        store: Store,
+        reads: Reads,
         acceptor: Acceptor,
         driver: Driver,
         keyring: Keyring,
         rate_limits: RateLimits,
         health: Health,
     ) -> None:
-        self._follower = follower
+        self._store = store
         self._reads = reads
         self._acceptor = acceptor
         self._driver = driver
@@ -109,7 +108,7 @@ class RequestService:
             commit_input(self._keyring, read.request_key, text),
             tenant_id=read.tenant_id,
             model_id=submit.model_id,
-            deadline_ms=self._follower.estimate_log_time_ms() + submit.timeout_ms,
+            deadline_ms=self._store.estimate_log_time_ms() + submit.timeout_ms,
             is_bulk=is_bulk,
         )
         self._unappended[request.key] = {}

@@ -1,7 +1,6 @@
 """Assembles a gateway's status."""
 
-from bisect import bisect_left
-from typing import Final
+from msgspec.structs import asdict
 
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
@@ -9,11 +8,8 @@ from venire.gateway.health import Health
 from venire.gateway.registrar import Registrar
 from venire.gateway.response_counts import ResponseCounts
 from venire.gateway.secret_file import SecretFile
-from venire.gateway.store.follower import Follower
-from venire.protocol.api import GatewayStatus
-from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
-
-_YEARLY_RISK_BUDGET: Final = 1e-6
+from venire.gateway.store.interface import Store
+from venire.protocol.api import GatewayStatus, NetworkStatus
 
 
 class StatusReporter:
@@ -21,7 +17,7 @@ class StatusReporter:
         self,
         config: GatewayConfig,
         *,
-        follower: Follower,
+        store: Store,
         registrar: Registrar,
         driver: Driver,
         health: Health,
@@ -31,53 +27,30 @@ class StatusReporter:
     ) -> None:
         self._secret_file = secret_file
         self._config = config
-        self._follower = follower
+        self._store = store
         self._registrar = registrar
         self._driver = driver
         self._health = health
         self._response_counts = response_counts
         self._shipped_model_id = shipped_model_id
 
-    def build_status(self) -> GatewayStatus:
-        follower, registrar = self._follower, self._registrar
-        ledger, header = follower.ledger, follower.signed_header
-        membership, counters = ledger.membership, ledger.counters
+    def build_status(self, network: NetworkStatus) -> GatewayStatus:
+        name, epoch = self._config.name, self._store.get_epoch()
         readiness_error = self._health.find_admission_error()
         node_counts = {
-            model_id.hex(): registrar.count_serving_nodes(model_id)
-            for model_id in membership.epoch.manifests
+            key.hex(): self._registrar.count_serving_nodes(key) for key in epoch.manifests
         }
-        policy, live_peers = membership.epoch.policy, follower.peers.get_live_peers()
-        names = {spec.name for spec in policy.signers} | {spec.name for spec in policy.gateways}
-        capture_probability = counters.commit_count * SEGMENT_COUNT / 2**SECURITY_BITS
-        pending_counts = ledger.requests.count_pending_by_model()
+        names = {spec.name for spec in epoch.policy.signers} | {
+            spec.name for spec in epoch.policy.gateways
+        }
         return GatewayStatus(
-            name=follower.name,
+            **asdict(network),
+            name=name,
             is_ready=readiness_error is None,
             readiness_error=readiness_error,
-            network_id=header.network_id,
-            round=header.round,
-            time_ms=header.time_ms,
-            epoch=header.epoch,
-            roster_size=header.roster_size,
-            member_count=len(membership.members),
-            dishonest_count=header.dishonest_count,
-            quorum_size=(
-                header.get_quorum_rule().compute_quorum_size(0) if membership.can_draw() else None
-            ),
-            eviction_count=counters.eviction_count,
-            pending_count=pending_counts.total(),
-            model_pending_counts={key.hex(): count for key, count in pending_counts.items()},
             secret_count=self._secret_file.generation_count,
-            prunable_round=self._find_prunable_round(),
-            certified_count=counters.certified_count,
-            refused_count=counters.refused_count,
-            commit_count=counters.commit_count,
-            risk_budget_share=capture_probability / _YEARLY_RISK_BUDGET,
-            live_peers=sorted(live_peers),
-            replica_rules_versions={follower.name: RULES_VERSION}
-            | {name: status.rules_version for name, (_, status) in live_peers.items()},
-            unreachable_peers=sorted(names - {follower.name, *live_peers}),
+            live_peers=sorted(network.replica_rules_versions.keys() - {name}),
+            unreachable_peers=sorted(names - {name, *network.replica_rules_versions}),
             serving_node_count=next(iter(node_counts.values())),
             model_node_counts=node_counts,
             installed_model_ids=self._list_installed_models(),
@@ -91,17 +64,6 @@ class StatusReporter:
                 for model_id in self._health.serving_errors
                 if (error := self._health.find_model_error(model_id))
             },
-        )
-
-    def _find_prunable_round(self) -> int:
-        ledger, header = self._follower.ledger, self._follower.signed_header
-        pending_position = ledger.requests.get_oldest_pending_position()
-        if pending_position is None:
-            return header.round
-        return bisect_left(
-            range(1, header.round + 1),
-            pending_position,
-            key=lambda number: ledger.tables.rounds[number].header.log_position,
         )
 
     def _list_installed_models(self) -> list[str]:

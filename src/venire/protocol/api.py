@@ -155,11 +155,9 @@ class BatchCounters(Struct, kw_only=True):
     signers: int = 0
 
 
-class GatewayStatus(Struct, frozen=True, kw_only=True):
-    name: str
-    is_ready: bool
-    readiness_error: str | None
-    # The network, as of this gateway's latest round.
+class NetworkStatus(Struct, frozen=True, kw_only=True):
+    """The network as of one ledger's latest round."""
+
     network_id: Hash
     round: int
     time_ms: int
@@ -179,7 +177,15 @@ class GatewayStatus(Struct, frozen=True, kw_only=True):
     commit_count: int
     # The capture probability of all committees drawn since genesis, divided by 1e-6.
     risk_budget_share: float
-    # This gateway.
+    # By name: the latest ledger rules that this gateway and each live peer support.
+    replica_rules_versions: dict[str, int] = {}
+
+
+class GatewayStatus(NetworkStatus, frozen=True, kw_only=True):
+    name: str
+    is_ready: bool
+    readiness_error: str | None
+    # A light gateway reports the peers of its source.
     live_peers: list[str]
     unreachable_peers: list[str]
     # Connected roster members that run the model of new requests, and by model ID in hex.
@@ -198,8 +204,6 @@ class GatewayStatus(Struct, frozen=True, kw_only=True):
     # Totals of this process: sent_bytes, direct_tasks, cached_tasks, cache_misses, fallback_tasks.
     delivery_counts: dict[str, int] = {}
     usable_cache_count: int = 0
-    # By name: the latest ledger rules that this gateway and each live peer support.
-    replica_rules_versions: dict[str, int] = {}
 
 
 def check_request_id(request_id: str) -> None:

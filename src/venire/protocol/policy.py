@@ -29,10 +29,11 @@ class SignerSpec(Record, frozen=True):
     share_key: bls.PublicKey
 
 
-class GatewaySpec(Record, frozen=True):
+class GatewaySpec(Record, frozen=True, omit_defaults=True):
     name: Name
     peer_address: str
     node_address: str
+    has_ledger: bool = True  # False requires `rules_version` 2.
 
 
 class ModelSettings(Record, frozen=True):
@@ -76,6 +77,8 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
             raise ValueError("each signer must have its own clock_key")
         if self.rules_version == 1 and is_extended(self):
             raise ValueError("the policy has a field or a model that requires rules_version 2")
+        if not self.list_ledger_gateways():
+            raise ValueError("at least one gateway must have a ledger")
         model_keys = [settings.model_id.hex() for settings in self.model_settings]
         model_keys += [settings.name for settings in self.model_settings if settings.name]
         if len(set(model_keys)) != len(model_keys):
@@ -83,6 +86,9 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
 
     def compute_hash(self) -> bytes:
         return hash_fields("policy", self)
+
+    def list_ledger_gateways(self) -> list[GatewaySpec]:
+        return [spec for spec in self.gateways if spec.has_ledger]
 
     def compute_commit_share(self) -> int:
         """Return the commits that one gateway may append per second of log time."""

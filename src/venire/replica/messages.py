@@ -84,5 +84,9 @@ class ErasureProgress(Message, frozen=True, kw_only=True):
     has_version_1_requests: bool
 
 
-Query: TypeAlias = Poll | FetchRounds | TakeSnapshot | GetErasureProgress
+class OpenFeed(Message, frozen=True):
+    """Switches a connection between two gateways to version 1 of a light gateway's messages."""
+
+
+Query: TypeAlias = OpenFeed | Poll | FetchRounds | TakeSnapshot | GetErasureProgress
 Response: TypeAlias = Status | Share | Transfer | SnapshotTaken | ErasureProgress

@@ -1,6 +1,7 @@
 """Mutually authenticated connections to the other gateways and signers."""
 
 import asyncio
+import ssl
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Final
@@ -14,6 +15,7 @@ from venire.replica.messages import Query, Response, Share, Status
 from venire.runtime import run_together
 from venire.transport import tls
 from venire.transport.dialing import enable_keepalive, maintain_connection, parse_address
+from venire.transport.framing import FrameConnection
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.rates import TokenBucket
 from venire.transport.revocation import RevocationSet
@@ -211,7 +213,9 @@ class PeerMesh:
         addresses: dict[tuple[str, str], str] = {}
         for policy in policies:
             addresses |= {("signer", spec.name): spec.peer_address for spec in policy.signers}
-            addresses |= {("gateway", spec.name): spec.peer_address for spec in policy.gateways}
+            addresses |= {
+                ("gateway", spec.name): spec.peer_address for spec in policy.list_ledger_gateways()
+            }
         addresses |= {(peer.role, peer.name): peer.address for peer in self._config.peers}
         targets = {
             (role, name, address)
@@ -230,12 +234,22 @@ class PeerMesh:
             )
             return self._outbound[name]
 
-        await maintain_connection(
-            address,
-            create_connection,
-            ssl_context=self._client_context,
-            server_hostname=tls.format_identity(role, name),
-            min_backoff_s=0.05,
-            max_backoff_s=0.4,
-            connect_timeout_s=2.0,
-        )
+        await dial_peer(role, name, address, create_connection, self._client_context)
+
+
+async def dial_peer(
+    role: str,
+    name: str,
+    address: str,
+    create_connection: Callable[[], FrameConnection],
+    context: ssl.SSLContext,
+) -> None:
+    await maintain_connection(
+        address,
+        create_connection,
+        ssl_context=context,
+        server_hostname=tls.format_identity(role, name),
+        min_backoff_s=0.05,
+        max_backoff_s=0.4,
+        connect_timeout_s=2.0,
+    )

@@ -28,7 +28,7 @@ def compute_trim_position(
     spare, the signers alone do.
     """
     signers = sorted(durable_positions.get(spec.name, 0) for spec in policy.signers)
-    gateways = sorted(durable_positions.get(spec.name, 0) for spec in policy.gateways)
+    gateways = sorted(durable_positions.get(spec.name, 0) for spec in policy.list_ledger_gateways())
     signer_count = min(compute_threshold(len(signers)) + spare_signer_count, len(signers))
     return min(signers[-signer_count], gateways[-compute_threshold(len(gateways))])
 

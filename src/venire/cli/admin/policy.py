@@ -33,7 +33,10 @@ def show_policy(administrator: "Administrator") -> None:
     for signer in policy.signers:
         click.echo(f"signer        {signer.name}  {signer.peer_address}")
     for gateway in policy.gateways:
-        click.echo(f"gateway       {gateway.name}  {gateway.peer_address}  {gateway.node_address}")
+        addresses = f"{gateway.peer_address}  {gateway.node_address}"
+        click.echo(
+            f"gateway       {gateway.name}  {addresses}{'' if gateway.has_ledger else '  light'}"
+        )
 
 
 @command.command("set-planned-size")
@@ -76,10 +79,11 @@ def set_span(administrator: "Administrator", span: int, model_id: str | None) ->
 @click.argument("name", type=_options.NAME)
 @click.argument("peer_address", type=_options.ADDRESS)
 @click.argument("node_address", type=_options.ADDRESS)
+@click.option("--light", "is_light", is_flag=True, help="The gateway sets has_ledger = false.")
 @_options.pass_administrator
-def add_gateway(administrator: "Administrator", **fields: str) -> Policy:
+def add_gateway(administrator: "Administrator", is_light: bool, **fields: str) -> Policy:
     """List a gateway, or change its addresses. Nodes connect to it by themselves."""
-    return administrator.add_gateway(GatewaySpec(**fields))
+    return administrator.add_gateway(GatewaySpec(**fields, has_ledger=not is_light))
 
 
 @command.command("retire-gateway")

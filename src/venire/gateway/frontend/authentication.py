@@ -19,7 +19,8 @@ _ANONYMOUS_TENANT: Final = Tenant("anonymous", b"", [])
 
 
 class Authenticator:
-    def __init__(self, tenants: Iterable[Tenant]) -> None:
+    def __init__(self, tenants: Iterable[Tenant], *, is_current: bool = True) -> None:
+        self.is_current = is_current
         self._keys = {key.key_hash: (tenant, key) for tenant in tenants for key in tenant.keys}
 
     def identify_caller(self, authorization: str) -> Identity:

@@ -101,7 +101,7 @@ class Backend(ProcessConnection[_Incoming]):
                 call = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
                 lane.latest = call, asyncio.create_task(self._fetch_result(call))
             assert lane.latest
-            return _get_body(await asyncio.shield(lane.latest[1]))
+            return messages.get_body(await asyncio.shield(lane.latest[1]))
 
     def handle_message(self, message: _Incoming) -> None:
         if isinstance(message, messages.Results):
@@ -109,8 +109,8 @@ class Backend(ProcessConnection[_Incoming]):
                 if mailbox := self._mailboxes.pop(result.call_id, None):
                     mailbox.add_result(result)
         elif isinstance(message, messages.Settings):
-            self.authenticator = Authenticator(message.tenants)
-            self.models = ModelCatalog(message.policy)
+            self.authenticator = Authenticator(message.tenants, is_current=message.is_current)
+            self.models = ModelCatalog(message.policy, is_current=message.is_current)
             self.settings_event.set()
         else:
             self.send_message([])
@@ -141,10 +141,3 @@ class Backend(ProcessConnection[_Incoming]):
         self._calls.clear()
         if not self.is_open:
             self.handle_close()
-
-
-def _get_body(result: messages.Result) -> bytes:
-    if isinstance(result, messages.Failure):
-        raise result.to_error()
-    assert isinstance(result, messages.Document)
-    return result.body

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from venire.gateway.errors import UnavailableError
 from venire.gateway.tenants import Tenant
 from venire.protocol.api import InvalidRequestError, ModelDescription
 from venire.protocol.policy import Policy
@@ -15,7 +16,8 @@ class UnknownModelError(InvalidRequestError):
 
 
 class ModelCatalog:
-    def __init__(self, policy: Policy) -> None:
+    def __init__(self, policy: Policy, *, is_current: bool) -> None:
+        self._is_current = is_current
         self._policy = policy
         self.manifests = {manifest.compute_model_id(): manifest for manifest in policy.models}
         self._names = {key: policy.get_model_name(key) or key.hex() for key in self.manifests}
@@ -30,6 +32,8 @@ class ModelCatalog:
         if reference in (None, DEFAULT_MODEL_ALIAS) and not self.is_explicit(reference):
             reference = self._get_default_reference(tenant)
         if reference not in self._model_ids:
+            if not self._is_current:
+                raise UnavailableError("the gateway is catching up, and may not know the model yet")
             raise UnknownModelError(
                 f"unknown model {reference!r:.80}; the models are {', '.join(self._names.values())}"
             )

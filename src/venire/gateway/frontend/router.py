@@ -86,8 +86,10 @@ class Router:
             budget = self._tenant_budget
         elif route.is_public:
             budget = self._anonymous_budgets[route.path]
-        else:
+        elif self._backend.authenticator.is_current or not authorization:
             raise HttpError(401, error)
+        else:
+            raise HttpError(503, "the gateway is catching up, and may not know the API key yet")
         max_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
         with Reservation(budget, tenant.tenant_id, request.transport) as reservation:
             reservation.add_bytes(route.memory_bytes)

@@ -6,7 +6,7 @@ from typing import Final
 
 from venire.gateway.executor.request import Request
 from venire.gateway.keyring import Keyring
-from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Store
 from venire.protocol.entries import Accept, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
@@ -40,8 +40,8 @@ def build_accept(
 
 
 class Acceptor:
-    def __init__(self, follower: Follower, keyring: Keyring, tasks: BackgroundTasks) -> None:
-        self._follower = follower
+    def __init__(self, store: Store, keyring: Keyring, tasks: BackgroundTasks) -> None:
+        self._store = store
         self._keyring = keyring
         self._tasks = tasks
         self._group: dict[bytes, Request] = {}
@@ -89,8 +89,8 @@ class Acceptor:
         entry, payload = build_accept(
             requests,
             self._keyring,
-            gateway=self._follower.name,
-            rules_version=self._follower.signed_header.rules_version,
+            gateway=self._store.name,
+            rules_version=self._store.get_epoch().policy.rules_version,
         )
-        is_durable = await self._follower.append_entry(entry, payload)
+        is_durable = await self._store.append_entry(entry, payload)
         self._appends.put_nowait((entry.request_keys, is_durable))

@@ -6,12 +6,14 @@ import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Mapping
 from contextlib import suppress
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec.structs import replace
 
 from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
+from venire.gateway.store.feed_messages import LightHeartbeat
+from venire.gateway.store.interface import RoundUpdate
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
 from venire.ledger.schema import SharedRecord
@@ -20,7 +22,8 @@ from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
 from venire.replica.config import ReplicaConfig
-from venire.replica.messages import Proposal, Status
+from venire.replica.messages import OpenFeed, Proposal, Query, Status
+from venire.replica.peers import InboundPeer
 from venire.replica.replica import Replica, VerifierPools
 
 logger = logging.getLogger(__name__)
@@ -32,18 +35,13 @@ _BARRIER_TIMEOUT_S: Final = 3.0
 _MAX_BARRIER_GAP_S: Final = 0.1
 
 
-class RoundUpdate(NamedTuple):
-    completed: CompletedRound
-    signature: bytes
-    epoch: Epoch  # The one that the round's header pins.
-    is_single_round: bool  # False for the summary of the rounds that catch-up installed.
-
-
 class Follower(Replica):
     def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
-        # Reported to the other gateways, which take over this one's requests while it is false.
         self.is_serving = False
+        # The light gateways that have just connected, and the latest word of the live ones.
+        self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue()
+        self.light_statuses: dict[str, LightHeartbeat] = {}
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._updated_round = self.signed_header.round
         self._records: deque[LogRecord] = deque()
@@ -70,6 +68,13 @@ class Follower(Replica):
         """Return the status of each other gateway that answers polls."""
         peers, policy = self.peers.get_live_peers(), self.ledger.membership.epoch.policy
         return {spec.name: peers[spec.name][1] for spec in policy.gateways if spec.name in peers}
+
+    def list_serving_peers(self) -> list[str]:
+        statuses: dict[str, Status | LightHeartbeat] = {
+            **self.get_gateway_statuses(),
+            **self.light_statuses,
+        }
+        return [name for name, status in statuses.items() if status.is_serving]
 
     def estimate_log_time_ms(self) -> int:
         """Extrapolate from the freshest header seen. Meaningful only if `is_current`."""
@@ -122,6 +127,12 @@ class Follower(Replica):
                 await self.wait_until(lambda: not self.is_current())
                 self._has_caught_up = False
                 logger.warning("lost the log or the beacon")
+
+    def _handle_query(self, peer: InboundPeer, query: Query) -> None:
+        if isinstance(query, OpenFeed):
+            self.feed_peers.put_nowait(peer)
+        else:
+            super()._handle_query(peer, query)
 
     def _get_subscription_position(self) -> int:
         self._records.clear()

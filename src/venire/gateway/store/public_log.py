@@ -45,7 +45,9 @@ class PublicLog:
 
     def read_lines(self, query: ReadLog, *, end_time_s: float) -> bytes:
         lines = []
-        for number in range(query.first, min(query.stop, self._get_end(query.kind))):
+        for number in range(
+            max(query.first, query.kind == "rounds"), min(query.stop, self._get_end(query.kind))
+        ):
             lines.append(msgspec.json.encode(self._read_record(query, number)) + b"\n")
             if time.monotonic() >= end_time_s:
                 break

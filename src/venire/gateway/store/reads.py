@@ -6,18 +6,16 @@ An outcome is final until it is erased, so it is served at once. Any other state
 
 import time
 from collections import deque
-from typing import TypeAlias
 
 from venire.errors import VenireError
 from venire.gateway.budgets import CpuBudget
 from venire.gateway.errors import UnavailableError, UnknownRequestError
 from venire.gateway.messages import Answer, Caller, Cancel, Failure, Read, Result
 from venire.gateway.store.answers import AnswerReader
-from venire.gateway.store.follower import Follower, RoundUpdate
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import CallKey, RoundUpdate
 from venire.ledger.schema import Outcome
 from venire.runtime import BackgroundTasks
-
-CallKey: TypeAlias = tuple[Caller, int]
 
 
 class LedgerReads:
@@ -35,7 +33,6 @@ class LedgerReads:
         return self._ledger.requests.get_state(request_key) is not None
 
     def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
-        """`is_appended` says that the log holds an `Accept` of the key, which saves a barrier."""
         self._reads.setdefault(read.request_key, {})[caller, read.call_id] = read
         if self._answer_read(caller, read):
             return

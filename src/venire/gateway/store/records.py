@@ -8,7 +8,7 @@ import msgspec
 
 from venire.gateway.errors import UnavailableError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
-from venire.gateway.store.follower import Follower, RoundUpdate
+from venire.gateway.store.interface import RoundUpdate, Store
 from venire.gateway.tenants import Tenant
 from venire.ledger.schema import SharedRecord
 from venire.protocol.entries import PutRecord
@@ -50,24 +50,24 @@ class VersionedValue(NamedTuple):
 class SharedRecords:
     """Rules version 1 has no records, so under it the values are local to this process."""
 
-    def __init__(self, follower: Follower, keyring: Keyring) -> None:
-        self._follower = follower
+    def __init__(self, store: Store, keyring: Keyring) -> None:
+        self._store = store
         self._keyring = keyring
         self._values: dict[bytes, VersionedValue] = {}
         self._verdicts: dict[PutRecord, asyncio.Future[bool]] = {}
 
     def is_shared(self) -> bool:
-        return self._follower.signed_header.rules_version > 1
+        return self._store.get_epoch().policy.rules_version > 1
 
     def get_value(self, label: bytes) -> VersionedValue:
         key = self._keyring.derive_record_key(label)
-        if row := self._follower.get_records().get(key):
+        if row := self._store.get_records().get(key):
             return self._decode_row(key, row)
         local_value = None if self.is_shared() else self._values.get(key)
         return local_value or VersionedValue(0, None)
 
     def iterate_values(self) -> Iterator[RecordValue | None]:
-        return (self._decode_row(*item).value for item in self._follower.get_records().items())
+        return (self._decode_row(*item).value for item in self._store.get_records().items())
 
     async def put_value(self, label: bytes, value: RecordValue, *, previous_version: int) -> bool:
         """Return False if another write followed `previous_version` first."""
@@ -77,11 +77,11 @@ class SharedRecords:
             return True
         data = self._keyring.encrypt_record(msgspec.msgpack.encode(value))
         entry = PutRecord(
-            gateway=self._follower.name, key=key, version=previous_version + 1, value=data
+            gateway=self._store.name, key=key, version=previous_version + 1, value=data
         )
         self._verdicts[entry] = asyncio.get_running_loop().create_future()
         try:
-            await self._follower.append_entry(entry)
+            await self._store.append_entry(entry)
             async with asyncio.timeout(_WRITE_TIMEOUT_S):
                 return await self._verdicts[entry]
         except TimeoutError:

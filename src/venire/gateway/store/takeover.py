@@ -1,13 +1,13 @@
 """Decides which pending requests of the log this gateway executes. No I/O.
 
-Each `Accept` has an order of succession: its origin, then the other gateways in rendezvous order.
+Each `Accept` has an order of succession: its origin, then the ledger gateways in rendezvous order.
 Every gateway advances through that order by its own observations, past each gateway that is
 unreachable, reports that it is not serving, or settles nothing. It is in every order itself, so
 disagreement or a false report can only cause a delay, or a harmless duplicate execution.
 """
 
 from collections import deque
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import Final
@@ -57,6 +57,7 @@ class _OpenAccept:
     request_keys: Sequence[bytes]
     deadline_ms: int
     assignment_time_ms: int
+    is_abandoned: bool = False  # By its origin.
 
 
 class Takeover:
@@ -93,6 +94,10 @@ class Takeover:
             if (state := requests.pending.get(key))
             and (state.gateway != self._name or not _is_bound_as(scheduled[key], state))
         ]
+
+    def abandon_accepts(self, origin: str, positions: Iterable[int]) -> None:
+        for accept in filter(None, map(self._accepts.get, positions)):
+            accept.is_abandoned |= accept.origin == origin
 
     def adopt_requests(
         self,
@@ -173,6 +178,8 @@ class Takeover:
         accept.owner, accept.assignment_time_ms = next(candidates, self._name), time_ms
 
     def _is_overdue(self, accept: _OpenAccept) -> bool:
+        if accept.is_abandoned and accept.owner == accept.origin:
+            return True
         progress_time_ms = self._progress_times_ms.get((accept.origin, accept.owner), 0)
         start_time_ms = max(progress_time_ms, accept.assignment_time_ms)
         timeout_ms = _PROGRESS_TIMEOUT_SHARE * (accept.deadline_ms - start_time_ms)
@@ -180,7 +187,9 @@ class Takeover:
         return self._header.time_ms - start_time_ms > timeout_ms
 
     def _list_succession(self, accept: _OpenAccept) -> list[str]:
-        names = {spec.name for spec in self._ledger.membership.epoch.policy.gateways}
+        names = {
+            spec.name for spec in self._ledger.membership.epoch.policy.gateways if spec.has_ledger
+        }
         seed = accept.position.to_bytes(8)
         others = sorted(
             names - {accept.origin}, key=lambda name: sha256(seed + name.encode()).digest()

@@ -1,0 +1,1 @@
+"""A gateway without a ledger. It follows the log and reads through a gateway that has one."""

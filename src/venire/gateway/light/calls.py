@@ -1,0 +1,119 @@
+"""Forwards reads and operations to the source, and repeats them when the source changes."""
+
+import asyncio
+from itertools import count
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from venire.gateway import messages
+from venire.gateway.errors import UnavailableError
+from venire.gateway.light.sources import SourceConnection, Sources
+from venire.gateway.messages import Caller, Cancel, Perform, Read
+from venire.gateway.store.feed_messages import Calls
+from venire.gateway.store.interface import CallKey
+
+# Longer than an append and two barriers.
+_OPERATION_TIMEOUT_S: Final = 15.0
+
+
+class _ForwardedCall(NamedTuple):
+    caller: Caller
+    original_call_id: int
+    call: Read | Perform
+    is_appended: bool
+
+
+class _OperationCaller:
+    def __init__(self) -> None:
+        self.results: asyncio.Queue[messages.Result] = asyncio.Queue()
+
+    def send_result(self, result: messages.Result) -> None:
+        self.results.put_nowait(result)
+
+
+class RemoteCalls:
+    def __init__(self, sources: Sources) -> None:
+        self._sources = sources
+        self._connection: SourceConnection | None = None
+        self._call_ids = count()
+        self._calls: dict[int, _ForwardedCall] = {}
+        self._forwarded_ids: dict[CallKey, int] = {}
+        self._unsent = Calls([], [])
+
+    def is_bound(self, request_key: bytes) -> bool:
+        return False
+
+    def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
+        self.cancel_read(caller, read)
+        # This gateway has applied the tenant's rate limit.
+        call = replace(read, call_id=next(self._call_ids), is_repeated=True)
+        self._add_call(_ForwardedCall(caller, read.call_id, call, is_appended))
+
+    def cancel_read(self, caller: Caller, call: Cancel | Read) -> None:
+        if (call_id := self._forwarded_ids.get((caller, call.call_id))) is not None:
+            self._remove_call(call_id)
+            self._schedule_flush().calls.append(Cancel(call_id, call.tenant_id, call.request_key))
+
+    async def perform_operation(
+        self, operation: messages.StoreOperation, *, is_authenticated: bool
+    ) -> bytes:
+        caller, call = (
+            _OperationCaller(),
+            Perform(next(self._call_ids), is_authenticated, operation),
+        )
+        self._add_call(_ForwardedCall(caller, 0, call, False))
+        try:
+            result = await asyncio.wait_for(caller.results.get(), _OPERATION_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError("the gateway with the ledger did not answer in time") from None
+        finally:
+            self._remove_call(call.call_id)
+        return messages.get_body(result)
+
+    async def run(self) -> None:
+        while True:
+            for result in await self._sources.results.get():
+                self._finish_call(result)
+            if self._connection is not self._sources.selected:
+                self._connection = self._sources.selected
+                for forwarded in list(self._calls.values()):
+                    self._add_call(forwarded)
+
+    def _add_call(self, forwarded: _ForwardedCall) -> None:
+        call = forwarded.call
+        self._calls[call.call_id] = forwarded
+        self._forwarded_ids[forwarded.caller, forwarded.original_call_id] = call.call_id
+        if self._connection is None:
+            error = UnavailableError("no gateway with a current ledger is reachable")
+            self._finish_call(messages.Failure.from_error(call.call_id, error))
+        elif forwarded.is_appended and isinstance(call, Read):
+            self._schedule_flush().appended_reads.append(call)
+        else:
+            self._schedule_flush().calls.append(call)
+
+    def _remove_call(self, call_id: int) -> _ForwardedCall | None:
+        if forwarded := self._calls.pop(call_id, None):
+            del self._forwarded_ids[forwarded.caller, forwarded.original_call_id]
+        return forwarded
+
+    def _finish_call(self, result: messages.Result) -> None:
+        if forwarded := self._remove_call(result.call_id):
+            expected_type = (
+                messages.Answer if isinstance(forwarded.call, Read) else messages.Document
+            )
+            if not isinstance(result, (expected_type, messages.Failure)):
+                result = messages.Failure.from_error(
+                    0, UnavailableError("the source sent an invalid result")
+                )
+            forwarded.caller.send_result(replace(result, call_id=forwarded.original_call_id))
+
+    def _schedule_flush(self) -> Calls:
+        if not (self._unsent.calls or self._unsent.appended_reads):
+            asyncio.get_running_loop().call_soon(self._flush_calls)
+        return self._unsent
+
+    def _flush_calls(self) -> None:
+        if self._connection and not self._connection.send_message(self._unsent):
+            self._connection.abort()
+        self._unsent = Calls([], [])

@@ -1,0 +1,73 @@
+"""Assembles the main process of a gateway without a ledger."""
+
+import asyncio
+from collections.abc import Coroutine
+from typing import Any, Final
+
+from prometheus_client import ProcessCollector
+
+from venire.gateway.config import GatewayConfig
+from venire.gateway.gateway import ChildProcesses, Gateway
+from venire.gateway.light.calls import RemoteCalls
+from venire.gateway.light.registrar import RosterRegistrar
+from venire.gateway.light.sources import Sources
+from venire.gateway.light.store import RemoteStore
+from venire.gateway.secret_file import SecretFile
+from venire.gateway.store.interface import RoundUpdate
+from venire.protocol.entries import Accept
+from venire.protocol.policy import decode_genesis
+
+_MAINTENANCE_INTERVAL_S: Final = 1.0
+# The source is changed after this many intervals in which the executor is stalled.
+_MAX_STALLED_INTERVAL_COUNT: Final = 3
+
+
+class LightGateway(Gateway):
+    def __init__(
+        self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
+    ) -> None:
+        genesis = decode_genesis(config.genesis_path.read_bytes())
+        self._sources = Sources(config)
+        self._remote_store = RemoteStore(config, genesis, self._sources, children.pools)
+        self._calls = RemoteCalls(self._sources)
+        super().__init__(
+            config,
+            children,
+            shipped_model_id,
+            secret_file=SecretFile(config.secret_path, config.tls.key_path),
+            store=self._remote_store,
+            reads=self._calls,
+            store_operations=self._calls,
+            registrar=RosterRegistrar(self._remote_store),
+        )
+        ProcessCollector(registry=self._registry)
+
+    def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
+        return [self._calls.run(), self._maintain_requests()]
+
+    def _handle_store_round(self, update: RoundUpdate) -> None:
+        # An `Accept` whose append seemed to fail has bound requests whose texts are gone from here.
+        if missing_keys := set(update.completed.bound_keys).difference(self.driver.requests):
+            self._remote_store.abandoned_positions += (
+                logged.position
+                for logged in update.completed.entries
+                if isinstance(logged.entry, Accept)
+                and missing_keys & set(logged.entry.request_keys)
+            )
+
+    async def _maintain_requests(self) -> None:
+        stalled_interval_count = 0
+        while True:
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            if requests := self.driver.requests:
+                # The source reports no refusals.
+                time_ms = self._remote_store.estimate_log_time_ms()
+                self.driver.remove_requests(
+                    [key for key, item in requests.items() if item.deadline_ms < time_ms]
+                )
+            # A source that withholds or forges draws may be the cause.
+            is_stalled = self.driver.is_stalled()
+            stalled_interval_count = stalled_interval_count + 1 if is_stalled else 0
+            if stalled_interval_count >= _MAX_STALLED_INTERVAL_COUNT and self._sources.selected:
+                self._sources.penalize_source(self._sources.selected)
+                stalled_interval_count = 0

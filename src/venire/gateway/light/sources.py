@@ -1,0 +1,122 @@
+"""A light gateway's connections to the ledger gateways, one of which is its source at a time."""
+
+import asyncio
+from typing import Final
+
+import msgspec
+
+from venire.gateway import messages
+from venire.gateway.config import GatewayConfig
+from venire.gateway.store import feed_messages as feed
+from venire.protocol.policy import Policy
+from venire.replica.messages import OpenFeed
+from venire.replica.peers import dial_peer
+from venire.runtime import run_together
+from venire.transport import tls
+from venire.transport.messaging import MessageConnection
+from venire.transport.revocation import RevocationSet
+
+# A source that sent a false round, or under which nothing advanced, is chosen last for this long.
+_PENALTY_S: Final = 60.0
+
+
+class SourceConnection(MessageConnection[feed.LedgerMessage]):
+    decoder = msgspec.msgpack.Decoder(feed.LedgerMessage)
+
+    def __init__(self, sources: "Sources", name: str) -> None:
+        size_bytes = feed.MAX_FEED_BUFFER_SIZE_BYTES
+        super().__init__(max_frame_size_bytes=size_bytes, max_buffer_size_bytes=size_bytes)
+        self._sources = sources
+        self.name = name
+        self.heartbeat = feed.LedgerHeartbeat(False, [])
+        self.silent_interval_count = 0
+
+    def is_usable(self) -> bool:
+        is_live = self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
+        return self.is_open and is_live and self.heartbeat.is_current
+
+    def handle_open(self) -> None:
+        self._sources.revocations.admit_connection(self)
+        self.send_message(OpenFeed())
+
+    def handle_message(self, message: feed.LedgerMessage) -> None:
+        self.silent_interval_count = 0
+        if isinstance(message, feed.LedgerHeartbeat):
+            self.heartbeat = message
+        elif isinstance(message, feed.FeedRound):
+            if self is self._sources.selected:
+                self._sources.rounds.put_nowait((self, message))
+        elif self is self._sources.selected:
+            self._sources.results.put_nowait(message.results)
+
+
+class Sources:
+    def __init__(self, config: GatewayConfig) -> None:
+        self._config = config
+        self._context = tls.create_client_context(config.tls)
+        self._loop = asyncio.get_running_loop()
+        self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._connections: dict[str, SourceConnection] = {}
+        self._penalty_ends_s: dict[str, float] = {}
+        self.revocations = RevocationSet(config.tls.ca_path)
+        self.selected: SourceConnection | None = None
+        self.latest_round = 0  # A new source continues after it.
+        # What the selected source has sent.
+        self.rounds: asyncio.Queue[tuple[SourceConnection, feed.FeedRound]] = asyncio.Queue()
+        self.results: asyncio.Queue[list[messages.Result]] = asyncio.Queue()
+
+    async def run(self) -> None:
+        try:
+            await run_together(
+                tls.reload_certificates(self._config.tls, self._context),
+                self.revocations.follow_file(),
+            )
+        finally:
+            for dialer in self._dialers.values():
+                dialer.cancel()
+
+    def send_heartbeat(self, heartbeat: feed.LightHeartbeat) -> None:
+        for connection in self._connections.values():
+            if connection.is_open:
+                connection.send_message(heartbeat)
+                connection.silent_interval_count += 1
+                if connection.silent_interval_count > feed.RECONNECT_INTERVAL_COUNT:
+                    connection.abort()
+
+    def penalize_source(self, connection: SourceConnection) -> None:
+        self._penalty_ends_s[connection.name] = self._loop.time() + _PENALTY_S
+        self.latest_round = 0
+
+    def select_source(self, policy: Policy) -> None:
+        """The light gateways prefer different sources, and return to them after a failure."""
+        addresses = {spec.name: spec.peer_address for spec in policy.gateways if spec.has_ledger}
+        addresses |= {
+            peer.name: peer.address for peer in self._config.peers if peer.role == "gateway"
+        }
+        self._update_dialers(set(addresses.items()))
+        light_names = [spec.name for spec in policy.gateways if not spec.has_ledger]
+        offset = sum(name < self._config.name for name in light_names) % len(addresses)
+        names, now_s = [*addresses][offset:] + [*addresses][:offset], self._loop.time()
+        names.sort(key=lambda name: max(self._penalty_ends_s.get(name, 0), now_s))
+        connections = filter(None, map(self._connections.get, names))
+        selected = next(filter(SourceConnection.is_usable, connections), None)
+        if selected is not self.selected:
+            if self.selected:
+                self.selected.send_message(feed.Subscribe(None))
+            if selected:
+                selected.send_message(feed.Subscribe(self.latest_round))
+            self.selected = selected
+            self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
+
+    def _update_dialers(self, targets: set[tuple[str, str]]) -> None:
+        for target in sorted(self._dialers.keys() - targets):
+            self._dialers.pop(target).cancel()
+        for target in sorted(targets - self._dialers.keys()):
+            self._dialers[target] = asyncio.create_task(self._dial_source(*target))
+
+    async def _dial_source(self, name: str, address: str) -> None:
+        def create_connection() -> SourceConnection:
+            self._connections[name] = SourceConnection(self, name)
+            return self._connections[name]
+
+        await dial_peer("gateway", name, address, create_connection, self._context)

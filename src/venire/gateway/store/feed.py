@@ -1,0 +1,209 @@
+"""Serves light gateways: their share of each round, their reads and their operations."""
+
+import asyncio
+from collections import OrderedDict, defaultdict, deque
+from typing import Final, NamedTuple
+
+import msgspec
+
+from venire.gateway.messages import CallHandler, Result, Results
+from venire.gateway.store import feed_messages as feed
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import RoundUpdate
+from venire.gateway.store.reads import LedgerReads
+from venire.gateway.store.takeover import Takeover
+from venire.protocol.entries import Accept, Commit, Evict, LoggedEntry, PutRecord, Settle
+from venire.protocol.epochs import Epoch, list_required_epochs
+from venire.protocol.header import SignedHeader
+from venire.protocol.limits import SETTLE_WINDOW_MS
+from venire.runtime import run_together
+from venire.transport.messaging import MessageConnection
+
+# A subscriber that changes its ledger gateway misses none of this many rounds: 2 s at the most
+# that the ledger cuts.
+_REPLAYED_ROUND_COUNT: Final = 1024
+# A round that does not concern the subscriber is sent only after this much log time.
+_IDLE_INTERVAL_MS: Final = 100
+
+
+class _IndexedRound(NamedTuple):
+    update: RoundUpdate
+    entries_by_gateway: dict[str | None, list[LoggedEntry]]  # None concerns every gateway.
+    record_keys: list[bytes]
+
+
+class FeedServer:
+    def __init__(
+        self, follower: Follower, reads: LedgerReads, takeover: Takeover, handler: CallHandler
+    ) -> None:
+        self.follower = follower
+        self.reads = reads
+        self.takeover = takeover
+        self.handler = handler
+        self.rounds: deque[_IndexedRound] = deque(maxlen=_REPLAYED_ROUND_COUNT)
+        self._connections: dict[str, _FeedConnection] = {}
+        # By commitment: its gateway, and the log time after which it cannot be settled.
+        self._commits: OrderedDict[bytes, tuple[str | None, int]] = OrderedDict()
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        if all(spec.has_ledger for spec in update.epoch.policy.gateways):
+            self.rounds.clear()
+            return
+        self.rounds.append(self._index_round(update))
+        for connection in self._connections.values():
+            connection.send_round(self.rounds[-1])
+
+    async def run(self) -> None:
+        try:
+            await run_together(self._accept_connections(), self._send_heartbeats())
+        finally:
+            for connection in self._connections.values():
+                connection.abort()
+
+    async def _accept_connections(self) -> None:
+        while True:
+            peer = await self.follower.feed_peers.get()
+            if not (peer.is_open and peer.role == "gateway" and self._is_listed(peer.name)):
+                peer.abort()
+                continue
+            if previous := self._connections.get(peer.name):
+                previous.abort()
+            peer.handle_close()
+            connection = self._connections[peer.name] = _FeedConnection(self, peer.name)
+            peer.transport.set_protocol(connection)
+            connection.connection_made(peer.transport)
+
+    async def _send_heartbeats(self) -> None:
+        follower = self.follower
+        while True:
+            await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
+            names = [*follower.list_serving_peers(), *[follower.name] * follower.is_serving]
+            for name, connection in self._connections.items():
+                connection.send_message(feed.LedgerHeartbeat(follower.is_current(), names))
+                connection.silent_interval_count += 1
+                if connection.silent_interval_count > feed.MAX_SILENT_INTERVAL_COUNT:
+                    follower.light_statuses.pop(name, None)
+                is_silent = connection.silent_interval_count > feed.RECONNECT_INTERVAL_COUNT
+                if is_silent or not self._is_listed(name):
+                    connection.abort()
+
+    def _is_listed(self, name: str) -> bool:
+        return any(spec.name == name for spec in self.follower.get_epoch().policy.gateways)
+
+    def _index_round(self, update: RoundUpdate) -> _IndexedRound:
+        entries: defaultdict[str | None, list[LoggedEntry]] = defaultdict(list)
+        record_keys = [] if update.is_single_round else list(self.follower.get_records())
+        commits, time_ms = self._commits, update.completed.header.time_ms
+        for logged in update.completed.entries:
+            match entry := logged.entry:
+                case Commit() | Accept() | PutRecord():
+                    entries[entry.gateway].append(logged)
+                    if isinstance(entry, Commit) and logged.is_valid:
+                        commits[entry.commitment] = entry.gateway, time_ms + SETTLE_WINDOW_MS
+                    elif isinstance(entry, PutRecord) and logged.is_valid:
+                        record_keys.append(entry.key)
+                case Settle() if commit := commits.get(entry.evidence.compute_commitment()):
+                    entries[commit[0]].append(logged)
+                case Evict() if logged.is_valid:
+                    entries[None].append(logged)
+        while commits and next(iter(commits.values()))[1] < time_ms:
+            commits.popitem(last=False)
+        return _IndexedRound(update, entries, record_keys)
+
+
+class _FeedConnection(MessageConnection[feed.LightMessage]):
+    decoder = msgspec.msgpack.Decoder(feed.LightMessage)
+
+    def __init__(self, server: FeedServer, name: str) -> None:
+        size_bytes = feed.MAX_FEED_BUFFER_SIZE_BYTES
+        super().__init__(max_frame_size_bytes=size_bytes, max_buffer_size_bytes=size_bytes)
+        self._server = server
+        self._follower = server.follower
+        self._name = name
+        self.silent_interval_count = 0
+        self._results: list[Result] = []
+        # The latest round that the subscriber has, or None without a subscription.
+        self._round: int | None = None
+        # Of the latest message in this subscription.
+        self._epoch: Epoch | None = None
+        self._time_ms = 0
+
+    def handle_open(self) -> None:
+        self._follower.peers.revocations.admit_connection(self)
+
+    def handle_close(self) -> None:
+        self._follower.light_statuses.pop(self._name, None)
+
+    def handle_message(self, message: feed.LightMessage) -> None:
+        server, self.silent_interval_count = self._server, 0
+        if isinstance(message, feed.Calls):
+            for read in message.appended_reads:
+                server.reads.start_read(self, read, is_appended=True)
+            for call in message.calls:
+                server.handler.handle_call(self, call)
+        elif isinstance(message, feed.Subscribe):
+            self._round, self._epoch = message.after_round, None
+            rounds = list(server.rounds)
+            if rounds and rounds[0].update.completed.header.round > (self._round or 0):
+                rounds = rounds[-1:]
+            for indexed in rounds:
+                self.send_round(indexed)
+        else:
+            self._follower.light_statuses[self._name] = message
+            server.takeover.abandon_accepts(self._name, message.abandoned_positions)
+
+    def send_result(self, result: Result) -> None:
+        if not self._results:
+            self._loop.call_soon(self._flush_results)
+        self._results.append(result)
+
+    def send_round(self, indexed: _IndexedRound) -> None:
+        (completed, signature, epoch, _), by_gateway = indexed.update, indexed.entries_by_gateway
+        header = completed.header
+        if not self.is_open or self._round is None or header.round <= self._round:
+            return
+        entries = by_gateway.get(self._name, []) + by_gateway.get(None, [])
+        is_due = epoch is not self._epoch or header.time_ms >= self._time_ms + _IDLE_INTERVAL_MS
+        if not (is_due or entries or indexed.record_keys):
+            return
+        ledger, records, previous = self._follower.ledger, self._follower.get_records(), self._epoch
+        numbers = list_required_epochs(epoch.number)
+        if previous:
+            numbers = range(max(numbers.start, previous.number + 1), numbers.stop)
+        new_keys = (
+            () if not numbers else epoch.find_changed_keys(previous) if previous else epoch.roster
+        )
+        self._round, self._epoch, self._time_ms = header.round, epoch, header.time_ms
+        self._send_or_abort(
+            feed.FeedRound(
+                signed_header=SignedHeader(header, signature),
+                entries=entries,
+                commitments=completed.commitments,
+                unbound_keys=self._list_unbound_keys(entries),
+                epoch_records=[ledger.tables.epochs[number] for number in numbers],
+                invite_keys={key: ledger.membership.get_invite_key(key) or b"" for key in new_keys},
+                records={
+                    key: records[key] for key in (indexed.record_keys if previous else records)
+                },
+            )
+        )
+
+    def _list_unbound_keys(self, entries: list[LoggedEntry]) -> list[bytes]:
+        pending = self._follower.ledger.requests.pending
+        return [
+            key
+            for logged in entries
+            if isinstance(entry := logged.entry, Accept)
+            for key, commitment in zip(entry.request_keys, entry.input_commitments, strict=True)
+            if (state := pending.get(key)) is None
+            or (state.gateway, state.input_commitment, state.model_id)
+            != (self._name, commitment, entry.model_id)
+        ]
+
+    def _flush_results(self) -> None:
+        self._send_or_abort(Results(self._results))
+        self._results.clear()
+
+    def _send_or_abort(self, message: feed.LedgerMessage) -> None:
+        if not self.send_message(message):
+            self.abort()

@@ -1,0 +1,63 @@
+"""Messages between a light gateway and a ledger gateway, after `OpenFeed` on the peer port."""
+
+from typing import Annotated, Final, TypeAlias
+
+from msgspec import Meta
+
+from venire.gateway.messages import Cancel, Perform, Read, Results
+from venire.ledger.schema import SharedRecord
+from venire.protocol.encoding import Uint
+from venire.protocol.entries import LoggedEntry
+from venire.protocol.epochs import EpochRecord
+from venire.protocol.header import SignedHeader
+from venire.protocol.messages import Message
+
+HEARTBEAT_INTERVAL_S: Final = 0.1
+# A peer is down after this many intervals of the local loop without a message, and is then
+# redialed, because a new connection recovers from a partition sooner than TCP's back-off.
+MAX_SILENT_INTERVAL_COUNT: Final = 5
+RECONNECT_INTERVAL_COUNT: Final = 30
+MAX_FEED_BUFFER_SIZE_BYTES: Final = 128 * 1024 * 1024
+
+
+class LightHeartbeat(Message, frozen=True):
+    is_serving: bool
+    rules_version: Uint
+    # The sender's `Accept` entries that have pending requests which it does not execute.
+    abandoned_positions: Annotated[list[Uint], Meta(max_length=1024)]
+
+
+class Subscribe(Message, frozen=True):
+    """Asks for the rounds after `after_round`, or with None ends the subscription."""
+
+    after_round: Uint | None
+
+
+class Calls(Message, frozen=True):
+    calls: list[Read | Cancel | Perform]
+    # The reads whose `Accept` the sender has appended.
+    appended_reads: list[Read]
+
+
+class LedgerHeartbeat(Message, frozen=True):
+    is_current: bool
+    serving_names: list[str]
+
+
+class FeedRound(Message, frozen=True, kw_only=True):
+    """The part of a round that concerns the subscriber. Most other rounds are omitted."""
+
+    signed_header: SignedHeader
+    # The subscriber's own entries, and evictions.
+    entries: list[LoggedEntry]
+    commitments: tuple[bytes, ...]
+    # The keys of its `Accept` entries that are not pending under them.
+    unbound_keys: list[bytes]
+    # The changes since the previous message, or everything in the first one.
+    epoch_records: list[EpochRecord]
+    invite_keys: dict[bytes, bytes]
+    records: dict[bytes, SharedRecord]
+
+
+LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls
+LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results

@@ -1,0 +1,59 @@
+"""What the rest of a gateway needs of its store, whether the ledger is local or remote."""
+
+from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
+from typing import Any, NamedTuple, Protocol, TypeAlias
+
+from venire.gateway.messages import Caller, Cancel, Read, StoreOperation
+from venire.ledger.ledger import CompletedRound
+from venire.ledger.schema import SharedRecord
+from venire.protocol.entries import Entry
+from venire.protocol.epochs import Epoch
+
+CallKey: TypeAlias = tuple[Caller, int]
+
+
+class RoundUpdate(NamedTuple):
+    completed: CompletedRound
+    signature: bytes
+    epoch: Epoch  # The one that the round's header pins.
+    is_single_round: bool  # False for the summary of the rounds that catch-up installed.
+
+
+class Store(Protocol):
+    name: str
+    # Reported to the other gateways, which take over this one's requests while it is false.
+    is_serving: bool
+
+    def is_current(self) -> bool: ...
+
+    def get_epoch(self) -> Epoch: ...
+
+    def get_records(self) -> Mapping[bytes, SharedRecord]: ...
+
+    def list_serving_peers(self) -> Collection[str]: ...
+
+    def estimate_log_time_ms(self) -> int: ...
+
+    def follow_rounds(self) -> AsyncIterator[RoundUpdate]: ...
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool: ...
+
+    async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
+        """Run the store beside `coroutines`, and close it when they have ended."""
+
+
+class Reads(Protocol):
+    def is_bound(self, request_key: bytes) -> bool:
+        """False also stands for a binding that is not known locally."""
+
+    def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
+        """`is_appended` says that the log holds an `Accept` of the key, which saves a barrier."""
+
+    def cancel_read(self, caller: Caller, call: Cancel) -> None: ...
+
+
+class Operations(Protocol):
+    async def perform_operation(
+        self, operation: StoreOperation, *, is_authenticated: bool
+    ) -> bytes:
+        """Return the body of the response, or raise the operation's error."""

@@ -1,0 +1,103 @@
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.loop import CURRENT_PROCESS
+from tests.simulation.storage import LOG_NAME
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.takeover import Takeover
+from venire.protocol.messages import Task
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause", "no_log", "stall"])
+def test_another_gateway_certifies_an_acknowledged_request(cluster, clients, fault):
+    loop, (first, second, _) = cluster.loop, cluster.list_machines("gateway")
+    loop.intercept_messages(Task, lambda source, _, task: [task] * (source.name != first.name))
+    submission = clients.start_operation(first, "id", "text", wait_ms=0)
+    clients.wait_for_results([submission])
+    assert submission.get_status() == "pending"
+    first.process.is_paused = fault == "pause"
+    if fault == "crash":
+        first.process.crash()
+    elif fault == "no_log":
+        loop.block_links([(first.name, LOG_NAME), (LOG_NAME, first.name)])
+    read = clients.start_operation(second, "id", wait_ms=15_000)
+    clients.wait_for_calls(timeout_s=20)
+    assert read.get_status() == "certified"
+
+
+def test_concurrent_retries_of_one_id_cost_one_execution(cluster, clients):
+    commit_count = cluster.read_tables("gateway-0").counters[0].commit_count
+    gateway = cluster.machines["gateway-0"]
+    retries = [clients.start_operation(gateway, "id", "text") for _ in range(100)]
+    clients.wait_for_results(retries)
+    assert {retry.get_status() for retry in retries} == {"certified"}
+    assert retries[0].reply.certificate.input_path == ()
+    assert cluster.read_tables("gateway-0").counters[0].commit_count == commit_count + 1
+
+
+def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, clients):
+    def record_task(source, _, task):
+        if task.draw:
+            checking_gateways.add(source.name)
+        return [task]
+
+    checking_gateways, gateways = set(), cluster.list_machines("gateway")
+    cluster.loop.run_for(1)
+    cluster.loop.intercept_messages(Task, record_task)
+    retries = [clients.start_operation(gateway, "id", "text") for gateway in gateways]
+    clients.wait_for_results(retries)
+    cluster.loop.run_for(1)
+    assert {retry.get_status() for retry in retries} == {"certified"}
+    assert len(checking_gateways) == 1
+
+
+def submit_without_tasks(cluster, clients, gateway, *, deadline_ms=10_000):
+    """Bind 12 requests in separate entries at a gateway whose tasks are lost."""
+    cluster.loop.intercept_messages(
+        Task, lambda source, _, task: [task] * (source.name != gateway.name)
+    )
+    submissions = []
+    for index in range(12):
+        submissions.append(
+            clients.start_operation(gateway, str(index), "text", wait_ms=0, deadline_ms=deadline_ms)
+        )
+        cluster.loop.run_for(0.01)
+    clients.wait_for_results(submissions)
+    assert {submission.get_status() for submission in submissions} == {"pending"}
+
+
+def assert_all_certified(clients, gateway, *, wait_ms):
+    reads = [clients.start_operation(gateway, str(index), wait_ms=wait_ms) for index in range(12)]
+    clients.wait_for_calls(timeout_s=20)
+    assert {read.get_status() for read in reads} == {"certified"}
+
+
+def test_survivors_that_disagree_about_each_other_leave_no_request(cluster, clients):
+    first, second, third = cluster.list_machines("gateway")
+    cluster.loop.block_links([(second.name, third.name)])
+    submit_without_tasks(cluster, clients, first)
+    first.process.crash()
+    assert_all_certified(clients, third, wait_ms=2_500)
+
+
+@pytest.mark.parametrize("hostile_index", [0, 1], ids=["origin", "successor"])
+def test_gateway_that_falsely_reports_serving_is_passed_over(
+    cluster, clients, monkeypatch, hostile_index
+):
+    def report_serving(follower):
+        status = get_status(follower)
+        is_hostile = follower.name == gateways[hostile_index].name
+        return replace(status, is_serving=True, node_count=10**6) if is_hostile else status
+
+    def adopt_unless_hostile(*arguments, **options):
+        is_hostile = CURRENT_PROCESS.get().name == gateways[hostile_index].name
+        return [] if is_hostile else adopt_requests(*arguments, **options)
+
+    gateways = cluster.list_machines("gateway")
+    get_status, adopt_requests = Follower.get_status, Takeover.adopt_requests
+    monkeypatch.setattr(Follower, "get_status", report_serving)
+    monkeypatch.setattr(Takeover, "adopt_requests", adopt_unless_hostile)
+    submit_without_tasks(cluster, clients, gateways[0])
+    if hostile_index:
+        gateways[0].process.crash()
+    assert_all_certified(clients, gateways[2], wait_ms=6_000)
