@@ -33,7 +33,7 @@ class Mailbox:
         self._results.append(result)
         self._wake_task()
 
-    async def take_results(self, end_time_s: float) -> list[messages.Result]:
+    async def take_results(self, end_time_s: float, *, max_count: int = 1) -> list[messages.Result]:
         """Wait for a result, and return none if the loop's time reaches `end_time_s` first."""
         if not self._results:
             loop = asyncio.get_running_loop()
@@ -42,7 +42,9 @@ class Mailbox:
                 await self._future
             finally:
                 timer.cancel()
-        results, self._results = self._results, []
+        else:
+            await asyncio.sleep(0)
+        results, self._results = self._results[:max_count], self._results[max_count:]
         return results
 
     def _wake_task(self) -> None:

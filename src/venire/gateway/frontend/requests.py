@@ -71,10 +71,74 @@ def _classify_call(call: Submit | Read) -> tuple[object, ...]:
     return call.read.tenant_id, call.model_id, call.is_bulk, call.timeout_ms.bit_length()
 
 
+class _Exchange:
+    """The items of one call. Waiting for outcomes alternates with reading the present state."""
+
+    def __init__(self, backend: Backend, throttle: _Throttle, wait_ms: int | None) -> None:
+        self._backend = backend
+        self._throttle = throttle
+        self._waits_for_deadline = wait_ms is None
+        self._mailbox = Mailbox()
+        self.items: dict[int, _Item] = {}  # The unfinished ones, by call ID.
+        # The present phase. A wait of 0 reads the present state.
+        self._start_time_s = asyncio.get_running_loop().time()
+        self._wait_ms = wait_ms or 0
+        # For each item that an earlier submission bound with a later deadline, the time to wait.
+        self._next_waits_ms: list[int] = []
+
+    def send_item(self, item: _Item) -> None:
+        self._throttle.check_call(item.call)
+        call_id = item.get_read().call_id
+        self.items[call_id] = item
+        self._backend.send_call(call_id, item.call, self._mailbox)
+        if self._waits_for_deadline and isinstance(item.call, Submit):
+            self._wait_ms = max(self._wait_ms, item.call.timeout_ms + _REFUSAL_GRACE_MS)
+
+    async def receive_results(self) -> ItemResults:
+        """Return the next slice of results, which may be empty."""
+        end_time_s = self._start_time_s + (self._wait_ms / 1000 or CALL_TIMEOUT_S)
+        results = await self._mailbox.take_results(end_time_s, max_count=_SLICE_SIZE)
+        if not results and self._wait_ms:
+            self._start_phase(0)
+        elif not results:
+            error = UnavailableError(TIMEOUT_DETAIL)
+            results = [Failure.from_error(call_id, error) for call_id in self.items]
+            for item in self.items.values():
+                self._backend.cancel_read(item.get_read())
+        finished: ItemResults = []
+        for result in results:
+            assert isinstance(result, Answer | Failure)
+            if self._waits_for_deadline and isinstance(result, Answer) and result.remaining_ms > 0:
+                self._next_waits_ms.append(result.remaining_ms + _REFUSAL_GRACE_MS)
+            else:
+                finished.append(self._finish_item(self.items.pop(result.call_id), result))
+        if self.items and len(self._next_waits_ms) == len(self.items):
+            self._start_phase(max(self._next_waits_ms))
+        return finished
+
+    def _start_phase(self, wait_ms: int) -> None:
+        self._start_time_s = asyncio.get_running_loop().time()
+        self._wait_ms, self._next_waits_ms = wait_ms, []
+        for call_id, item in self.items.items():
+            read = replace(item.get_read(), is_waiting=wait_ms > 0, is_repeated=True)
+            self._backend.send_call(call_id, read, self._mailbox)
+
+    def _finish_item(
+        self, item: _Item, result: Answer | Failure
+    ) -> tuple[int, Reply | VenireError]:
+        if isinstance(result, Answer):
+            tenant_id = item.get_read().tenant_id
+            return item.item_index, build_reply(
+                result, tenant_id=tenant_id, request_id=item.request_id, text=item.text
+            )
+        if result.http_status == OverloadedError.http_status:
+            self._throttle.record_rejection(item.call, result)
+        return item.item_index, result.to_error()
+
+
 class RequestClient:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._loop = asyncio.get_running_loop()
         self._throttle = _Throttle()
 
     async def read_reply(self, tenant: Tenant, request_id: str, *, wait_ms: int) -> Reply:
@@ -109,68 +173,26 @@ class RequestClient:
         is_bulk: bool = False,
     ) -> AsyncGenerator[ItemResults, None]:
         """A string in `inputs` is a request ID to read."""
-        mailbox = Mailbox()
-        items: dict[int, _Item] = {}  # The unanswered ones, by call ID.
+        exchange = _Exchange(self._backend, self._throttle, wait_ms)
         rejections: ItemResults = []
         try:
             for index, value in enumerate(inputs):
                 try:
-                    item = self._create_item(tenant, index, value, wait_ms != 0, is_bulk)
+                    exchange.send_item(
+                        self._create_item(tenant, index, value, wait_ms != 0, is_bulk)
+                    )
                 except VenireError as error:
                     rejections.append((index, error.with_traceback(None)))
-                else:
-                    call_id = item.get_read().call_id
-                    items[call_id] = item
-                    self._backend.send_call(call_id, item.call, mailbox)
                 if (index + 1) % _SLICE_SIZE == 0:
                     await asyncio.sleep(0)
-            if rejections:
-                yield rejections
-            timeouts_ms = (
-                item.call.timeout_ms for item in items.values() if isinstance(item.call, Submit)
-            )
-            timeout_ms = (
-                max(timeouts_ms, default=0) + _REFUSAL_GRACE_MS if wait_ms is None else wait_ms
-            )
-            # Waiting for outcomes alternates with asking for the present state, which is
-            # `timeout_ms=0`. A request that was bound with a later deadline needs a second wait.
-            while items:
-                is_waiting = timeout_ms > 0
-                extensions: list[int] = []
-                end_time_s = self._loop.time() + (timeout_ms / 1000 or CALL_TIMEOUT_S)
-                while len(items) > len(extensions) and (
-                    results := await mailbox.take_results(end_time_s)
-                ):
-                    for chunk in split_chunks(results, _SLICE_SIZE):
-                        finished: ItemResults = []
-                        for result in chunk:
-                            assert isinstance(result, Answer | Failure)
-                            if (
-                                wait_ms is None
-                                and isinstance(result, Answer)
-                                and result.remaining_ms > 0
-                            ):
-                                extensions.append(result.remaining_ms + _REFUSAL_GRACE_MS)
-                            else:
-                                finished.append(
-                                    self._finish_item(items.pop(result.call_id), result)
-                                )
-                        if finished:
-                            yield finished
-                        if len(chunk) == _SLICE_SIZE:
-                            await asyncio.sleep(0)
-                if not is_waiting and len(items) > len(extensions):
-                    yield [
-                        (item.item_index, UnavailableError(TIMEOUT_DETAIL))
-                        for item in items.values()
-                    ]
-                    return
-                timeout_ms = max(extensions, default=0)
-                for call_id, item in items.items():
-                    read = replace(item.get_read(), is_waiting=timeout_ms > 0, is_repeated=True)
-                    self._backend.send_call(call_id, read, mailbox)
+            for chunk in split_chunks(rejections, _SLICE_SIZE):
+                yield list(chunk)
+                await asyncio.sleep(0)
+            while exchange.items:
+                if results := await exchange.receive_results():
+                    yield results
         finally:
-            for item in items.values():
+            for item in exchange.items.values():
                 self._backend.cancel_read(item.get_read())
 
     def _create_item(
@@ -179,7 +201,6 @@ class RequestClient:
         tenant_id, call_id = tenant.tenant_id, self._backend.create_call_id()
         if isinstance(value, str):
             read = Read(call_id, tenant_id, compute_request_key(tenant_id, value), is_waiting)
-            self._throttle.check_call(read)
             return _Item(index, value, None, read)
         value.check_limits()
         model_id = self._backend.models.find_model_id(value.model, tenant)
@@ -190,20 +211,7 @@ class RequestClient:
             DEFAULT_BULK_DEADLINE_MS if is_bulk else DEFAULT_DEADLINE_MS
         )
         submit = Submit(read, model_id, timeout_ms, is_bulk)
-        self._throttle.check_call(submit)
         return _Item(index, value.request_id, value.text, submit)
-
-    def _finish_item(
-        self, item: _Item, result: Answer | Failure
-    ) -> tuple[int, Reply | VenireError]:
-        if isinstance(result, Answer):
-            tenant_id = item.get_read().tenant_id
-            return item.item_index, build_reply(
-                result, tenant_id=tenant_id, request_id=item.request_id, text=item.text
-            )
-        if result.http_status == OverloadedError.http_status:
-            self._throttle.record_rejection(item.call, result)
-        return item.item_index, result.to_error()
 
 
 async def _take_reply(results: AsyncGenerator[ItemResults, None]) -> Reply:

@@ -60,7 +60,7 @@ class LightGateway(Gateway):
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
             if requests := self.driver.requests:
-                # The source reports no refusals.
+                # A refusal can go unreported while the source changes.
                 time_ms = self._remote_store.estimate_log_time_ms()
                 self.driver.remove_requests(
                     [key for key, item in requests.items() if item.deadline_ms < time_ms]

@@ -166,7 +166,7 @@ class RemoteStore:
         self._records |= message.records
         unbound_keys = set(message.unbound_keys)
         bound_keys: list[bytes] = []
-        finished_keys = list(message.unbound_keys)
+        finished_keys = message.unbound_keys + message.finished_keys
         for logged in message.entries:
             if isinstance(logged.entry, Accept):
                 bound_keys += (key for key in logged.entry.request_keys if key not in unbound_keys)

@@ -29,6 +29,7 @@ _IDLE_INTERVAL_MS: Final = 100
 class _IndexedRound(NamedTuple):
     update: RoundUpdate
     entries_by_gateway: dict[str | None, list[LoggedEntry]]  # None concerns every gateway.
+    finished_keys_by_gateway: dict[str, list[bytes]]
     record_keys: list[bytes]
 
 
@@ -44,6 +45,8 @@ class FeedServer:
         self._connections: dict[str, _FeedConnection] = {}
         # By commitment: its gateway, and the log time after which it cannot be settled.
         self._commits: OrderedDict[bytes, tuple[str | None, int]] = OrderedDict()
+        # By the key of each pending request that is known here: the gateway that bound it.
+        self._origins: dict[bytes, str] = {}
 
     def handle_round(self, update: RoundUpdate) -> None:
         if all(spec.has_ledger for spec in update.epoch.policy.gateways):
@@ -108,7 +111,17 @@ class FeedServer:
                     entries[None].append(logged)
         while commits and next(iter(commits.values()))[1] < time_ms:
             commits.popitem(last=False)
-        return _IndexedRound(update, entries, record_keys)
+        return _IndexedRound(update, entries, self._group_finished_keys(update), record_keys)
+
+    def _group_finished_keys(self, update: RoundUpdate) -> dict[str, list[bytes]]:
+        pending, origins = self.follower.ledger.requests.pending, self._origins
+        for key in update.completed.bound_keys:
+            if state := pending.get(key):
+                origins[key] = state.gateway
+        groups: defaultdict[str, list[bytes]] = defaultdict(list)
+        for key in update.completed.finished_keys:
+            groups[origins.pop(key, "")].append(key)
+        return groups
 
 
 class _FeedConnection(MessageConnection[feed.LightMessage]):
@@ -164,7 +177,8 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
             return
         entries = by_gateway.get(self._name, []) + by_gateway.get(None, [])
         is_due = epoch is not self._epoch or header.time_ms >= self._time_ms + _IDLE_INTERVAL_MS
-        if not (is_due or entries or indexed.record_keys):
+        finished_keys = indexed.finished_keys_by_gateway.get(self._name, [])
+        if not (is_due or entries or finished_keys or indexed.record_keys):
             return
         ledger, records, previous = self._follower.ledger, self._follower.get_records(), self._epoch
         numbers = list_required_epochs(epoch.number)
@@ -180,6 +194,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                 entries=entries,
                 commitments=completed.commitments,
                 unbound_keys=self._list_unbound_keys(entries),
+                finished_keys=finished_keys,
                 epoch_records=[ledger.tables.epochs[number] for number in numbers],
                 invite_keys={key: ledger.membership.get_invite_key(key) or b"" for key in new_keys},
                 records={

@@ -53,6 +53,8 @@ class FeedRound(Message, frozen=True, kw_only=True):
     commitments: tuple[bytes, ...]
     # The keys of its `Accept` entries that are not pending under them.
     unbound_keys: list[bytes]
+    # Its requests that got an outcome. A source that has just started may omit some.
+    finished_keys: list[bytes]
     # The changes since the previous message, or everything in the first one.
     epoch_records: list[EpochRecord]
     invite_keys: dict[bytes, bytes]

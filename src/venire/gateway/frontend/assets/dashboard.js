@@ -99,10 +99,11 @@ function drawChart(id, series) {
 }
 
 function renderTiles(status) {
-  const [certified, pending, rejected, members, connected, dishonest, draws] = [
+  const [certified, pending, rejected, unavailable, members, connected, dishonest, draws] = [
     status.certified_count,
     status.pending_count,
     status.response_counts[429] ?? 0,
+    status.response_counts[503] ?? 0,
     status.member_count,
     status.serving_node_count,
     status.dishonest_count,
@@ -112,7 +113,8 @@ function renderTiles(status) {
   const roundRate = formatNumber(computeRatePerMinute(status, "round") / 60, 1);
   const riskPercent = (100 * status.risk_budget_share).toExponential(1);
   fillTile("rate", rate, `${certified} in total, ${pending} pending`);
-  fillTile("refused", formatNumber(status.refused_count), `${rejected} shed here with HTTP 429`);
+  const rejections = `${rejected} rejected here with HTTP 429, ${unavailable} with 503`;
+  fillTile("refused", formatNumber(status.refused_count), rejections);
   fillTile("roster", formatNumber(status.roster_size), `${members} members, ${connected} serving`);
   fillTile("quorum", formatNumber(status.quorum_size), `if ${dishonest} nodes are dishonest`);
   fillTile("round", formatNumber(status.round), `${roundRate} a second, epoch ${status.epoch}`);

@@ -1,0 +1,55 @@
+"""What a frontend sends to the main process, in the simulator."""
+
+import asyncio
+
+from tests.simulation.clients import TENANT
+from venire.gateway.driver import Driver
+from venire.gateway.messages import GetLogHead
+from venire.gateway.store.public_log import PublicLog
+from venire.protocol.messages import Task
+
+
+def test_frontend_repeats_rejections_itself_until_there_is_capacity(cluster, clients, monkeypatch):
+    gateway, decisions = cluster.machines["gateway-0"], []
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            Driver, "compute_retry_delay_ms", lambda *_, **fields: decisions.append(fields) or 1
+        )
+        for index in range(2000):
+            clients.start_operation(gateway, str(index), "text")
+            cluster.loop.run_for(0.0002)
+        assert clients.wait_for_calls(timeout_s=1)
+    assert {operation.get_status() for operation in clients.history[-2000:]} == {"OverloadedError"}
+    assert len(decisions) < 400
+    cluster.loop.run_for(0.1)
+    operation = clients.start_operation(gateway, "id", "text")
+    clients.wait_for_results([operation])
+    assert operation.get_status() == "certified"
+
+
+def test_retry_waits_out_the_deadline_of_the_first_submission(cluster, clients):
+    gateway = cluster.machines["gateway-0"]
+    cluster.loop.intercept_messages(Task, lambda *_: [])
+    clients.wait_for_results(
+        [clients.start_operation(gateway, "id", "text", wait_ms=0, deadline_ms=6_000)]
+    )
+    retry = clients.start_operation(gateway, "id", "text", deadline_ms=1)
+    assert clients.wait_for_calls(timeout_s=10)
+    assert retry.get_status() == "refused"
+
+
+def test_equal_operations_share_an_execution_that_starts_after_them(cluster, clients, monkeypatch):
+    async def fetch_number(public_log):
+        number = next(numbers)
+        await asyncio.sleep(0.1)
+        return number
+
+    process, numbers = cluster.machines["gateway-0"].process, iter(range(100))
+    monkeypatch.setattr(PublicLog, "fetch_head", fetch_number)
+    backend = cluster.frontends[process]._backend
+    calls = [
+        process.start_task(backend.perform_operation(GetLogHead(), TENANT.tenant_id))
+        for _ in range(50)
+    ]
+    cluster.loop.run_for(1)
+    assert [int(call.result()) for call in calls] == [0] + [1] * 49
