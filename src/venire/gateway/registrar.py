@@ -227,7 +227,11 @@ class LedgerRegistrar(Registrar):
     async def _append_missing_entry(self, link: Link) -> None:
         async with self._append_slots:
             entry = self._find_missing_entry(link)
-            if isinstance(entry, Leave) and not await self._verify_entry(entry):
+            if (
+                entry
+                and (isinstance(entry, Leave) or entry.use_count)
+                and not await self._verify_entry(entry)
+            ):
                 link.close()
             elif entry is not None:
                 await self._follower.append_entry(entry)
