@@ -30,11 +30,15 @@ class Observations:
         return [item for item in self.operations if window.start_s <= item.start_s < window.end_s]
 
     def select_requests(self, window: Expectation) -> list[RequestHistory]:
-        """Return the requests that were first submitted in `window`."""
+        """Return the requests that were first submitted, and not rejected with 429, in `window`."""
         return [
             request
             for request in self.requests
-            if (times_s := [call.start_s for call in request.calls if call.text_hash])
+            if (
+                times_s := [
+                    call.start_s for call in request.calls if call.text_hash and call.status != 429
+                ]
+            )
             and window.start_s <= min(times_s) < window.end_s
         ]
 

@@ -86,8 +86,8 @@ class Trial:
         time.sleep(_DRAIN_DURATION_S)
         return start_s
 
-    def wait_until_ready(self, *, dead_names: Sequence[str] = ()) -> None:
-        names = [name for name in self.operators if name not in dead_names]
+    def wait_until_ready(self, *, exempt_names: Sequence[str] = ()) -> None:
+        names = [name for name in self.operators if name not in exempt_names]
         deadline_s = time.monotonic() + _RECOVERY_TIMEOUT_S
         while True:
             for name in names:

@@ -22,7 +22,7 @@ def run_scenario(trial: Trial) -> None:
         time.sleep(6)
         with trial.injector.kill_processes(second, disk="empty"):
             pass
-        trial.wait_until_ready(dead_names=[first])
+        trial.wait_until_ready(exempt_names=[first])
         trial.observe_service(f"{second} has rejoined beside a dead learner", 3)
     trial.wait_for_recovery()
 
