@@ -46,5 +46,10 @@ elif "gateway" in sys.orig_argv:
 
     from venire.gateway.delivery import relay
 
+    def create_stream_connection(loop, factory, *, sock, create=uvloop.Loop.create_unix_connection):
+        if sock.family == socket.AF_UNIX:
+            return create(loop, factory, sock=sock)
+        return loop.create_connection(factory, sock=sock)
+
     relay.fork_relays = fork_site_relays
-    uvloop.Loop.create_unix_connection = uvloop.Loop.create_connection
+    uvloop.Loop.create_unix_connection = create_stream_connection
