@@ -5,11 +5,13 @@
 It needs root and iproute2, but no netem. TCP is the kernel's, with 1,500-byte packets. Every packet
 to or from a node passes through a TUN device, which delays, drops and limits it. The path between
 two nodes leads through the operator's location, but not through its uplink. The operator's egress
-to the nodes, with all headers from IP up, is printed to standard error every few seconds.
+to the nodes, with all headers from IP up, is printed to standard error every few seconds, with the
+most that this script lagged. Latencies are too high by up to that lag per packet.
 """
 
 import fcntl
 import heapq
+import math
 import multiprocessing
 import os
 import random
@@ -31,10 +33,16 @@ POLL_INTERVAL_S = 0.001
 BUFFER_TIME_S = 0.2
 REPORT_INTERVAL_S = 5
 TUNSETIFF = 0x400454CA
-TUN_FLAGS = 0x0001 | 0x0100 | 0x1000  # IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI
+TUNSETOFFLOAD = 0x400454D0
+TUN_FLAGS = 0x0001 | 0x0100 | 0x1000 | 0x4000  # IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI, IFF_VNET_HDR
+OFFLOAD_FLAGS = 0x01 | 0x02  # TUN_F_CSUM, TUN_F_TSO4
+# One read returns a burst of TCP segments: a virtio header, one IP and TCP header, and payloads.
+IP_OFFSET, TCP_OFFSET = 10, 30
+HEADER_SIZE_BYTES = 52  # Of IP and TCP with timestamps.
+SEGMENT_SIZE_BYTES = MTU_BYTES - HEADER_SIZE_BYTES
 # The addresses of venire.cluster.ports.get_node_host, whose low 16 bits are the node's index.
 NODE_NETWORK = "127.1.0.0/16"
-ADDRESS_FIELDS = struct.Struct(">13xBHxBH")
+ADDRESS_FIELDS = struct.Struct(f">{IP_OFFSET + 13}xBHxBH")
 OPERATOR_INDEX = 2**16
 # A host from this index on is a server inside its site, with no delay or limit toward its nodes.
 FIRST_SERVER_INDEX = 60_000
@@ -45,11 +53,45 @@ DEFAULT_SITES = [(15.0, 5.0, 0.0), (80.0, 15.0, 0.2), (200.0, 30.0, 0.5)]
 def open_device_queue():
     descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", DEVICE_NAME.encode(), TUN_FLAGS))
+    fcntl.ioctl(descriptor, TUNSETOFFLOAD, OFFLOAD_FLAGS)
     return descriptor
 
 
-def forward_packets(descriptor, egress_bytes, departure_times_s, sites, rates, partition_times_s):
-    """Write each packet back to the device, which then delivers it, once it is due."""
+def split_segments(packet):
+    """Return one packet per segment of a burst. The kernel verifies no offloaded TCP checksum."""
+    if len(packet) <= IP_OFFSET + MTU_BYTES:
+        return [packet]
+    payload_offset, packets = TCP_OFFSET + 4 * (packet[TCP_OFFSET + 12] >> 4), []
+    [first_sequence] = struct.unpack_from(">I", packet, TCP_OFFSET + 4)
+    for start in range(payload_offset, len(packet), SEGMENT_SIZE_BYTES):
+        part = bytearray(packet[:payload_offset] + packet[start : start + SEGMENT_SIZE_BYTES])
+        sequence = (first_sequence + start - payload_offset) % 2**32
+        struct.pack_into(">I", part, TCP_OFFSET + 4, sequence)
+        if start + SEGMENT_SIZE_BYTES < len(packet):
+            part[TCP_OFFSET + 13] &= ~0x09  # Only the last segment has FIN and PSH.
+        struct.pack_into(">H", part, IP_OFFSET + 2, len(part) - IP_OFFSET)
+        struct.pack_into(">H", part, IP_OFFSET + 10, 0)
+        checksum = -sum(struct.unpack_from(">10H", part, IP_OFFSET)) % 0xFFFF
+        struct.pack_into(">H", part, IP_OFFSET + 10, checksum)
+        packets.append(part)
+    return packets
+
+
+def drop_segments(packet, segment_count, loss_share):
+    """Return the packets that remain if each segment is lost independently."""
+    intact_count = math.log(1 - random.random()) / math.log(1 - loss_share)
+    if intact_count >= segment_count:
+        return [packet]
+    parts, lost_index = split_segments(packet), int(intact_count)
+    later_parts = [part for part in parts[lost_index + 1 :] if random.random() >= loss_share]
+    return parts[:lost_index] + later_parts
+
+
+def forward_packets(descriptor, counters, departure_times_s, sites, rates, partition_times_s):
+    """Write each packet back to the device, which then delivers it, once it is due.
+
+    `counters` holds the operator's egress in bytes, and the longest iteration in seconds.
+    """
     # Otherwise the time spent waiting for a core would add to the delay.
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     locations = [*sites, (0.0, 0.0, 0.0)]
@@ -58,12 +100,17 @@ def forward_packets(descriptor, egress_bytes, departure_times_s, sites, rates, p
         for a in locations
     ]
     queue, sequence, latest_times_s = [], count(), {}
+    now_s = time.monotonic()
     while True:
         time.sleep(POLL_INTERVAL_S)
-        now_s = time.monotonic()
+        previous_s, now_s = now_s, time.monotonic()
+        counters[1] = max(counters[1], now_s - previous_s)
         cut_site = len(sites) - 1 if partition_times_s[0] <= now_s < partition_times_s[1] else None
         with suppress(BlockingIOError):
-            while packet := os.read(descriptor, MTU_BYTES):
+            while packet := os.read(descriptor, IP_OFFSET + 2**16):
+                payload_bytes = len(packet) - IP_OFFSET - HEADER_SIZE_BYTES
+                segment_count = math.ceil(payload_bytes / SEGMENT_SIZE_BYTES) or 1
+                size_bytes = payload_bytes + segment_count * HEADER_SIZE_BYTES
                 fields = is_from_node, source, is_to_node, destination = ADDRESS_FIELDS.unpack_from(
                     packet
                 )
@@ -71,22 +118,24 @@ def forward_packets(descriptor, egress_bytes, departure_times_s, sites, rates, p
                 destination_site = destination % len(sites) if is_to_node else -1
                 if not is_from_node:
                     source = OPERATOR_INDEX
-                    egress_bytes[0] += len(packet)
+                    counters[0] += size_bytes
                 elif is_to_node and max(source, destination) >= FIRST_SERVER_INDEX:
                     os.write(descriptor, packet)
                     continue
                 departure_s = max(departure_times_s[source], now_s)
                 if departure_s > now_s + BUFFER_TIME_S:
                     continue
-                departure_s += len(packet) / rates[is_from_node > 0]
+                departure_s += size_bytes / rates[is_from_node > 0]
                 departure_times_s[source] = departure_s
                 delay_s, jitter_s, loss_share = paths[source_site][destination_site]
-                if random.random() < loss_share or cut_site in (source_site, destination_site):
+                if cut_site in (source_site, destination_site):
                     continue
                 # Jitter reorders no packets between two hosts.
                 arrival_s = departure_s + delay_s + jitter_s * random.random() - POLL_INTERVAL_S
                 arrival_s = latest_times_s[fields] = max(arrival_s, latest_times_s.get(fields, 0))
-                heapq.heappush(queue, (arrival_s, next(sequence), packet))
+                parts = drop_segments(packet, segment_count, loss_share) if loss_share else [packet]
+                for part in parts:
+                    heapq.heappush(queue, (arrival_s, next(sequence), part))
         while queue and queue[0][0] <= now_s:
             os.write(descriptor, heapq.heappop(queue)[2])
 
@@ -102,6 +151,8 @@ def configure_device():
         f"rule add priority 11 iif lo from {NODE_NETWORK} lookup 100",
     ):
         subprocess.run(["ip", *arguments.split()], check=True)
+    # A burst of the initial window then costs this script one read.
+    Path("/proc/sys/net/ipv4/tcp_min_tso_segs").write_text("10")
     for device_name in ("all", DEVICE_NAME):
         for name, value in {"route_localnet": "1", "accept_local": "1", "rp_filter": "0"}.items():
             Path("/proc/sys/net/ipv4/conf", device_name, name).write_text(value)
@@ -137,7 +188,7 @@ def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, variant,
     def create_shared_floats(length):
         return memoryview(context.RawArray("d", length)).cast("B").cast("d")
 
-    counters = [create_shared_floats(1) for _ in range(process_count)]
+    counters = [create_shared_floats(2) for _ in range(process_count)]
     arguments = (
         create_shared_floats(OPERATOR_INDEX + 1),
         sites,
@@ -160,7 +211,10 @@ def main(sites, uplink_mbit_s, node_mbit_s, partition_s, process_count, variant,
             sys.exit(process.wait(REPORT_INTERVAL_S))
         total_bytes = sum(counter[0] for counter in counters)
         mbit_s = (total_bytes - previous_bytes) / REPORT_INTERVAL_S / 125_000
-        click.echo(f"{time_s:4} s: egress {mbit_s:.0f} Mbit/s", err=True)
+        lag_ms = 1000 * max(counter[1] for counter in counters)
+        click.echo(f"{time_s:4} s: egress {mbit_s:.0f} Mbit/s, lag {lag_ms:.0f} ms", err=True)
+        for counter in counters:
+            counter[1] = 0
         previous_bytes = total_bytes
 
 
