@@ -61,5 +61,10 @@ def build_command(
 
 
 def build_environment() -> dict[str, str]:
-    # Some 3.4 builds use a Go version that needs these to offer TLS 1.3 and to release memory.
-    return {"GODEBUG": "tls13=1,madvdontneed=1", **os.environ}
+    return {
+        # Some 3.4 builds use a Go version that needs these to offer TLS 1.3 and to release memory.
+        "GODEBUG": "tls13=1,madvdontneed=1",
+        # A member uses under one core at 600 appends a second. More threads only spin when idle.
+        "GOMAXPROCS": "2",
+        **os.environ,
+    }
