@@ -26,6 +26,21 @@ signer's verifiers busy, because an invalid join costs a pairing too. The limit 
 of records that the signers have not read, which adapts to what they cost. Signers report their
 position in reply to heartbeats. Space has a second window, which trims release.
 
+The first window counted 128 records and admitted a whole write of 100 beyond that. It passed its
+tests and failed on a real cluster: each `Sync` makes every signer sign a round, and a gateway can use
+all three members. The window now counts estimated milliseconds and admits only a write that fits.
+Rejecting a costlier write would stall a 747e526 gateway, which repeats a write forever, so such a
+write is followed by a pause instead.
+
+One gateway's certificate flooded all three etcd members for 8 s, while 20 requests went to another
+gateway of a 10-node cluster. One run each, on an overloaded machine:
+
+| Certified, and median latency | Load average | No flood | `Sync` entries | 1 MiB records |
+| --- | --- | --- | --- | --- |
+| 747e526 | 114 to 149 | 20, 1.06 s | 0 | 0 |
+| Window of records | 184 to 202 | 20, 1.12 s | 3 | 20, 5.6 s |
+| Window of cost | 52 | 20, 0.31 s | 20, 1.8 s | 20, 0.8 s |
+
 ## Erasure
 
 The log cannot know which records are erased, so all trimmed ones go. `secure_delete` would double

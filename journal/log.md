@@ -95,4 +95,5 @@ to 4 s, or 7 to 11 s in a third of cases, in which etcd's first start-up proposa
 ## Later change
 
 In these measurements each replica was an etcd client. That client now runs in the members, behind
-[a server](log-access.md) that watches once and fans out frames.
+[a server](log-access.md) that watches once and fans out frames. It now
+[uses only its own etcd](log-failover.md).

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
 from tests.log.harness import LogCluster, read_records, retry_until_available
 from venire.log.interface import LogTrimmedError, LogUnavailableError
-from venire.log.quota import MAX_UNREAD_RECORD_COUNT
+from venire.log.messages import WriteId
+from venire.log.quota import MAX_UNREAD_COST_MS
+from venire.protocol.entries import Sync, encode_record, estimate_record_cost
 
 pytestmark = pytest.mark.parametrize("backend", ["embedded", "etcd"])
 
@@ -57,6 +60,20 @@ async def test_one_gateway_fills_at_most_half_of_the_log(backend, tmp_path):
         await retry_until_available(log.append, data)
 
 
+async def test_costly_write_of_an_old_gateway_is_stored_and_followed_by_a_pause(backend, tmp_path):
+    async with LogCluster(tmp_path, backend) as cluster:
+        log = cluster.open_client(addresses=(cluster.configs[0].listen_address,))
+        records = [encode_record(Sync(bytes(32)))] * 50
+        start_s, excess_ms = (
+            time.monotonic(),
+            sum(map(estimate_record_cost, records)) - MAX_UNREAD_COST_MS,
+        )
+        await log._send_write(WriteId(b"writer", 0), records)
+        await log.append(b"next")
+        assert time.monotonic() - start_s > 10 * excess_ms / 1000 > 0
+        assert [record.data for record in await read_records(log)] == [*records, b"next"]
+
+
 async def test_gateway_waits_while_the_signers_have_not_read_its_records(backend, tmp_path):
     async with LogCluster(tmp_path, backend) as cluster:
         addresses = (cluster.configs[0].listen_address,)
@@ -64,7 +81,7 @@ async def test_gateway_waits_while_the_signers_have_not_read_its_records(backend
         await cluster.log.append(b"first")
         async with contextlib.aclosing(cluster.signer_log.subscribe(0)) as batches:
             await anext(batches)
-            max_record_count = 20 * MAX_UNREAD_RECORD_COUNT
+            max_record_count = 20 * MAX_UNREAD_COST_MS
             await append_until_blocked(log, b"", "have not read", max_record_count=max_record_count)
             await cluster.open_named_client("gateway", "gateway-1").append(b"unaffected")
             append = asyncio.create_task(retry_until_available(log.append, b"resumed"))

@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 from venire.log import messages
 from venire.log.messages import Append, ClientMessage, WriteId
 from venire.protocol.entries import Tick, decode_record, get_author
+from venire.transport.dialing import read_round_trip_ms
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import PeerError
 from venire.transport.rates import TokenBucket
@@ -51,6 +52,7 @@ class ClientAccess:
         self._progress_reports = _create_bucket(2 / messages.HEARTBEAT_INTERVAL_S)
         self._connections: list[FrameConnection] = []
         self._read_position = 0
+        self.round_trip_ms = 0.0
 
     @property
     def is_connected(self) -> bool:
@@ -59,6 +61,7 @@ class ClientAccess:
     def admit_connection(self, connection: FrameConnection) -> None:
         """Raise PeerError if the client may not connect now."""
         self._take_token(self._openings, connection.last_received_s)
+        self.round_trip_ms = read_round_trip_ms(connection.transport)
         self._connections = [*(other for other in self._connections if other.is_open), connection]
         if len(self._connections) > self._limits.connection_count:
             self._connections[0].abort()

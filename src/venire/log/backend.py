@@ -13,8 +13,11 @@ class Backend(ABC):
     """Every operation retries until it succeeds or is cancelled."""
 
     @abstractmethod
-    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> None:
-        """Return once `records` are durable. Without `write_id` they may be added repeatedly."""
+    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
+        """Return a position at or after `records`, once they are durable.
+
+        Without `write_id` they may be added repeatedly.
+        """
 
     @abstractmethod
     async def read_end_position(self) -> int: ...

@@ -82,11 +82,13 @@ class LogClient(OrderedLog):
 
     def _take_batch(self) -> dict[asyncio.Event, bytes]:
         batch: dict[asyncio.Event, bytes] = {}
-        size_bytes = cost = 0
+        size_bytes = cost_ms = 0
         for event in list(itertools.islice(self._queued_appends, messages.MAX_WRITE_RECORD_COUNT)):
             size_bytes += len(self._queued_appends[event])
-            cost += estimate_record_cost(self._queued_appends[event]) if batch else 0
-            if size_bytes > MAX_RECORD_SIZE_BYTES or cost >= messages.MAX_WRITE_RECORD_COUNT:
+            cost_ms += estimate_record_cost(self._queued_appends[event])
+            if size_bytes > MAX_RECORD_SIZE_BYTES or (
+                batch and cost_ms > messages.MAX_WRITE_COST_MS
+            ):
                 break
             batch[event] = self._queued_appends.pop(event)
         return batch

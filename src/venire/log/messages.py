@@ -5,7 +5,6 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogRecord
-from venire.protocol.entries import estimate_record_cost
 from venire.transport.messaging import Incoming, MessageConnection
 from venire.transport.revocation import RevocationSet
 
@@ -13,8 +12,9 @@ from venire.transport.revocation import RevocationSet
 BATCH_SIZE_BYTES: Final = 1 << 20
 MAX_FRAME_SIZE_BYTES: Final = BATCH_SIZE_BYTES + MAX_RECORD_SIZE_BYTES + 1024
 MAX_WRITE_BUFFER_SIZE_BYTES: Final = 4 << 20
-# A record counts as its `estimate_record_cost`, so one write cannot occupy the signers for long.
 MAX_WRITE_RECORD_COUNT: Final = 100
+# The sum of `estimate_record_cost` up to which a client adds records to a write.
+MAX_WRITE_COST_MS: Final = 64
 WRITER_ID_SIZE_BYTES: Final = 16
 HEARTBEAT_INTERVAL_S: Final = 0.05
 
@@ -44,10 +44,6 @@ class Append(Message, frozen=True):
     def __post_init__(self) -> None:
         if sum(map(len, self.records)) > MAX_RECORD_SIZE_BYTES:
             raise ValueError(f"records exceed {MAX_RECORD_SIZE_BYTES=} together")
-        if (cost := sum(map(estimate_record_cost, self.records[1:]))) >= MAX_WRITE_RECORD_COUNT:
-            raise ValueError(
-                f"the records after the first have {cost=}, expected below {MAX_WRITE_RECORD_COUNT}"
-            )
 
 
 class GetEndPosition(Message, frozen=True):

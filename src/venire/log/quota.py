@@ -1,9 +1,10 @@
 """A gateway's share of the log's space and of the signers' time, at one member."""
 
 import asyncio
+import math
+import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable
 from typing import Final
 
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
@@ -11,10 +12,12 @@ from venire.log.config import LogMemberConfig
 from venire.log.signer_reports import SignerReports
 from venire.protocol.entries import estimate_record_cost
 
-# Other gateways' entries queue behind at most this many of one gateway's, per member. Signers
-# report at each heartbeat, so the limit permits about 2,000 records or 32 MiB a second. A record
-# counts as its `estimate_record_cost`.
-MAX_UNREAD_RECORD_COUNT: Final = 128
+# Other gateways' entries queue behind at most this much of one gateway's `estimate_record_cost`,
+# per member. The signers' round trip is added, because their reports take that long to arrive.
+MAX_UNREAD_COST_MS: Final = 128
+# A write that alone exceeds the limit, as one of version 0.1 can, is followed by a pause of this
+# multiple of the excess.
+_EXCESS_PAUSE_FACTOR: Final = 10
 # Consecutive charges are merged, so that a window holds about this many.
 _CHARGE_COUNT: Final = 64
 _POLL_INTERVAL_S: Final = 0.01
@@ -37,7 +40,7 @@ class _Window:
             amount += self._charges.pop()[1]
         self._charges.append((position, amount))
 
-    def release_charges(self, through_position: int) -> None:
+    def release_charges(self, through_position: float) -> None:
         while self._charges and self._charges[0][0] <= through_position:
             self.total -= self._charges.popleft()[1]
 
@@ -50,38 +53,43 @@ class GatewayQuota:
     ) -> None:
         member_count = len(config.members) if config.backend == "etcd" else 1
         self._untrimmed = _Window(config.quota_size_bytes // (2 * member_count))
-        self._unread = _Window(MAX_UNREAD_RECORD_COUNT)
+        self._unread = _Window(MAX_UNREAD_COST_MS)
         self._reads = reads
         self._get_end_position = get_end_position
         self._lock = asyncio.Lock()
+        self._pause_end_s = 0.0
+        # Why an append is waiting, if one is.
+        self.wait_reason: str | None = None
 
-    @asynccontextmanager
-    async def charge_records(self, records: list[bytes]) -> AsyncIterator[None]:
-        """Wait until the gateway is within its share. The body appends `records`."""
+    async def admit_write(self, records: list[bytes], write: Callable[[], Awaitable[int]]) -> None:
+        """Call `write`, which returns the position of `records`, once they fit the share."""
         size_bytes = sum(len(data) + RECORD_OVERHEAD_BYTES for data in records)
-        record_count = sum(map(estimate_record_cost, records))
+        cost_ms = sum(map(estimate_record_cost, records))
         async with self._lock:
-            while self.describe_excess():
+            while reason := self._find_wait_reason(cost_ms):
+                self.wait_reason = reason
                 await asyncio.sleep(_POLL_INTERVAL_S)
+            self.wait_reason = None
             self._untrimmed.total += size_bytes
-            self._unread.total += record_count
+            self._unread.total += cost_ms
+            excess_s = (cost_ms - MAX_UNREAD_COST_MS) / 1000
+            self._pause_end_s = time.monotonic() + _EXCESS_PAUSE_FACTOR * excess_s
+        position = 0
         try:
-            yield
+            position = await write()
         finally:
-            self._untrimmed.schedule_release(self._get_end_position(), size_bytes)
-            self._unread.schedule_release(self._get_end_position(), record_count)
+            self._untrimmed.schedule_release(position or self._get_end_position(), size_bytes)
+            self._unread.schedule_release(position or self._get_end_position(), cost_ms)
 
     def release_space(self, trimmed_position: int) -> None:
         self._untrimmed.release_charges(trimmed_position)
 
-    def describe_excess(self) -> str | None:
-        """Return why the gateway's appends wait, or None if they do not."""
+    def _find_wait_reason(self, cost_ms: int) -> str | None:
         read_position = self._reads.get_agreed_position()
-        self._unread.release_charges(
-            self._get_end_position() if read_position is None else read_position
-        )
+        self._unread.release_charges(math.inf if read_position is None else read_position)
+        limit_ms = MAX_UNREAD_COST_MS + self._reads.get_round_trip_ms()
         if self._untrimmed.is_full:
             return "this gateway's share of the log's space is exhausted until the next trim"
-        if self._unread.is_full:
-            return f"the signers have not read this gateway's last {self._unread.total} records"
+        if self._unread.total > max(limit_ms - cost_ms, 0) or time.monotonic() < self._pause_end_s:
+            return "the signers have not read this gateway's earlier records"
         return None

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 from collections import Counter
-from contextlib import nullcontext, suppress
-from functools import cache
+from contextlib import suppress
+from functools import cache, partial
 from typing import Final
 
 import msgspec
@@ -96,9 +96,9 @@ class LogServer:
             self._quotas[client] = GatewayQuota(
                 self._config, self.reads, lambda: self.fanout.delivered_position
             )
+        write = partial(self._backend.write_records, client.get_write_id(append), append.records)
         quota = self._quotas.get(client)
-        async with quota.charge_records(append.records) if quota else nullcontext():
-            await self._backend.write_records(client.get_write_id(append), append.records)
+        await (quota.admit_write(append.records, write) if quota else write())
 
     async def _trim_records(self, through_position: int) -> None:
         if through_position > self._trimmed_position and (
@@ -117,11 +117,11 @@ class LogServer:
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
 
     def _build_heartbeat(self, client: ClientAccess) -> messages.Heartbeat:
-        excess = self._quotas[client].describe_excess() if client in self._quotas else None
+        wait_reason = self._quotas[client].wait_reason if client in self._quotas else None
         return messages.Heartbeat(
             self.fanout.delivered_position,
             self.revocations.digest,
-            excess or self._backend.describe_failure(),
+            wait_reason or self._backend.describe_failure(),
             requests_progress=client.is_signer,
         )
 

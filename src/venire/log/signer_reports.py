@@ -1,5 +1,7 @@
 """Positions that a threshold of signers has reported to a member, so one honest signer at least."""
 
+from statistics import median_low
+
 from venire.log.access import ClientAccess
 from venire.protocol.threshold import compute_threshold
 
@@ -14,6 +16,9 @@ class SignerReports:
     def add_report(self, client: ClientAccess, position: int) -> None:
         if client.is_signer:
             self._positions[client] = position
+
+    def get_round_trip_ms(self) -> float:
+        return median_low([client.round_trip_ms for client in self._positions] or [0.0])
 
     def get_agreed_position(self) -> int | None:
         """Return the highest position that a threshold has reached, or None if fewer report."""

@@ -334,8 +334,16 @@ def requires_version_2(entry: Entry) -> bool:
 
 
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
-# Entries whose validation takes pairings or other curve arithmetic.
-_CHECK_COSTS_MS: Final[dict[type, int]] = {Settle: 8, ChangePolicy: 8, Join: 3, Leave: 2, Evict: 2}
+_CHECK_COSTS_MS: Final[dict[type, int]] = {
+    # Their validation takes pairings or other curve arithmetic.
+    Settle: 8,
+    ChangePolicy: 8,
+    Join: 3,
+    Leave: 2,
+    Evict: 2,
+    # They request a round, which a signer syncs, signs, sends and verifies.
+    **dict.fromkeys((Commit, Sync, PutRecord, Erase), 5),
+}
 _BYTES_PER_MS: Final = 16 << 10
 
 

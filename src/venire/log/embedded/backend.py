@@ -27,13 +27,14 @@ class EmbeddedBackend(Backend):
         self._commit_event = asyncio.Event()
         self._storage_error: str | None = None
 
-    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> None:
+    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
         self._pending_writes[key := object()] = (write_id, records)
         try:
             await asyncio.sleep(0)
             await self._retry_transaction(self._commit_writes)
         finally:
             self._pending_writes.pop(key, None)
+        return self._store.end_position
 
     async def read_end_position(self) -> int:
         return self._store.end_position

@@ -32,7 +32,7 @@ class EtcdBackend(Backend):
     async def run(self) -> None:
         await run_together(self._etcd.watch_leader(), self._maintenance.reclaim_space())
 
-    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> None:
+    async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
         request = messages.TxnRequest()
         if write_id is not None:
             writer_key = WRITER_KEY_PREFIX + write_id.writer_id
@@ -46,7 +46,8 @@ class EtcdBackend(Backend):
             request.success.add().request_put.key = writer_key
         put = request.success.add().request_put
         put.key, put.value = RECORD_KEY, encode_batch(records)
-        await self._etcd.send_request(request)
+        response = await self._etcd.send_request(request)
+        return (int(response.header.revision) - REVISION_OFFSET) * MAX_BATCH_RECORD_COUNT
 
     async def read_end_position(self) -> int:
         request = messages.RangeRequest(key=RECORD_KEY, keys_only=True)
