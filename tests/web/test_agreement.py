@@ -8,6 +8,7 @@ import string
 import jsonpatch
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.protocol.test_vectors import (
     STEP_PATTERNS,
@@ -18,7 +19,7 @@ from tests.protocol.test_vectors import (
 from tests.review.bundles import certify_document
 from tests.review.test_redaction import DERIVATIONS
 from tests.support.network import InMemoryNetwork
-from tests.vectors.issuer import issue_answer
+from tests.vectors.issuer import GENESIS, POLICY, issue_answer
 from tests.web.inputs import (
     BASE,
     BUNDLE,
@@ -28,6 +29,7 @@ from tests.web.inputs import (
     create_reports,
 )
 from venire.protocol.errors import VerificationError
+from venire.protocol.policy import ModelSettings
 from venire.review.document import Document, DocumentIdentity
 from web.build import run_node_command
 
@@ -126,6 +128,40 @@ def test_certified_replacement_cannot_remove_meaning(tmp_path):
     reports = create_reports(inputs, tmp_path)
     assert {name: get_failed_step(report) for name, report in reports.items()} == {
         name: None if is_valid else "redaction" for name, (_, is_valid) in DERIVATIONS.items()
+    }
+
+
+def convert_all_fields(value):
+    """Unlike `msgspec.to_builtins`, keep the fields that have their defaults."""
+    if isinstance(value, msgspec.Struct):
+        return {name: convert_all_fields(getattr(value, name)) for name in value.__struct_fields__}
+    return list(map(convert_all_fields, value)) if isinstance(value, tuple) else value
+
+
+def test_every_policy_field_is_parsed_and_hashed_as_in_python(tmp_path):
+    light_gateway = replace(POLICY.gateways[0], name="gateway-1", has_ledger=False)
+    extensions = {
+        "rules_version": 2,
+        "gateways": (*POLICY.gateways, light_gateway),
+        "model_settings": (ModelSettings(bytes(32), "clauses", 3),),
+        "caches": ("http://cache.example",),
+        "operator_key": bytes(32),
+        "sealed_secrets": b"sealed",
+        "secret_generation": 1,
+    }
+    policy = replace(POLICY, rules_version=2)
+    files = {
+        name: replace(GENESIS, policy=replace(policy, **{name: value}))
+        for name, value in extensions.items()
+    }
+    inputs = {
+        name: build_answer_inputs(BASE)
+        | {"genesis": msgspec.json.encode(convert_all_fields(genesis))}
+        for name, genesis in files.items()
+    }
+    reports = create_reports(inputs, tmp_path)
+    assert {name: report.get("networkId") for name, report in reports.items()} == {
+        name: genesis.compute_network_id().hex() for name, genesis in files.items()
     }
 
 

@@ -13,7 +13,7 @@ export function encodeValue(value) {
   if (value === null) return new Uint8Array();
   if (value instanceof Uint8Array) return value;
   if (typeof value === "string") return textEncoder.encode(value);
-  if (typeof value !== "number")
+  if (typeof value === "object")
     return encodeFields(Object.values(value).slice(0, value[HASHED_FIELD_COUNT]));
   const bytes = new Uint8Array(8);
   new DataView(bytes.buffer).setBigUint64(0, BigInt(value));

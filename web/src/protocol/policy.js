@@ -24,11 +24,15 @@ const parseSigner = createRecordParser({
   share_key: parseKey,
 });
 
-const parseGateway = createRecordParser({
-  name: parseName,
-  peer_address: parseString,
-  node_address: parseString,
-});
+const parseGateway = createExtendedRecordParser(
+  {
+    name: parseName,
+    peer_address: parseString,
+    node_address: parseString,
+    has_ledger: createEnumParser(true, false),
+  },
+  { has_ledger: true },
+);
 
 const parseModelSettings = createRecordParser(
   {
@@ -69,6 +73,8 @@ const parsePolicyFields = createExtendedRecordParser(
 
 export function parsePolicy(value, path) {
   const policy = parsePolicyFields(value, path);
+  const hasLedger = (gateway) => gateway.has_ledger;
+  checkStep("format", policy.gateways.some(hasLedger), `${path} has no gateway with a ledger`);
   const names = [...policy.signers, ...policy.gateways].map(({ name }) => name);
   const clockKeys = policy.signers.map((signer) => bytesToHex(signer.clock_key));
   checkStep("format", new Set(names).size === names.length, `${path} repeats a name`);
@@ -77,6 +83,7 @@ export function parsePolicy(value, path) {
     "format",
     policy.rules_version > 1 ||
       (policy[HASHED_FIELD_COUNT] === Object.keys(policy).indexOf("rules_version") &&
+        policy.gateways.every(hasLedger) &&
         policy.models.every(({ profile }) => profile === null)),
     `${path} has a field or a model that requires rules_version 2`,
   );
