@@ -44,6 +44,7 @@ STORM_TIMEOUT_S = 30
 class StubNode:
     def __init__(self, keys):
         self.meter = UsageMeter(StatusReport())
+        self.revocations = SimpleNamespace(admit_connection=lambda connection: None)
         self._network_id = keys.network_id
         self._keys = keys.create_node(secret_key=bls.generate_secret_key())
 
@@ -147,7 +148,7 @@ async def run_benchmark(relay, relay_socket, node_sockets, options):
         node_socket.send(b"s")
     while len(gateway.links) < options.nodes:
         if time.monotonic() > start_s + STORM_TIMEOUT_S:
-            return {"connected_at_timeout": len(gateway.links)}
+            raise click.ClickException(f"only {len(gateway.links)} nodes connected in time")
         await asyncio.sleep(0.02)
     report["storm_s"] = round(time.monotonic() - start_s, 1)
     storm_cpu_s, storm_vote_count = read_cpu_s() - cpu_s, len(gateway.latencies_ms)

@@ -10,9 +10,13 @@ import ctypes
 import os
 
 from benchmarks import node as benchmark
-from venire.node import hashing
+from venire.node import hashing, runner
 from venire.node.engines import load_shipped_engine
+from venire.node.session import Session
 from venire.protocol import bls
+from venire.protocol.messages import CompressedTask
+from venire.transport.compression import decompress_task
+from venire.transport.messaging import encode_message
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
 SIGNATURE = bls.sign_message(1, b"")
@@ -23,11 +27,38 @@ def retain_freed_memory():
         ctypes.CDLL(None).mallopt(parameter, 2**24)
 
 
+def run_in_one_buffer(engine, task, run_task=runner.run_task):
+    """Hash, compute and hash an inner segment in place, without an object per activation."""
+    if not 0 < task.segment_index < 5:
+        return run_task(engine, task)
+    buffer, salts, mixer = (
+        bytearray().join(task.inputs),
+        b"".join(task.keyed_salts),
+        engine._network,
+    )
+    digests, kernel = bytearray(32 * (len(task.inputs) + 16)), hashing.compile_hash_kernel()
+    kernel(hashing._LEAF_TAG, hashing._NODE_TAG, salts, buffer, digests)
+    input_root = bytes(digests[:32])
+    mixer._run_layers(mixer._segments[task.segment_index], buffer)
+    kernel(hashing._LEAF_TAG, hashing._NODE_TAG, salts, buffer, digests)
+    return runner.TaskResult([input_root, bytes(digests[:32])], [])
+
+
+def handle_without_checks(session, message, handle_message=Session.handle_message):
+    if type(message) is not CompressedTask:
+        return handle_message(session, message)
+    node, task = session._handler, decompress_task(message)
+    reply = node.sign_result(task, runner.run_task(node.engines[task.model_id], task))
+    return session.transport.write(encode_message(reply))
+
+
 VARIANTS = {
     "node": lambda: None,
     "node_again": lambda: None,
     "hashlib": lambda: setattr(hashing, "compile_hash_kernel", lambda: None),
     "retained_memory": retain_freed_memory,
+    "one_buffer": lambda: setattr(runner, "run_task", run_in_one_buffer),
+    "no_dispatch": lambda: setattr(Session, "handle_message", handle_without_checks),
     "no_square_root": lambda: setattr(bls, "uncompress_signature", lambda signature: bytes(96)),
     "no_signing": lambda: setattr(bls, "sign_message", lambda key, message: SIGNATURE),
     "no_model": lambda: setattr(load_shipped_engine()[1], "run_segment", lambda _, items: items),

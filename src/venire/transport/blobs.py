@@ -1,6 +1,7 @@
 """Blobs: data that is encrypted once, named by its hash, and served by untrusted HTTP caches."""
 
 import re
+from functools import lru_cache
 from hashlib import sha256
 from typing import Annotated, Final, Literal, NamedTuple
 
@@ -10,6 +11,7 @@ from msgspec import Meta, Struct
 
 from venire.errors import VenireError
 from venire.protocol import bls
+from venire.protocol.limits import MAX_CACHE_COUNT
 from venire.protocol.messages import BlobReference
 
 DESCRIPTION_PATH: Final = "/v1/cache"
@@ -42,6 +44,7 @@ class CacheDescription(Struct, frozen=True):
     public_key: bls.PublicKey | None = None
 
 
+@lru_cache(MAX_CACHE_COUNT)
 def parse_cache_url(url: str) -> CacheUrl:
     match = _URL_PATTERN.fullmatch(url)
     if match is None or int(match[5] or 0) > 65535:
