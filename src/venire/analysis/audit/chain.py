@@ -5,9 +5,8 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 
 
-def check_chain(previous: Header, public_round: PublicRound) -> bool:
-    """Return False if the entries cannot be authenticated: redacted ones of version 1."""
-    header = public_round.header
+def check_order(previous: Header, public_round: PublicRound) -> None:
+    header, position = public_round.header, previous.log_position
     if header.network_id != previous.network_id:
         raise VerificationError(
             f"the header is from network {header.network_id.hex()}, "
@@ -15,22 +14,30 @@ def check_chain(previous: Header, public_round: PublicRound) -> bool:
         )
     if header.round != previous.round + 1:
         raise VerificationError(f"expected round {previous.round + 1}")
-    if header.previous_hash != previous.compute_hash():
-        raise VerificationError(f"previous_hash is not the hash of header {previous.round}")
     if header.time_ms < previous.time_ms or header.epoch < previous.epoch:
         raise VerificationError("time_ms or epoch decreases")
-    position, log_hash = previous.log_position, previous.log_hash
     for logged in public_round.entries:
         if logged.position <= position:
             raise VerificationError(f"log position {logged.position} follows {position}")
-        position, log_hash = (
-            logged.position,
-            logged.extend_log_hash(log_hash, previous.rules_version),
-        )
-    is_hashable = previous.rules_version > 1 or not is_redacted(public_round)
-    if position != header.log_position or (is_hashable and log_hash != header.log_hash):
+        position = logged.position
+
+
+def check_hashes(previous: Header, public_round: PublicRound) -> None:
+    header, position, log_hash = public_round.header, previous.log_position, previous.log_hash
+    if header.previous_hash != previous.compute_hash():
+        raise VerificationError(f"previous_hash is not the hash of header {previous.round}")
+    for logged in public_round.entries:
+        position = logged.position
+        log_hash = logged.extend_log_hash(log_hash, previous.rules_version)
+    if position != header.log_position or (
+        log_hash != header.log_hash and can_authenticate(previous, public_round)
+    ):
         raise VerificationError("the entries do not match the header's log_position and log_hash")
-    return is_hashable
+
+
+def can_authenticate(previous: Header, public_round: PublicRound) -> bool:
+    """Under version 1, `log_hash` covers the complete entries."""
+    return previous.rules_version > 1 or not is_redacted(public_round)
 
 
 def is_redacted(public_round: PublicRound) -> bool:

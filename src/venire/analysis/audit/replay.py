@@ -14,12 +14,11 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
-from venire.analysis.audit.chain import check_chain, is_redacted
+from venire.analysis.audit.chain import can_authenticate, check_order, is_redacted
 from venire.analysis.audit.draws import DrawChecker
 from venire.analysis.audit.errors import AuditError
-from venire.analysis.audit.outcomes import OutcomeChecker
+from venire.analysis.audit.jobs import JobQueue, Verdict
 from venire.analysis.audit.roster import RosterChecker
-from venire.analysis.audit.signatures import SignatureQueue, Verdict
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.public import PublicLedger
 from venire.ledger.rocks import RocksStore
@@ -61,27 +60,34 @@ def audit_log(
 
     State that grows with the history is kept in a temporary directory.
     """
+    # RocksDB starts threads, so this process cannot fork safely.
+    context = multiprocessing.get_context("spawn")
     with (
         TemporaryDirectory(prefix="venire-audit-") as directory,
         closing(RocksStore(Path(directory, "ledger"))) as ledger_store,
         closing(RocksStore(Path(directory, "checkers"))) as checker_store,
-        # RocksDB has started threads, so this process cannot fork safely.
-        ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor,
+        ProcessPoolExecutor(process_count, context) as parallel_executor,
+        ProcessPoolExecutor(1, context) as outcome_executor,
     ):
         ledger = PublicLedger(genesis, ledger_store)
-        signatures = SignatureQueue(
-            executor, genesis.beacon_key, epoch_directory=directory, max_job_count=2 * process_count
+        jobs = JobQueue(
+            genesis.beacon_key,
+            parallel_executor=parallel_executor,
+            outcome_executor=outcome_executor,
+            directory=directory,
+            max_job_count=4 * process_count,
         )
-        auditor = _Auditor(ledger, signatures, WriteBuffer(checker_store), load_epoch_record)
+        auditor = _Auditor(ledger, jobs, WriteBuffer(checker_store), load_epoch_record)
         for public_round in rounds:
-            signatures.add_round(public_round)
             try:
                 auditor.check_round(public_round)
+            except AuditError:
+                raise
             except VerificationError as error:
-                # A wrong signature here or earlier is the cause, and means an altered file.
-                signatures.flush_jobs()
+                # A wrong signature or hash here or earlier is the cause, and means an altered file.
+                jobs.flush_jobs()
                 raise AuditError(public_round.header.round, str(error)) from error
-        signatures.flush_jobs()
+        jobs.flush_jobs()
         if ledger.header.round == 0:
             raise AuditError(1, "the public log has no rounds")
         return AuditReport(
@@ -97,23 +103,24 @@ class _Auditor:
     def __init__(
         self,
         ledger: PublicLedger,
-        signatures: SignatureQueue,
+        jobs: JobQueue,
         checker_buffer: WriteBuffer,
         load_epoch_record: Callable[[int], EpochRecord | None],
     ) -> None:
         self._ledger = ledger
-        self._signatures = signatures
+        self._jobs = jobs
         self._checker_buffer = checker_buffer
         self._published_epochs = EpochHistory(load_epoch_record)
         self._roster = RosterChecker(ledger.genesis.policy, checker_buffer)
         self._draws = DrawChecker(ledger.header, ledger.genesis.policy)
-        self._outcomes = OutcomeChecker(checker_buffer)
         self.last_complete_round = self.unauthenticated_round_count = 0
-        signatures.add_epoch(ledger.tables.epochs[0])
+        jobs.add_epoch(ledger.tables.epochs[0])
 
     def check_round(self, public_round: PublicRound) -> None:
         header, previous, tables = public_round.header, self._ledger.header, self._ledger.tables
-        self.unauthenticated_round_count += not check_chain(previous, public_round)
+        check_order(previous, public_round)
+        self._jobs.add_round(previous, public_round)
+        self.unauthenticated_round_count += not can_authenticate(previous, public_round)
         epoch = self._published_epochs.get_pinned_epoch(header)
         valid_entries = [logged.entry for logged in public_round.entries if logged.is_valid]
         self._roster.check_round(header, valid_entries, epoch)
@@ -122,13 +129,11 @@ class _Auditor:
             self._replay_public_round(public_round)
         else:
             completed = self._replay_complete_round(public_round)
-            leaves = self._ledger.get_outcome_tree(header.round).leaves
-            self._outcomes.check_round(
-                header, valid_entries, request_keys=completed.finished_keys, leaves=leaves
-            )
+            leaves = completed.finished_keys and self._ledger.get_outcome_tree(header.round).leaves
+            self._jobs.add_outcomes(completed.finished_keys, leaves)
             self.last_complete_round = header.round
         for number in range(previous.epoch + 1, header.epoch + 1):
-            self._signatures.add_epoch(tables.epochs[number])
+            self._jobs.add_epoch(tables.epochs[number])
         tables.write_signature(header.round, public_round.signature, with_round=True)
         if self._checker_buffer.changes:
             self._checker_buffer.flush()
@@ -169,7 +174,7 @@ class _Auditor:
         checks = self._list_checks(logged.entry)
         if checks:
             round_number = self._ledger.header.round + 1
-            self._signatures.add_verdict(Verdict(round_number, position, is_valid, checks))
+            self._jobs.add_verdict(Verdict(round_number, position, is_valid, checks))
         elif is_valid != (checks is not None):
             raise VerificationError(
                 f"the ledger's rules contradict {is_valid=} "
@@ -190,7 +195,7 @@ class _Auditor:
             or (isinstance(entry, entries.Settle) and not is_of_current_rules(self._ledger, entry))
         ):
             return None
-        return [self._signatures.build_settlement_check(entry, draw)]
+        return [self._jobs.build_settlement_check(entry, draw)]
 
 
 def _compare_headers(signed: Header, replayed: Header) -> None:
