@@ -13,11 +13,10 @@ from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
 from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
 from tests.transport.test_compression import TASK
-from venire.protocol import bls
 from venire.protocol.messages import Claim, CompressedTask, Task
 from venire.protocol.strict_json import decode_strict_json
 from venire.replica.messages import Transfer
-from venire.replica.transfer import ChainChecker, build_transfer, list_uncovered_signatures
+from venire.replica.transfer import build_transfer, verify_first_rounds, verify_later_rounds
 from venire.transport.authority import create_authority, issue_crl
 from venire.transport.compression import decode_claim_outputs, decompress_task
 from venire.transport.messaging import PeerError
@@ -39,9 +38,8 @@ def test_mutated_transfer_is_accepted_only_as_a_prefix_of_the_original(seed):
             except (msgspec.DecodeError, UnicodeError, RecursionError):
                 continue
             previous = ledger.tables.rounds[start - 1].header
-            checker = ChainChecker(ledger, previous)
-            if all(map(checker.check_next_round, mutant.rounds)) and bls.verify_each_signature(
-                ledger.genesis.beacon_key, list_uncovered_signatures(mutant.rounds)
+            if verify_later_rounds([data], ledger.genesis.beacon_key, dict) and verify_first_rounds(
+                [data], ledger.tables, previous
             ):
                 assert len(mutant.rounds) <= len(transfer.rounds)
                 for stored, original in zip(mutant.rounds, transfer.rounds, strict=False):

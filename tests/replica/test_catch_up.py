@@ -82,6 +82,28 @@ def test_catch_up_resumes_after_power_losses(cluster, clients, install_rounds, n
     assert cluster.read_signed_round(name) > 100
 
 
+@pytest.mark.parametrize("name", ["gateway-0", "signer-4"])
+def test_staged_catch_up_resumes_after_losing_every_unsynced_write(
+    cluster, clients, monkeypatch, name
+):
+    def cut_power(ledger, round_range):
+        if ledger.header.round >= 40:
+            machine.process.crash()
+        return install(ledger, round_range)
+
+    monkeypatch.setattr(catch_up, "_FIRST_FETCH_ROUND_COUNT", 20)
+    monkeypatch.setattr(catch_up, "_MIN_STAGED_SIZE_BYTES", 0)
+    machine, install = cluster.machines[name], Ledger.install_range
+    append_rounds(cluster, 100)
+    with patch.object(Ledger, "install_range", cut_power):
+        restart_without_disk(cluster, name)
+        assert cluster.loop.run_until(lambda: not machine.process.is_alive, timeout_s=5)
+    machine.store = machine.store.copy(lost_write_count=len(machine.store.undo_batches))
+    cluster.start_machine(machine)
+    assert cluster.loop.run_until(lambda: cluster.read_signed_round(name) > 100, timeout_s=5)
+    assert_recovered(cluster, clients)
+
+
 def test_slow_peers_delay_catch_up_only_once(cluster, install_rounds):
     def delay_transfer(source, destination, frame):
         is_slow = source.name != "signer-4" and read_message_type(frame) == "Transfer"

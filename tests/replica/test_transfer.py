@@ -1,3 +1,5 @@
+from contextlib import closing
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -14,9 +16,10 @@ from venire.ledger.history import (
     read_stored_rounds,
 )
 from venire.ledger.ledger import Ledger
-from venire.protocol import bls
-from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT
-from venire.replica.transfer import ChainChecker, build_transfer, list_uncovered_signatures
+from venire.ledger.ranges import RoundRange
+from venire.ledger.rocks import RocksStore
+from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, Transfer
+from venire.replica.transfer import build_transfer, verify_first_rounds, verify_later_rounds
 
 
 @pytest.fixture(autouse=True)
@@ -40,9 +43,9 @@ def read_rounds(log):
 
 def is_accepted(log, rounds):
     previous = log.ledger.tables.rounds[rounds[0].header.round - 1].header
-    checker = ChainChecker(log.ledger, previous)
-    return all(map(checker.check_next_round, rounds)) and bls.verify_each_signature(
-        log.keys.genesis.beacon_key, list_uncovered_signatures(rounds)
+    frames = [msgspec.msgpack.encode(Transfer([stored], None)) for stored in rounds]
+    return verify_later_rounds(frames, log.keys.genesis.beacon_key, dict) and verify_first_rounds(
+        frames, log.ledger.tables, previous
     )
 
 
@@ -139,3 +142,30 @@ def test_any_mix_of_installing_and_replaying_gives_the_same_store(seed):
     assert store.items == log.store.items
     assert ledger.requests.pending == log.ledger.requests.pending
     assert sorted(finished_keys) == [key for key, _ in log.ledger.tables.outcomes.scan()]
+
+
+def read_rows(store):
+    return dict(
+        row for code in range(1, 255) for row in store.scan(bytes([code]), bytes([code + 1]))
+    )
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_staged_ranges_give_the_same_store_and_a_crash_undoes_them(tmp_path, seed):
+    log = generate_log(seed, cycle_count=8, rules_version=2)
+    rounds, genesis = read_rounds(log), log.keys.genesis
+    with closing(RocksStore(tmp_path)) as store:
+        ledger = Ledger(genesis, store)
+        while chunk := rounds[ledger.header.round :][: log.keys.random.randint(1, 30)]:
+            frames, previous_rows = (
+                [msgspec.msgpack.encode(Transfer(chunk, None))],
+                read_rows(store),
+            )
+            store.ingest_rows(verify_later_rounds(frames, genesis.beacon_key, store.stage_rows)[1])
+            assert read_rows(store) != previous_rows
+            ledger = Ledger(genesis, store)
+            assert read_rows(store) == previous_rows
+            staged = verify_later_rounds(frames, genesis.beacon_key, store.stage_rows)
+            store.ingest_rows(staged.staged_rows)
+            ledger.install_range(msgspec.msgpack.decode(staged.encoded_range, type=RoundRange))
+        assert read_rows(store) == log.store.items

@@ -15,6 +15,7 @@ class DiskStore(MemoryStore):
     """Has the interface of `RocksStore`, and can undo the writes since the last `sync`."""
 
     corruption = None
+    stage_rows = dict
 
     def __init__(self, items=(), undo_batches=()):
         super().__init__(items)
@@ -25,6 +26,14 @@ class DiskStore(MemoryStore):
         self.begin_operation()
         self.undo_batches.append({key: self.get(key) for key in changes})
         super().write(changes)
+
+    def ingest_rows(self, rows):
+        """These are durable at once, even if earlier writes are not."""
+        self.begin_operation()
+        super().write(rows)
+
+    def discard_rows(self, rows):
+        pass
 
     def delete_range(self, start, stop):
         self.write({key: None for key, _ in self.scan(start, stop)})

@@ -6,7 +6,7 @@ function of the ledger's state, so a catch-up may apply these steps after many r
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache
 from typing import NamedTuple
 
@@ -59,20 +59,24 @@ class Erasures:
     def get_dropped_mask(self, position: int) -> int:
         return decode_mask(self._tables.dropped_items.get(position) or b"")
 
-    def apply_rounds(
-        self,
-        arrivals: Sequence[Arrival],
-        runs: Sequence[OutcomeRun],
-        count_pending: Callable[[int], int],
-        *,
-        pruned_position: int,
-    ) -> None:
-        """Apply completed rounds of version 2, given their entries and all their outcomes."""
+    def count_used_items(self, runs: Sequence[OutcomeRun]) -> Counter[int]:
+        """Return, by log position, a lower bound of the items that `runs` refer to."""
         used_counts: Counter[int] = Counter()
         for run in runs:
             used_counts[run.accept_position] += run.request_count
             if not self.get_dropped_mask(run.accept_position):
                 used_counts[run.settle_position] += run.request_count
+        return used_counts
+
+    def apply_rounds(
+        self,
+        arrivals: Sequence[Arrival],
+        used_counts: Mapping[int, int],
+        count_pending: Callable[[int], int],
+        *,
+        pruned_position: int,
+    ) -> None:
+        """Apply completed rounds of version 2. `used_counts` may be too low, which costs time."""
         for round_number, position, entry, payload in arrivals:
             if isinstance(entry, Erase):
                 self._erase_requests(entry)

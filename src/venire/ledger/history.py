@@ -1,6 +1,6 @@
 """Signed rounds with their effects, and the hashes that authenticate them."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Annotated, Final
 
 import msgspec
@@ -41,6 +41,9 @@ class StoredRound(Struct, frozen=True, array_like=True, gc=False):
     outcome_leaves: tuple[Hash, ...]
     state_changes: bytes
 
+    def decode_entries(self) -> list[LoggedEntry]:
+        return [_ENTRY_DECODER.decode(entry.data) for entry in self.entries]
+
 
 def compute_changes_hash(
     *,
@@ -61,13 +64,11 @@ def compute_changes_hash(
     )
 
 
-def is_authentic_round(stored: StoredRound, previous: Header, lagged_signature: bytes) -> bool:
+def is_authentic_round(
+    stored: StoredRound, entries: Sequence[LoggedEntry], previous: Header, lagged_signature: bytes
+) -> bool:
     """Return whether `stored.header` follows `previous` and covers all but the payloads."""
     header = stored.header
-    try:
-        entries = [entry.decode_entry() for entry in stored.entries]
-    except (msgspec.DecodeError, UnicodeError, RecursionError):
-        return False
     log_hash = header.log_hash
     if header.rules_version == 1:
         changes_hash = compute_changes_hash(

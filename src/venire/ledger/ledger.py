@@ -1,6 +1,6 @@
 """Applies log entries in order and cuts rounds. Every header is a pure function of the log."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from typing import Final
@@ -15,15 +15,13 @@ from venire.ledger.history import (
 )
 from venire.ledger.membership import Membership
 from venire.ledger.outcomes import OutcomeIndex
+from venire.ledger.ranges import RoundRange, delete_uninstalled_rows, index_run, split_rounds
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.schema import CommitLocation, Counters, Round, SharedRecord, Tables
 from venire.ledger.store import KeyValueStore
 from venire.protocol import entries
 from venire.protocol.effects import (
-    OutcomeRun,
-    RoundEffects,
     compute_effects_hash,
-    decode_effects,
     encode_effects,
 )
 from venire.protocol.encoding import ZERO_HASH
@@ -88,6 +86,7 @@ class Ledger:
                 f"but the genesis file is for network {self.network_id.hex()}"
             )
         check_rules_version(self.header.rules_version)
+        delete_uninstalled_rows(self.tables, self.header)
         epoch = self.epochs.get_epoch(self.header.epoch)
         self.membership = Membership(self.tables, self.counters, epoch)
         self.outcomes = OutcomeIndex(self.tables)
@@ -195,39 +194,78 @@ class Ledger:
         finished_keys: list[bytes] = []
         for rules_version, group in groupby(rounds, lambda stored: stored.header.rules_version):
             check_rules_version(rules_version)
-            if self._entries:
-                self._load_state()
-            tables = self.tables
-            arrivals: list[Arrival] = []
-            runs: list[OutcomeRun] = []
-            for stored in group:
-                decoded = [entry.decode_entry() for entry in stored.entries]
-                for entry, logged in zip(stored.entries, decoded, strict=True):
-                    tables.entries.put_encoded(entry.position, entry.data)
-                    if logged.is_valid:
-                        self._add_payload(arrivals, stored.header.round, logged, entry.payload)
-                    if not isinstance(logged.entry, entries.Accept | entries.Settle):
-                        logged_entries.append(logged)
-                row = Round(stored.header, stored.commitments, stored.outcome_leaves)
-                if rules_version == 1:
-                    tables.apply_state_changes(stored.state_changes)
-                else:
-                    row = self._replay_round(stored.header, decoded)
-                    effects = decode_effects(stored.state_changes)
-                    self._install_effects(effects)
-                    runs += effects.outcome_runs
-                    tables.counters[0] = self.counters
-                number = stored.header.round
-                tables.rounds[number] = row
-                tables.state_changes[number] = stored.state_changes
-                tables.signatures[number] = stored.signature
-            finished_keys += tables.outcomes.list_buffered_keys()
-            if rules_version > 1:
-                self.requests.reload_pending([arrival.position for arrival in arrivals])
-            self._apply_erasures(arrivals, runs, rules_version)
-            tables.write_signature(number, stored.signature, with_round=True)
+            self.discard_open_round()
+            stored_rounds = list(group)
             if rules_version == 1:
-                self._load_state()
+                completed = self._install_version_1_rounds(stored_rounds)
+            else:
+                decoded = [stored.decode_entries() for stored in stored_rounds]
+                round_range, rows = split_rounds(stored_rounds, decoded)
+                self.tables.buffer.changes.update(rows)
+                completed = self.install_range(round_range)
+            logged_entries += completed.entries
+            finished_keys += completed.finished_keys
+        return CompletedRound(self.header, logged_entries, (), completed.bound_keys, finished_keys)
+
+    def discard_open_round(self) -> None:
+        if self._entries:
+            self._load_state()
+
+    def install_range(self, round_range: RoundRange) -> CompletedRound:
+        """Like `install_rounds`, once no round is open and the range's rows are readable."""
+        tables, counters, closed_accepts = self.tables, self.counters, round_range.closed_accepts
+        assert not self._entries and round_range.rounds[0].header.round == counters.round + 1
+        logged_entries, open_positions, finished_keys = [], [], round_range.finished_keys
+        for remainder in round_range.rounds:
+            for item in remainder.entries:
+                if isinstance(item, LoggedEntry):
+                    logged_entries.append(item)
+                    if item.is_valid:
+                        self.position = item.position
+                        self._apply_valid_entry(item.entry)
+                elif isinstance(item, tuple):
+                    self._settle_commit(*item)
+                elif item not in closed_accepts:
+                    tables.open_accepts[item] = self.time_ms
+                    open_positions.append(item)
+            self._adopt_header(remainder.header)
+        self._open_round()
+        counters.certified_count += round_range.certified_count
+        counters.refused_count += round_range.refused_count
+        tables.counters[0] = counters
+        for number, run in round_range.earlier_runs:
+            accept = self.outcomes.get_accept(run.accept_position)
+            finished_keys += index_run(tables, accept, run, round_number=number)
+        for position in closed_accepts.intersection(self.requests.open_accepts):
+            del tables.open_accepts[position]
+        self.requests.reload_pending(open_positions)
+        self._apply_erasures(
+            round_range.arrivals, round_range.used_counts, self.header.rules_version
+        )
+        tables.write_signature(counters.round, round_range.last_signature, with_round=True)
+        return CompletedRound(
+            self.header, logged_entries, (), list(self.requests.pending), finished_keys
+        )
+
+    def _install_version_1_rounds(self, rounds: Sequence[StoredRound]) -> CompletedRound:
+        tables, logged_entries = self.tables, []
+        arrivals: list[Arrival] = []
+        for stored in rounds:
+            number = stored.header.round
+            for entry, logged in zip(stored.entries, stored.decode_entries(), strict=True):
+                tables.entries.put_encoded(entry.position, entry.data)
+                if logged.is_valid:
+                    self._add_payload(arrivals, number, logged, entry.payload)
+                if not isinstance(logged.entry, _BATCH_TYPES):
+                    logged_entries.append(logged)
+            tables.apply_state_changes(stored.state_changes)
+            tables.rounds[number] = Round(stored.header, stored.commitments, stored.outcome_leaves)
+            tables.state_changes[number] = stored.state_changes
+            tables.signatures[number] = stored.signature
+        finished_keys = tables.outcomes.list_buffered_keys()
+        self._apply_erasures(arrivals, {}, rules_version=1)
+        tables.write_signature(number, stored.signature, with_round=True)
+        self._load_state()
         return CompletedRound(
             self.header, logged_entries, (), list(self.requests.pending), finished_keys
         )
@@ -242,7 +280,7 @@ class Ledger:
                 self.tables.payloads[logged.position] = payload
 
     def _apply_erasures(
-        self, arrivals: list[Arrival], runs: Sequence[OutcomeRun], rules_version: int
+        self, arrivals: list[Arrival], used_counts: Mapping[int, int], rules_version: int
     ) -> None:
         for round_number, position, entry, payload in arrivals:
             if isinstance(entry, _BATCH_TYPES) and get_absent_mask(entry, payload):
@@ -251,37 +289,18 @@ class Ledger:
         if rules_version > 1:
             self.erasures.apply_rounds(
                 arrivals,
-                runs,
+                used_counts,
                 self.requests.count_pending,
                 pruned_position=self.get_pruned_position(),
             )
         self.erasures.finish_round()
 
-    def _install_effects(self, effects: RoundEffects) -> None:
-        """Write the rows that `RequestRegistry` wrote in the round that has just been counted."""
-        tables, counters = self.tables, self.counters
-        for position, index, settle_position, _, request_count in effects.outcome_runs:
-            keys = self.outcomes.get_accept(position).request_keys[index : index + request_count]
-            tables.outcomes.put_many(keys, counters.round)
-            if settle_position:
-                counters.certified_count += request_count
-            else:
-                counters.refused_count += request_count
-        for position in effects.closed_accepts:
-            del tables.open_accepts[position]
-
-    def _replay_round(self, header: Header, logged_entries: Sequence[LoggedEntry]) -> Round:
-        for logged in logged_entries:
-            self.position = logged.position
-            if logged.is_valid and isinstance(logged.entry, entries.Accept):
-                self.tables.open_accepts[logged.position] = self.time_ms
-            elif logged.is_valid:
-                self._apply_valid_entry(logged.entry)
-        row = Round(header, tuple(self._commitments), ())
+    def _adopt_header(self, header: Header) -> None:
+        """End the open round with its signed header, instead of computing that."""
+        self.tables.rounds[header.round] = Round(header, tuple(self._commitments), ())
         self._count_round()
-        self.header, self._log_hash = header, header.log_hash
-        self._open_round()
-        return row
+        self.header, self.position, self._log_hash = header, header.log_position, header.log_hash
+        self._commitments = []
 
     def _apply_request_rules(self, entry: entries.Entry, previous_time_ms: int) -> None:
         if isinstance(entry, entries.Accept):
@@ -299,9 +318,7 @@ class Ledger:
                 self._open_commit(entry)
                 self._is_round_requested = True
             case entries.Settle():
-                location = self.tables.open_commits.pop(entry.evidence.compute_commitment())
-                self.tables.settled_commits[self.position] = location
-                self._is_round_requested = True
+                self._settle_commit(self.position, entry.evidence.compute_commitment())
             case entries.Sync():
                 self._is_round_requested = True
             case entries.Tick():
@@ -340,6 +357,10 @@ class Ledger:
         if entry.gateway:
             counts, name = self.tables.commit_counts, entry.gateway.encode()
             counts[name] = counts.rows.get(name, 0) + 1
+
+    def _settle_commit(self, position: int, commitment: bytes) -> None:
+        self.tables.settled_commits[position] = self.tables.open_commits.pop(commitment)
+        self._is_round_requested = True
 
     def _get_reading_ms(self, clock_key: bytes) -> int:
         """Return 0 if the signer has no reading, or if that has lapsed."""
@@ -430,7 +451,8 @@ class Ledger:
                 del self._outcome_trees[next(iter(self._outcome_trees))]
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
-        self._apply_erasures(self._arrivals, effects.outcome_runs, header.rules_version)
+        used_counts = self.erasures.count_used_items(effects.outcome_runs)
+        self._apply_erasures(self._arrivals, used_counts, header.rules_version)
         completed = CompletedRound(
             header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)
         )

@@ -27,4 +27,4 @@ class PublicLedger(Ledger):
         self._apply_valid_entry(entry)
 
     def end_public_round(self, header: Header) -> None:
-        self.tables.rounds[header.round] = self._replay_round(header, ())
+        self._adopt_header(header)

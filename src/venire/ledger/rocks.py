@@ -2,9 +2,14 @@
 
 import asyncio
 import random
+import shutil
+import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Final, cast
@@ -17,19 +22,22 @@ from rocksdict import (
     Checkpoint,
     DBCompressionType,
     DBRecoveryMode,
+    IngestExternalFileOptions,
     Options,
     Rdict,
     ReadOptions,
+    SstFileWriter,
     WriteBatch,
 )
 
 from venire.errors import VenireError
-from venire.ledger.store import OUTCOME_PREFIX, PAYLOAD_PREFIX
+from venire.ledger.store import OUTCOME_PREFIX, PAYLOAD_PREFIX, RowStager
 
 STORE_VERSION: Final = 2
 # This file marks a store in which a checksum failed.
 CORRUPTION_MARKER_NAME: Final = "CORRUPT"
 
+_STAGING_DIRECTORY_NAME: Final = "staging"
 _VERSION_KEY: Final = b"\x00version"
 _MIGRATION_KEY: Final = b"\x00migrating"
 _MEBIBYTE: Final = 1024 * 1024
@@ -76,6 +84,9 @@ def _build_options(family_name: str, cache: Cache) -> Options:
     # Erasing one payload rewrites the first level and one file of each other level.
     options.set_max_bytes_for_level_base(64 * _MEBIBYTE)
     options.set_target_file_size_base(16 * _MEBIBYTE)
+    # Catch-up adds small files faster than they are compacted.
+    options.set_level_zero_slowdown_writes_trigger(96)
+    options.set_level_zero_stop_writes_trigger(128)
     options.create_missing_column_families(True)
     options.set_max_total_wal_size(64 * _MEBIBYTE)
     options.set_max_background_jobs(2)
@@ -86,6 +97,23 @@ def _build_options(family_name: str, cache: Cache) -> Options:
     options.set_keep_log_file_num(2)
     options.set_max_log_file_size(4 * _MEBIBYTE)
     return options
+
+
+def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | None]) -> Path:
+    staging_directory.mkdir(exist_ok=True)
+    directory = Path(tempfile.mkdtemp(dir=staging_directory))
+    writers: dict[str, SstFileWriter] = {}
+    with _ErrorTranslator(directory, is_read_only=True):
+        for code, keys in groupby(sorted(rows), itemgetter(0)):
+            if (name := _FAMILY_NAMES.get(bytes([code]), _DEFAULT_FAMILY_NAME)) not in writers:
+                writers[name] = SstFileWriter(_build_options(name, Cache(0)))
+                writers[name].open(str(directory / name))
+            writer = writers[name]
+            for key in keys:
+                writer[key] = rows[key]
+        for writer in writers.values():
+            writer.finish()
+    return directory
 
 
 class _ErrorTranslator:
@@ -119,6 +147,10 @@ class RocksStore:
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
         """`is_read_only` opens a snapshot: it is not migrated, and no file may be truncated."""
         self._errors = _ErrorTranslator(directory, is_read_only=is_read_only)
+        shutil.rmtree(directory / _STAGING_DIRECTORY_NAME, ignore_errors=True)
+        self.stage_rows: RowStager = partial(
+            _write_table_files, directory / _STAGING_DIRECTORY_NAME
+        )
         self._executor = ThreadPoolExecutor(2)
         # Serving history to a peer must not evict the filters that new requests need.
         self._scan_options = ReadOptions()
@@ -223,6 +255,18 @@ class RocksStore:
                 batch.put(key, value, get_handle(key[0]))
         with self._errors:
             self._database.write(batch)
+
+    def ingest_rows(self, staged_rows: Path) -> None:
+        """Durably add the result of `stage_rows`: first the entries, then what they refer to."""
+        options = IngestExternalFileOptions()
+        options.set_move_files(True)
+        with self._errors:
+            for name, family in self._families.items():
+                if (staged_rows / name).exists():
+                    family.ingest_external_file([str(staged_rows / name)], options)
+
+    def discard_rows(self, staged_rows: Path) -> None:
+        shutil.rmtree(staged_rows)
 
     def delete_range(self, start: bytes, stop: bytes) -> None:
         with self._errors:

@@ -179,6 +179,9 @@ class Tables:
     def apply_state_changes(self, state_changes: bytes) -> None:
         self.buffer.changes.update(msgspec.msgpack.decode(state_changes))
 
+    def list_changes(self) -> dict[bytes, bytes | None]:
+        return self.buffer.changes | self._signature_buffer.changes
+
     def write_signature(self, round_number: int, signature: bytes, *, with_round: bool) -> None:
         """Store the signature of the round that follows the signed round.
 

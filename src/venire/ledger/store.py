@@ -1,7 +1,7 @@
 """Typed tables over a key-value store, with writes buffered until a round is complete."""
 
-from collections.abc import Iterable, Iterator, Mapping
-from typing import Final, Generic, Protocol, TypeVar
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, Final, Generic, Protocol, TypeAlias, TypeVar
 
 import msgspec
 
@@ -9,6 +9,9 @@ Row = TypeVar("Row")
 
 PAYLOAD_PREFIX: Final = b"y"
 OUTCOME_PREFIX: Final = b"o"
+
+# Prepares new rows for a store's `ingest_rows`, in any process.
+RowStager: TypeAlias = Callable[[Mapping[bytes, bytes | None]], Any]
 
 
 class KeyValueStore(Protocol):
@@ -21,6 +24,22 @@ class KeyValueStore(Protocol):
 
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
         """Apply `changes` atomically and in order with earlier writes. None deletes a key."""
+
+
+class NullStore:
+    """Holds nothing, for tables that only fill their buffer."""
+
+    def get(self, key: bytes) -> bytes | None:
+        return None
+
+    def get_many(self, keys: list[bytes]) -> list[bytes | None]:
+        return [None] * len(keys)
+
+    def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        return iter(())
+
+    def write(self, changes: Mapping[bytes, bytes | None]) -> None:
+        pass
 
 
 class WriteBuffer:
@@ -92,6 +111,10 @@ class Table(Generic[Row]):
     def scan(self, numbers: range | None = None) -> Iterator[tuple[bytes, Row]]:
         """Yield flushed rows in key order: those with a key in `numbers`, or all of them."""
         return ((key, self._decode(data)) for key, data in self.scan_encoded(numbers))
+
+    def scan_from(self, number: int) -> Iterator[tuple[bytes, Row]]:
+        rows = self._store.scan(self.encode_key(number), bytes([self._prefix[0] + 1]))
+        return ((key[1:], self._decode(data)) for key, data in rows)
 
     def scan_encoded(self, numbers: range | None) -> Iterator[tuple[bytes, bytes]]:
         start, stop = self._prefix, bytes([self._prefix[0] + 1])

@@ -65,22 +65,26 @@ def encode_fields(*fields: Field) -> bytes:
     An integer is 8 big-endian bytes, a string is UTF-8, None is empty, and a tuple or struct is
     the encoding of its members.
     """
-    parts = []
+    return _encode_tuple(fields)
+
+
+def _encode_tuple(fields: tuple[Field, ...]) -> bytes:
+    parts: list[bytes] = []
     for field in fields:
         if isinstance(field, bytes):
             data = field
         elif isinstance(field, int):
-            data = field.to_bytes(8)
+            parts += (b"\0\0\0\x08", field.to_bytes(8))
+            continue
+        elif isinstance(field, tuple):
+            data = _encode_long_tuple(field) if len(field) > 8 else _encode_tuple(field)
         elif isinstance(field, str):
             data = field.encode()
         elif field is None:
             data = b""
-        elif isinstance(field, tuple):
-            data = _encode_long_tuple(field) if len(field) > 8 else encode_fields(*field)
         else:
-            data = encode_fields(*list_hashed_fields(field))
-        parts.append(len(data).to_bytes(4))
-        parts.append(data)
+            data = _encode_tuple(list_hashed_fields(field))
+        parts += (len(data).to_bytes(4), data)
     return b"".join(parts)
 
 
@@ -102,4 +106,4 @@ def encode_tag(tag: str) -> bytes:
 
 
 def hash_fields(tag: str, *fields: Field) -> bytes:
-    return sha256(encode_tag(tag) + encode_fields(*fields)).digest()
+    return sha256(encode_tag(tag) + _encode_tuple(fields)).digest()

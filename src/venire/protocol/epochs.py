@@ -85,22 +85,34 @@ class Epoch:
         if policy.rules_version == 1:
             self.roster = self.keys_by_index = tuple(sorted(keys_by_index))
             self.reference_size = 0
-            self.member_bits = (1 << len(self.roster)) - 1
-            self.roster_root = hash_fields("roster", b"".join(self.roster))
         else:
             self.keys_by_index = tuple(keys_by_index)
             self.reference_size = len(self.keys_by_index)
-            chunks = list(map(_describe_chunk, _split_indices(self.keys_by_index)))
-            bitmap = b"".join([chunk.bitmap for chunk in chunks])
-            self.member_bits = int.from_bytes(bitmap, "little")
             self.roster = tuple(filter(None, self.keys_by_index))
-            # Equal to `hash_fields`, without copying the roster.
-            size_bytes = sum([len(chunk.keys) for chunk in chunks])
-            hasher = sha256(encode_tag("roster") + size_bytes.to_bytes(4))
-            for chunk in chunks:
-                hasher.update(chunk.keys)
-            hasher.update(encode_fields(bitmap, self.reference_size))
-            self.roster_root = hasher.digest()
+
+    @cached_property
+    def _chunks(self) -> list["_Chunk"]:
+        return list(map(_describe_chunk, _split_indices(self.keys_by_index)))
+
+    @cached_property
+    def member_bits(self) -> int:
+        if self.policy.rules_version == 1:
+            return (1 << len(self.roster)) - 1
+        return int.from_bytes(b"".join([chunk.bitmap for chunk in self._chunks]), "little")
+
+    @cached_property
+    def roster_root(self) -> bytes:
+        """Catch-up passes through most epochs without needing this."""
+        if self.policy.rules_version == 1:
+            return hash_fields("roster", b"".join(self.roster))
+        # Equal to `hash_fields`, without copying the roster.
+        size_bytes = sum([len(chunk.keys) for chunk in self._chunks])
+        hasher = sha256(encode_tag("roster") + size_bytes.to_bytes(4))
+        for chunk in self._chunks:
+            hasher.update(chunk.keys)
+        bitmap = b"".join([chunk.bitmap for chunk in self._chunks])
+        hasher.update(encode_fields(bitmap, self.reference_size))
+        return hasher.digest()
 
     @cached_property
     def indices(self) -> dict[bytes, int]:

@@ -5,31 +5,34 @@ import logging
 import math
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from statistics import median_low
-from typing import Final
+from typing import Final, Protocol
 
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import Ledger
-from venire.protocol import bls
+from venire.ledger.rocks import RocksStore
 from venire.protocol.header import Header
 from venire.replica.messages import FetchRounds, Transfer
 from venire.replica.peers import OutboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import RESENT_ROUND_COUNT
-from venire.replica.transfer import ChainChecker, list_uncovered_signatures
-from venire.runtime import BackgroundTasks, run_together, split_chunks
+from venire.replica.transfer import (
+    StagedRange,
+    decode_rounds,
+    verify_first_rounds,
+    verify_later_rounds,
+)
+from venire.runtime import BackgroundTasks, run_together
 
 logger = logging.getLogger(__name__)
 
 # A round that a peer has held for this long is fetched instead of awaited.
 FETCH_DELAY_S: Final = 0.2
 _QUERY_TIMEOUT_S: Final = 5.0
-# Each fetch costs about 20 ms of signature checks and a reload of the ledger, which these
-# amortize.
-_FETCH_SIZE_BYTES: Final = 8 * 1024 * 1024
-_MAX_FETCH_ROUND_COUNT: Final = 2048
+# Each fetch costs about 20 ms of signature checks and several syncs, which these amortize.
+_FETCH_SIZE_BYTES: Final = 16 * 1024 * 1024
+_MAX_FETCH_ROUND_COUNT: Final = 4096
 _FIRST_FETCH_ROUND_COUNT: Final = 256
 # Fetches wait in memory for their turn.
 _MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
@@ -37,7 +40,8 @@ _MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
 _MAX_FETCH_DURATION_S: Final = 2.0
 # After a late, failed or invalid fetch, a peer is asked only for what no other is fetching.
 _DEMOTION_S: Final = 30.0
-_ROUNDS_PER_LOOP_ITERATION: Final = 64
+# A smaller fetch is not worth table files of its own.
+_MIN_STAGED_SIZE_BYTES: Final = 1024 * 1024
 
 
 @dataclass(slots=True)
@@ -56,26 +60,32 @@ class _Fetch:
     peer_name: str
     round_numbers: range
     deadline_s: float
-    rounds: list[StoredRound] = field(default_factory=list)
+    frames: list[bytes] = field(default_factory=list)  # Each is an encoded `Transfer`.
+    round_count: int = 0
+    staged: StagedRange | None = None
     size_bytes: int = 0
     is_complete: bool = False
 
 
+class _Receiver(Protocol):
+    ledger: Ledger
+    store: RocksStore
+    signed_header: Header
+
+    def is_current(self) -> bool: ...
+
+    def install_staged_range(self, staged: StagedRange) -> None:
+        """Take authentic rounds that follow the ledger's last one, which is signed."""
+
+    async def store_rounds(self, rounds: list[StoredRound]) -> None:
+        """Take authentic rounds that follow the signed header."""
+
+
 class CatchUp:
-    def __init__(
-        self,
-        ledger: Ledger,
-        peers: PeerMesh,
-        pool: ProcessPool,
-        get_signed_header: Callable[[], Header],
-        store_rounds: Callable[[list[StoredRound]], Awaitable[None]],
-    ) -> None:
-        """`store_rounds` receives authentic rounds that leave no gap after the signed header."""
-        self._ledger = ledger
+    def __init__(self, receiver: _Receiver, peers: PeerMesh, pool: ProcessPool) -> None:
+        self._receiver = receiver
         self._peers = peers
         self._pool = pool
-        self._get_signed_header = get_signed_header
-        self._store_rounds = store_rounds
         self._loop = asyncio.get_running_loop()
         self._tasks = BackgroundTasks()
         self._sources: defaultdict[str, _Source] = defaultdict(
@@ -96,7 +106,7 @@ class CatchUp:
                 [status.signed_round for _, status in peers.values()] or [math.inf]
             )
             # Signers resend the shares of only a few rounds, so a longer gap is not awaited.
-            is_far_behind = last_round - self._get_signed_header().round > RESENT_ROUND_COUNT
+            is_far_behind = last_round - self._receiver.signed_header.round > RESENT_ROUND_COUNT
             await asyncio.sleep(FETCH_DELAY_S / 8 if is_far_behind else FETCH_DELAY_S)
             self._due_rounds = {name: status.signed_round for name, (_, status) in peers.items()}
             self._start_fetches()
@@ -112,7 +122,7 @@ class CatchUp:
         self._due_rounds.pop(fetch.peer_name, None)
 
     def _start_fetches(self) -> None:
-        peers, signed_round = self._peers.get_live_peers(), self._get_signed_header().round
+        peers, signed_round = self._peers.get_live_peers(), self._receiver.signed_header.round
         names = [name for name in peers if self._due_rounds.get(name, 0) > signed_round]
         random.shuffle(names)
         for name in sorted(names, key=self._is_demoted):
@@ -133,7 +143,7 @@ class CatchUp:
             if fetch.is_complete
             or (now_s < fetch.deadline_s and (is_demoted or not self._is_demoted(fetch.peer_name)))
         ]
-        next_round = start = self._get_signed_header().round + 1
+        next_round = start = self._receiver.signed_header.round + 1
         stop = last_round + 1
         for numbers in sorted(expected_ranges, key=lambda numbers: numbers.start):
             if start < numbers.start:
@@ -149,13 +159,16 @@ class CatchUp:
         await self._download_rounds(fetch, peer)
         if self._loop.time() > fetch.deadline_s:
             self._demote_peer(fetch, "its transfer is slow")
-        is_signed = await self._pool.submit(
-            bls.verify_each_signature,
-            self._ledger.genesis.beacon_key,
-            list_uncovered_signatures(fetch.rounds),
-        )
-        if fetch.rounds and is_signed:
-            fetch.round_numbers = fetch.round_numbers[: len(fetch.rounds)]
+        fetch.round_numbers, fetch.deadline_s = fetch.round_numbers[: fetch.round_count], math.inf
+        receiver = self._receiver
+        is_bulk = fetch.size_bytes >= _MIN_STAGED_SIZE_BYTES and not receiver.is_current()
+        if result := await self._pool.submit(
+            verify_later_rounds,
+            fetch.frames,
+            receiver.ledger.genesis.beacon_key,
+            receiver.store.stage_rows if is_bulk else None,
+        ):
+            fetch.staged = result if isinstance(result, StagedRange) else None
             fetch.is_complete = True
             self._completion_event.set()
         else:
@@ -166,18 +179,19 @@ class CatchUp:
 
     async def _download_rounds(self, fetch: _Fetch, peer: OutboundPeer) -> None:
         while (
-            (numbers := fetch.round_numbers[len(fetch.rounds) :])
+            (numbers := fetch.round_numbers[fetch.round_count :])
             and fetch.size_bytes < 2 * _FETCH_SIZE_BYTES
             and self._loop.time() <= fetch.deadline_s
         ):
             query = FetchRounds(numbers[0], numbers[-1])
             transfer = await peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
-            if not isinstance(transfer, Transfer) or not transfer.rounds:
+            if not isinstance(transfer, Transfer) or not 0 < len(transfer.rounds) <= len(numbers):
                 self._demote_peer(fetch, "it did not send the rounds that it reported")
                 return
-            fetch.rounds += transfer.rounds[: len(numbers)]
-            fetch.size_bytes += peer.response_size_bytes
-            round_count = len(fetch.rounds) * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
+            fetch.frames.append(peer.response_frame)
+            fetch.round_count += len(transfer.rounds)
+            fetch.size_bytes += len(peer.response_frame)
+            round_count = fetch.round_count * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
             self._sources[fetch.peer_name].round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
 
     async def _apply_fetches(self) -> None:
@@ -185,20 +199,21 @@ class CatchUp:
             await self._completion_event.wait()
             self._completion_event.clear()
             for fetch in sorted(self._fetches, key=lambda fetch: fetch.round_numbers.start):
-                previous = self._get_signed_header()
-                known_count = previous.round + 1 - fetch.round_numbers.start
+                known_count = self._receiver.signed_header.round + 1 - fetch.round_numbers.start
                 if fetch.is_complete and known_count >= 0:
-                    await self._apply_rounds(fetch, previous, fetch.rounds[known_count:])
+                    await self._apply_fetch(fetch, known_count)
+                    if fetch.staged:
+                        self._receiver.store.discard_rows(fetch.staged.staged_rows)
                     self._fetches.remove(fetch)
                     self._start_fetches()
+                    await asyncio.sleep(0)
 
-    async def _apply_rounds(
-        self, fetch: _Fetch, previous: Header, rounds: list[StoredRound]
-    ) -> None:
-        checker = ChainChecker(self._ledger, previous)
-        for chunk in split_chunks(rounds, _ROUNDS_PER_LOOP_ITERATION):
-            if not all(map(checker.check_next_round, chunk)):
-                self._demote_peer(fetch, "its rounds do not match their headers")
-                return
-            await asyncio.sleep(0)
-        await self._store_rounds(rounds)
+    async def _apply_fetch(self, fetch: _Fetch, known_count: int) -> None:
+        receiver, tables = self._receiver, self._receiver.ledger.tables
+        previous = tables.rounds[fetch.round_numbers.start - 1].header
+        if not verify_first_rounds(fetch.frames, tables, previous):
+            self._demote_peer(fetch, "its rounds do not match their headers")
+        elif fetch.staged and previous == receiver.ledger.header and not receiver.is_current():
+            receiver.install_staged_range(fetch.staged)
+        else:
+            await receiver.store_rounds(list(decode_rounds(fetch.frames))[known_count:])

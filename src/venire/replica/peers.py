@@ -25,7 +25,7 @@ POLL_INTERVAL_S: Final = 0.1
 STATUS_TIMEOUT_S: Final = 0.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
 RECONNECT_TIMEOUT_S: Final = 3.0
-# An honest peer sends 10 polls and at most 40 fetches a second.
+# An honest peer sends 10 polls and at most 50 fetches a second.
 MAX_QUERIES_PER_SECOND: Final = 100
 # An honest signer sends one share per round, and the ledger allows 500 rounds a second.
 MAX_RESPONSES_PER_SECOND: Final = 1_000
@@ -99,8 +99,8 @@ class OutboundPeer(MessageConnection[Response]):
         self._query_lock = asyncio.Lock()
         self.status: Status | None = None
         self._unanswered_poll_count = 0
-        self._frame_size_bytes = 0
-        self.response_size_bytes = 0  # Of the latest response to a query.
+        self._frame: bytes | memoryview = b""
+        self.response_frame = b""  # Of the latest response to a query.
 
     def handle_open(self) -> None:
         self._revocations.admit_connection(self)
@@ -140,7 +140,7 @@ class OutboundPeer(MessageConnection[Response]):
         if len(payload) > _MAX_UNSOLICITED_SIZE_BYTES:
             # Each query permits one large frame.
             self.max_frame_size_bytes = _MAX_UNSOLICITED_SIZE_BYTES
-        self._frame_size_bytes = len(payload)
+        self._frame = payload
         super().handle_frame(payload)
 
     def handle_message(self, message: Response) -> None:
@@ -156,7 +156,7 @@ class OutboundPeer(MessageConnection[Response]):
 
     def _deliver_response(self, response: Response | None) -> None:
         if self._response is not None and not self._response.done():
-            self.response_size_bytes = self._frame_size_bytes
+            self.response_frame = bytes(self._frame)
             self._response.set_result(response)
 
 

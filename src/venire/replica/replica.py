@@ -11,10 +11,13 @@ from contextlib import aclosing, suppress
 from itertools import islice
 from typing import Any, Final, NamedTuple
 
+import msgspec
+
 from venire.errors import VenireError
 from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound
+from venire.ledger.ranges import RoundRange
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol import bls
@@ -32,14 +35,16 @@ from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import ShareCollector
-from venire.replica.transfer import build_transfer
+from venire.replica.transfer import StagedRange, build_transfer
 from venire.runtime import run_together, split_chunks
 from venire.transport.messaging import PeerError
 
 logger = logging.getLogger(__name__)
 
 # Building a transfer blocks the sender's loop, so each peer gets a bounded rate of them.
-_TRANSFER_INTERVAL_S: Final = 0.025
+_TRANSFER_INTERVAL_S: Final = 0.02
+# A receiver asks for nothing while it installs a range, and may use that time afterward.
+_TRANSFER_CREDIT_S: Final = 0.5
 # Replaying fewer rounds costs less than reloading the ledger.
 _MIN_INSTALLED_ROUND_COUNT: Final = 16
 _REPLAYED_ROUNDS_PER_LOOP_ITERATION: Final = 32
@@ -90,9 +95,7 @@ class Replica(ABC):
         self.peers = PeerMesh(config, self._handle_query, self._handle_share)
         self._loop = asyncio.get_running_loop()
         self._shares = ShareCollector(self.signed_header.round)
-        self._catch_up = CatchUp(
-            self.ledger, self.peers, pools.general, lambda: self.signed_header, self._store_rounds
-        )
+        self._catch_up = CatchUp(self, self.peers, pools.general)
         self._progress_event = asyncio.Event()
         self._maintenance = StoreMaintenance(
             self.store, self.ledger, config.data_directory, lambda: self.signed_header
@@ -198,7 +201,14 @@ class Replica(ABC):
         tables.write_signature(header.round, signed.signature, with_round=completed is not None)
         self._advance_signed_header(header, completed)
 
-    async def _store_rounds(self, rounds: list[StoredRound]) -> None:
+    def install_staged_range(self, staged: StagedRange) -> None:
+        self.ledger.discard_open_round()
+        self.store.ingest_rows(staged.staged_rows)
+        round_range = msgspec.msgpack.decode(staged.encoded_range, type=RoundRange)
+        completed = self.ledger.install_range(round_range)
+        self._advance_signed_header(completed.header, completed)
+
+    async def store_rounds(self, rounds: list[StoredRound]) -> None:
         """A current replica replays each round, because its batches in flight need every draw.
 
         A signer also compares each round that it has already cut.
@@ -263,7 +273,8 @@ class Replica(ABC):
             round_numbers = range(query.first_round, last_round + 1)
             peer.send_message(build_transfer(self.ledger.tables, round_numbers))
             peer.is_transfer_pending = False
-            peer.budget.next_transfer_s = start_s + _TRANSFER_INTERVAL_S
+            due_s = max(peer.budget.next_transfer_s, start_s - _TRANSFER_CREDIT_S)
+            peer.budget.next_transfer_s = due_s + _TRANSFER_INTERVAL_S
 
     async def _poll_peers(self) -> None:
         while True:

@@ -1,17 +1,30 @@
 """Signed rounds for a replica that is behind. The sender is not trusted."""
 
+import struct
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
 from venire.ledger import history
 from venire.ledger.erasure import is_authentic_payload
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT, StoredRound
-from venire.ledger.ledger import Ledger
+from venire.ledger.ranges import split_rounds
 from venire.ledger.schema import Tables
+from venire.ledger.store import RowStager
+from venire.protocol import bls
+from venire.protocol.entries import LoggedEntry
 from venire.protocol.header import Header
 from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, TRANSFER_SIZE_BYTES, Transfer
+
+_DECODER: Final = msgspec.msgpack.Decoder(Transfer)
+
+
+class StagedRange(NamedTuple):
+    encoded_range: bytes  # A `RoundRange`.
+    staged_rows: Any
 
 
 def build_transfer(tables: Tables, round_numbers: range) -> Transfer:
@@ -24,33 +37,70 @@ def build_transfer(tables: Tables, round_numbers: range) -> Transfer:
     return Transfer(rounds, tables.get_policy_change())
 
 
-def list_uncovered_signatures(rounds: Sequence[StoredRound]) -> list[tuple[bytes, bytes]]:
-    """Return the message and signature of each round that no later one in `rounds` covers."""
-    return [
-        (stored.header.compute_hash(), stored.signature)
-        for stored in rounds[-SIGNATURE_LAG_ROUND_COUNT:]
-    ]
+def decode_rounds(frames: Iterable[bytes]) -> Iterator[StoredRound]:
+    return (stored for frame in frames for stored in _DECODER.decode(frame).rounds)
 
 
-class ChainChecker:
-    """Checks that rounds extend the signed header `previous`, and that headers cover every row.
+def verify_later_rounds(
+    frames: Sequence[bytes], beacon_key: bytes, stage_rows: RowStager | None
+) -> StagedRange | bool:
+    """Check what needs no ledger. The rounds are authentic if `verify_first_rounds` holds too.
 
-    The rounds are authentic once `list_uncovered_signatures` verifies too.
+    With `stage_rows`, rounds of version 2 are also prepared for installation.
     """
+    rounds = list(decode_rounds(frames))
+    if not rounds or (entries := _decode_entries(rounds)) is None:
+        return False
+    first_rounds, count = rounds[:SIGNATURE_LAG_ROUND_COUNT], SIGNATURE_LAG_ROUND_COUNT
+    signatures = [stored.signature for stored in first_rounds]
+    # No later header covers the last signatures.
+    pairs = [(stored.header.compute_hash(), stored.signature) for stored in rounds[-count:]]
+    if not (
+        _is_chain(rounds[count:], entries[count:], first_rounds[-1].header, signatures)
+        and bls.verify_each_signature(beacon_key, pairs)
+    ):
+        return False
+    if stage_rows is None or any(stored.header.rules_version != 2 for stored in rounds):
+        return True
+    try:
+        round_range, rows = split_rounds(rounds, entries)
+    except (struct.error, ValueError):
+        return False  # The effects of the first rounds are not yet authenticated.
+    return StagedRange(msgspec.msgpack.encode(round_range), stage_rows(rows))
 
-    def __init__(self, ledger: Ledger, previous: Header) -> None:
-        self._previous = previous
-        self._lagged_signatures = deque(
-            history.read_lagged_signature(ledger.tables, previous.round + 1 + offset)
-            for offset in range(SIGNATURE_LAG_ROUND_COUNT)
-        )
 
-    def check_next_round(self, stored: StoredRound) -> bool:
-        header, previous = stored.header, self._previous
-        self._previous = header
-        self._lagged_signatures.append(stored.signature)
-        return history.is_authentic_round(
-            stored, previous, self._lagged_signatures.popleft()
-        ) and all(
-            is_authentic_payload(entry.decode_entry(), entry.payload) for entry in stored.entries
-        )
+def verify_first_rounds(frames: Sequence[bytes], tables: Tables, previous: Header) -> bool:
+    """Check that the rounds follow `previous`, and cover the signatures through it."""
+    rounds = list(islice(decode_rounds(frames), SIGNATURE_LAG_ROUND_COUNT))
+    signatures = [
+        history.read_lagged_signature(tables, previous.round + 1 + offset)
+        for offset in range(len(rounds))
+    ]
+    entries = _decode_entries(rounds)
+    return entries is not None and _is_chain(rounds, entries, previous, signatures)
+
+
+def _decode_entries(rounds: Sequence[StoredRound]) -> list[list[LoggedEntry]] | None:
+    try:
+        return [stored.decode_entries() for stored in rounds]
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return None
+
+
+def _is_chain(
+    rounds: Sequence[StoredRound],
+    entries: Sequence[Sequence[LoggedEntry]],
+    previous: Header,
+    lagged_signatures: Iterable[bytes],
+) -> bool:
+    signatures = deque(lagged_signatures)
+    for stored, logged_entries in zip(rounds, entries, strict=True):
+        payloads = [entry.payload for entry in stored.entries]
+        if not (
+            history.is_authentic_round(stored, logged_entries, previous, signatures.popleft())
+            and all(map(is_authentic_payload, logged_entries, payloads))
+        ):
+            return False
+        previous = stored.header
+        signatures.append(stored.signature)
+    return True

@@ -1,0 +1,118 @@
+"""Splits verified rounds of version 2 into rows and a small remainder that depends on the state.
+
+That needs no ledger, so catch-up does it for several ranges at once, in other processes.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from venire.ledger.erasure import Arrival, get_absent_mask
+from venire.ledger.history import StoredRound
+from venire.ledger.schema import Tables
+from venire.ledger.store import NullStore
+from venire.protocol.effects import OutcomeRun, decode_effects
+from venire.protocol.entries import Accept, Erase, LoggedEntry, Reseal, Settle
+from venire.protocol.header import Header
+
+
+class RangeRound(Struct, array_like=True, gc=False):
+    header: Header
+    # In log order. A valid `Accept` is only its position, and a valid `Settle` its position and
+    # commitment.
+    entries: list[LoggedEntry | int | tuple[int, bytes]]
+
+
+class RoundRange(Struct, array_like=True):
+    last_signature: bytes
+    rounds: list[RangeRound] = []
+    finished_keys: list[bytes] = []
+    certified_count: int = 0
+    refused_count: int = 0
+    # With its round, each run of an `Accept` from before the range.
+    earlier_runs: list[tuple[int, OutcomeRun]] = []
+    closed_accepts: set[int] = set()
+    # Those that may drop items or leave a gap.
+    arrivals: list[Arrival] = []
+    used_counts: dict[int, int] = {}
+
+
+def split_rounds(
+    rounds: Sequence[StoredRound], entries: Sequence[Sequence[LoggedEntry]]
+) -> tuple[RoundRange, Mapping[bytes, bytes | None]]:
+    """`entries` holds the decoded entries of each of `rounds`."""
+    result, tables = RoundRange(rounds[-1].signature), Tables(NullStore())
+    arrivals: list[Arrival] = []
+    accepts: dict[int, Accept] = {}
+    used_counts: Counter[int] = Counter()
+    for stored, logged_entries in zip(rounds, entries, strict=True):
+        number, remainder = stored.header.round, RangeRound(stored.header, [])
+        result.rounds.append(remainder)
+        tables.signatures[number] = stored.signature
+        tables.state_changes[number] = stored.state_changes
+        for item, logged in zip(stored.entries, logged_entries, strict=True):
+            position, entry = item.position, logged.entry
+            tables.entries.put_encoded(position, item.data)
+            if not isinstance(entry, Accept | Settle):
+                remainder.entries.append(logged)
+                if logged.is_valid and isinstance(entry, Erase | Reseal):
+                    arrivals.append(Arrival(number, position, entry, item.payload))
+            elif logged.is_valid:
+                arrivals.append(Arrival(number, position, entry, item.payload))
+                if item.payload:
+                    tables.payloads[position] = item.payload
+                if isinstance(entry, Accept):
+                    accepts[position] = entry
+                    remainder.entries.append(position)
+                else:
+                    remainder.entries.append((position, entry.evidence.compute_commitment()))
+        effects = decode_effects(stored.state_changes)
+        result.closed_accepts.update(effects.closed_accepts)
+        for run in effects.outcome_runs:
+            if run.settle_position:
+                result.certified_count += run.request_count
+            else:
+                result.refused_count += run.request_count
+            if accept := accepts.get(run.accept_position):
+                result.finished_keys += index_run(tables, accept, run, round_number=number)
+                used_counts[run.accept_position] += run.request_count
+                used_counts[run.settle_position] += run.request_count
+                if used_counts[run.accept_position] > len(accept.request_keys):
+                    raise ValueError(f"{run=} repeats an outcome")
+            else:
+                result.earlier_runs.append((number, run))
+    result.arrivals = [
+        arrival
+        for arrival in arrivals
+        if isinstance(arrival.entry, Erase | Reseal)
+        or used_counts[arrival.position] < len(arrival.entry.request_keys)
+        or get_absent_mask(arrival.entry, arrival.payload)
+    ]
+    result.used_counts = {item.position: used_counts[item.position] for item in result.arrivals}
+    return result, tables.list_changes()
+
+
+def index_run(
+    tables: Tables, accept: Accept, run: OutcomeRun, *, round_number: int
+) -> Sequence[bytes]:
+    """Write the outcome rows of `run`, and return their keys."""
+    keys = accept.request_keys[run.accept_index : run.accept_index + run.request_count]
+    tables.outcomes.put_many(keys, round_number)
+    return keys
+
+
+def delete_uninstalled_rows(tables: Tables, header: Header) -> None:
+    """A range's rows are durable before its state is, so a crash can leave them beyond `header`."""
+    for key, logged in tables.entries.scan_from(header.log_position + 1):
+        del tables.entries[key], tables.payloads[key]
+        if isinstance(logged.entry, Accept):
+            keys = logged.entry.request_keys
+            for request_key, row in zip(keys, tables.outcomes.get_many(keys), strict=True):
+                if isinstance(row, int) and row > header.round:
+                    del tables.outcomes[request_key]
+    for key, _ in tables.state_changes.scan_from(header.round + 1):
+        del tables.state_changes[key]
+        tables.buffer.changes[tables.signatures.encode_key(key)] = None
+    if tables.buffer.changes:
+        tables.buffer.flush()
