@@ -4,6 +4,7 @@ import pytest
 
 from tests.delivery.harness import Network
 from tests.support.fakes import FakeEngine
+from venire.gateway.delivery import caches
 from venire.node import engines, fetching
 from venire.runtime import cancel_tasks
 
@@ -14,6 +15,8 @@ async def network(tmp_path, monkeypatch):
     engine, errors = FakeEngine(), []
     monkeypatch.setattr(engines, "load_shipped_engine", lambda: (engine.model.model_id, engine))
     monkeypatch.setattr(fetching, "_TIMEOUT_MARGIN_MS", 30_000)
+    monkeypatch.setattr(caches, "_MIN_BACKOFF_S", 600)
+    monkeypatch.setattr(caches, "_COUNT_DECAY_FACTOR", 1)
     asyncio.get_running_loop().set_exception_handler(lambda loop, context: errors.append(context))
     network = Network(tmp_path)
     yield network

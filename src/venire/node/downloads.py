@@ -18,6 +18,8 @@ from venire.transport.messaging import PeerError
 logger = logging.getLogger(__name__)
 
 _PAUSE_POLL_INTERVAL_S: Final = 0.5
+# Thousands of downloads may share one uplink. After this, the node tries another gateway.
+_CHUNK_TIMEOUT_S: Final = 600.0
 
 
 class ModelDownloader:
@@ -119,6 +121,9 @@ class ModelDownloader:
             return None
         self._pending_chunks[session] = asyncio.get_running_loop().create_future()
         try:
-            return await self._pending_chunks[session]
+            return await asyncio.wait_for(self._pending_chunks[session], _CHUNK_TIMEOUT_S)
+        except TimeoutError:
+            session.abort()
+            return None
         finally:
             del self._pending_chunks[session]

@@ -35,6 +35,7 @@ _MIN_MISS_COUNT: Final = 8
 _COUNT_DECAY_FACTOR: Final = 0.75  # Per check interval.
 _MIN_BACKOFF_S: Final = 10.0
 _MAX_BACKOFF_S: Final = 600.0
+_BACKOFF_DECAY_FACTOR: Final = 0.9  # Per check interval of good service.
 
 
 @dataclass(slots=True, eq=False)
@@ -121,6 +122,8 @@ class CachePool:
             cache.backoff_s = min(max(4 * cache.backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
             cache.excluded_until_s = cache.next_check_time_s = now_s + cache.backoff_s
             cache.description = None
+            self._caches.remove(cache)
+            self._caches.append(cache)
             fields = {"cache": cache.url.authority, "backoff_s": cache.backoff_s}
             logger.info("excluding a cache that fails its nodes", extra=fields)
 
@@ -130,6 +133,8 @@ class CachePool:
                 await asyncio.sleep(_CHECK_INTERVAL_S)
                 now_s = time.monotonic()
                 for cache in self._caches:
+                    if cache.miss_count + 1 < cache.reference_count * _MAX_MISS_SHARE / 2:
+                        cache.backoff_s *= _BACKOFF_DECAY_FACTOR
                     cache.reference_count *= _COUNT_DECAY_FACTOR
                     cache.miss_count *= _COUNT_DECAY_FACTOR
                     if cache.excluded_until_s + _MAX_BACKOFF_S < now_s:
@@ -161,10 +166,11 @@ class CachePool:
         cache.bytes_per_s = share * cache.description.upload_mbit_s * BYTES_PER_MBIT
 
     def _sort_caches(self) -> None:
+        # One failure may be a pause, so only repeated ones outweigh a cache's distance.
         # Round trips count in powers of two from 16 ms, so that noise does not change the order.
         self._caches.sort(
             key=lambda cache: (
-                cache.backoff_s,
+                cache.backoff_s > 2 * _MIN_BACKOFF_S,
                 not cache.is_assigned,
                 int(cache.round_trip_ms / 16).bit_length(),
             )

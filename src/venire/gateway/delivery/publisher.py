@@ -24,6 +24,8 @@ _PREFETCH_TIMEOUT_S: Final = 2.0
 # Each site of a CDN pulls a blob. The bound keeps a dishonest checker from draining the uplink.
 _MAX_PULLS_PER_CACHE: Final = 16
 _KEY_SIZE_BYTES: Final = 32
+# A cache states its own rate, which must not make nodes wait for it indefinitely.
+_MAX_QUEUE_TIME_S: Final = 5.0
 
 
 @dataclass(eq=False)
@@ -103,7 +105,7 @@ class Publisher:
             size_bytes=publication.size_bytes,
             cache_indices=tuple([cache.index for cache in caches]),
             round_trip_ms=math.ceil(max(cache.round_trip_ms for cache in caches)),
-            queue_time_ms=math.ceil(1000 * queue_time_s),
+            queue_time_ms=math.ceil(1000 * min(queue_time_s, _MAX_QUEUE_TIME_S)),
         )
 
     def handle_miss(self, link: Link, digest: bytes) -> None:

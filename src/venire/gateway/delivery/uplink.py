@@ -27,7 +27,7 @@ _MIN_BYTES_PER_S: Final = 4 * BYTES_PER_MBIT
 _DECREASE_FACTOR: Final = 0.7
 # The rate rises by this share per interval and per second since the last decrease, up to the cap.
 _GROWTH_PER_SECOND: Final = 0.01
-_MAX_GROWTH: Final = 0.2
+_MAX_GROWTH: Final = 0.1
 
 
 class Uplink:

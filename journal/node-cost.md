@@ -1,0 +1,72 @@
+# The cost of a checker's task
+
+## Problem
+
+Nodes spend two thirds of the system's CPU time. In a full run an execution cost 41 µs, against 16 µs
+for the kernel alone on a warm core. The first guess was cold caches, since a core switches to
+another of its hundreds of nodes for every task.
+
+## Method
+
+`benchmarks/node.py` forks 360 to 480 production nodes onto 4 cores behind a real relay, and reads
+their CPU time from the kernel. The machine's other cores and its host were saturated, so absolute
+times are up to twice those of an idle machine, and repeats differ by 30%. `experiments/node_variants.py`
+therefore runs all variants at once, on different nodes. Two identical groups differed by up to 2.5%.
+
+A task cost about 610 µs plus 39 µs per request (646, 1,413 and 2,967 µs at 1, 20 and 60 requests).
+
+| Share of a node's time in `perf`, before the change | 64 requests |
+| --- | --- |
+| The model's kernel | 61% |
+| The interpreter | 12% |
+| OpenSSL: SHA-256 and TLS | 8% |
+| Signing, and the square root that uncompresses a vote | 6% + 1% |
+| Copies and allocation | 5% |
+| Linux | 3% |
+| Zstandard | 2% |
+
+The guess was mostly wrong. The kernel took about 40 µs per execution at 20 requests and at 64, so
+its cost is per request, whereas loading the weights would be per task. The likely cause, which this
+machine cannot confirm, is that busy virtual CPUs share physical cores.
+
+## Options
+
+Microseconds per task, each variant alone, in two runs per batch size.
+
+| Variant | 20 requests | 64 requests | Result |
+| --- | --- | --- | --- |
+| `hashlib`, one call per leaf and tree node | 1,904; 2,065 | 4,473; 4,028 | Before |
+| **16 SHA-256 instances in vector lanes** (mean of two groups) | 1,752; 1,996 | 4,049; 3,600 | **Kept: 3 to 11% less** |
+| That, and `malloc` retains freed memory | 1,848; 1,956 | 4,067; 3,678 | No gain: 1.4 page faults per task |
+| That, and one buffer instead of an object per activation | 1,832 (second run) | 3,722 | Within the noise, and ties the node to one model |
+| That, and no dispatch, limits or counters | 1,842 (second run) | 3,770 | Within the noise |
+| That, without signing | 1,511; 1,605 | 3,899; 3,486 | A bound, not an option |
+| That, without the model | 945; 1,035 | 1,519; 1,286 | A bound, not an option |
+
+One root of 64 leaves, warm, takes 49 µs with AVX-512 and 94 µs with AVX2, against 130 µs with `hashlib`
+and SHA-NI. With AVX2 it only ties at 20 leaves. Fewer than 8 leaves, unequal lengths and CPUs
+without AVX2 use `hashlib`. Compiling the kernel adds 0.8 s to a node's start.
+
+A warm signature takes 66 µs to hash to the curve, 91 µs to multiply and 27 µs to uncompress. The
+gateway cannot hash for the nodes, since a node that signs a point that it did not derive signs
+anything. pyblst exposes no affine coordinates, so the square root stays.
+
+## Relays: one encryption per task
+
+A relay spent 83 µs per task of 20 requests, and 269 µs at 64: about 5% of what the node spends.
+Linux took 45% of that, the interpreter 19%, and OpenSSL 23%. Sending one shared ciphertext beside
+TLS could therefore save about 1% of the path, and the node would spend about as much on the hash
+that must then authenticate it. It was not built for direct delivery. Through [caches](caches.md), a
+task is encrypted once anyway.
+
+## Long tasks
+
+A thread for every task would add context switches to tasks of one millisecond, and a stack to each
+forked node. A task goes to a thread only if the manifest bounds it above 2 billion
+multiply-accumulates; the kernels release the GIL. Short tasks overtake it on the event loop.
+
+## Limits
+
+Version 1 declined tasks at the CPU limit, which a gateway cannot tell from withholding. A node now
+withdraws its models, and still answers for 2 s, because a commit may already count on it. A dishonest
+node gains nothing by that: while it lists no model, it is in no eligible set.
