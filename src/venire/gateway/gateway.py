@@ -197,7 +197,8 @@ class Gateway(ABC):
     async def _monitor_health(self) -> None:
         while True:
             self._health.update(
-                [self._pools.beacon, self._pools.general, *self._relays, *self._frontends]
+                helpers=[self._pools.beacon, self._pools.general, *self._relays],
+                frontends=self._frontends,
             )
             settings = Settings(
                 self.accounts.tenants, self._store.get_epoch().policy, self.accounts.is_current
@@ -262,3 +263,5 @@ class LedgerGateway(Gateway):
                     served_model_ids=self._health.served_model_ids,
                 ):
                     self.driver.add_request(request)
+            else:
+                self._takeover.pause_tracking()

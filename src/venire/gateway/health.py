@@ -1,6 +1,6 @@
 """Whether a gateway can serve. That depends on its own state alone, never on a peer's report."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import Protocol
 
 from venire.gateway.driver import Driver
@@ -18,10 +18,11 @@ class Health:
         self._store = store
         self._driver = driver
         self._is_draining = False
-        self.update(())
+        self.update(helpers=(), frontends=())
 
-    def update(self, children: Sequence[Child]) -> None:
-        self._has_stalled_child = not all(child.is_responsive() for child in children)
+    def update(self, *, helpers: Iterable[Child], frontends: Iterable[Child]) -> None:
+        self._has_stalled_frontend = not all(child.is_responsive() for child in frontends)
+        self._has_stalled_helper = not all(child.is_responsive() for child in helpers)
         self.serving_peers = self._store.list_serving_peers()
         # By model ID, for each model of the policy: why its requests get no answer here.
         self.serving_errors = {
@@ -40,11 +41,16 @@ class Health:
         """Let admitted requests finish, and send new ones to other gateways."""
         self._is_draining = True
 
-    def find_admission_error(self, model_id: bytes | None = None) -> str | None:
-        """Return why no request for `model_id`, by default the policy's first, is admitted."""
+    def find_readiness_error(self) -> str | None:
+        """Return why clients should prefer another gateway."""
+        if self._has_stalled_frontend and self.serving_peers:
+            return "a child process of the gateway that serves clients is not responding"
+        return self.find_admission_error(next(iter(self.serving_errors)))
+
+    def find_admission_error(self, model_id: bytes) -> str | None:
+        """Return why no request for `model_id` is admitted."""
         if self._is_draining:
             return "the gateway is shutting down"
-        model_id = model_id or next(iter(self.serving_errors))
         if model_id not in self.serving_errors:
             return f"the policy does not list the model {model_id.hex()}"
         return None if self._is_last_resort else self.serving_errors[model_id]
@@ -56,7 +62,7 @@ class Health:
     def _find_serving_error(self, model_id: bytes) -> str | None:
         if not self._store.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
-        if self._has_stalled_child:
+        if self._has_stalled_helper:
             return "a child process of the gateway is not responding"
         if not self._driver.can_serve(model_id):
             return "too few nodes that run the model respond to the gateway"

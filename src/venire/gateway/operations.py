@@ -81,6 +81,6 @@ class OperationService:
 
     def _check_readiness(self, model_ids: tuple[bytes, ...]) -> None:
         health = self._health
-        for error in [*map(health.find_model_error, model_ids)] or [health.find_admission_error()]:
+        for error in [*map(health.find_model_error, model_ids)] or [health.find_readiness_error()]:
             if error:
                 raise UnavailableError(error)

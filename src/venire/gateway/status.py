@@ -36,7 +36,7 @@ class StatusReporter:
 
     def build_status(self, network: NetworkStatus) -> GatewayStatus:
         name, epoch = self._config.name, self._store.get_epoch()
-        readiness_error = self._health.find_admission_error()
+        readiness_error = self._health.find_readiness_error()
         node_counts = {
             key.hex(): self._registrar.count_serving_nodes(key) for key in epoch.manifests
         }

@@ -27,6 +27,10 @@ _REFUSAL_GRACE_MS: Final = 3_000
 _SLICE_SIZE: Final = 48
 # Beyond this rate of 429 results for one class of calls, a frontend rejects such calls itself.
 _MAX_REJECTIONS_PER_SECOND: Final = 100
+# Calls that were already in flight overdraw that bucket by at most this much.
+_MAX_REJECTION_DEBT: Final = 10
+# The pause between slices of a recently rejected class, in which their rejections can return.
+_THROTTLED_SLICE_INTERVAL_S: Final = 0.005
 
 # Pairs of an item's index and its result.
 ItemResults: TypeAlias = list[tuple[int, Reply | VenireError]]
@@ -45,23 +49,26 @@ class _Item(NamedTuple):
 class _Throttle:
     """Repeats the main process's latest 429, so that its cost does not grow with an overload.
 
-    An admitted call takes no token, so calls pass again within 10 ms once there is capacity.
+    An admitted call takes no token, so calls pass again within about 0.1 s once there is capacity.
     """
 
     def __init__(self) -> None:
         self._rejections: dict[tuple[object, ...], tuple[TokenBucket, Failure]] = {}
 
-    def check_call(self, call: Submit | Read) -> None:
-        if self._rejections and (rejection := self._rejections.get(_classify_call(call))):
-            bucket, failure = rejection
-            if bucket.count_tokens(time.monotonic()) < 1:
-                raise failure.to_error()
+    def check_call(self, call: Submit | Read) -> bool:
+        """Raise the repeated error, or return whether such calls were rejected recently."""
+        if not (self._rejections and (rejection := self._rejections.get(_classify_call(call)))):
+            return False
+        bucket, failure = rejection
+        if bucket.count_tokens(time.monotonic()) < 1:
+            raise failure.to_error()
+        return bucket.token_count < _MAX_REJECTIONS_PER_SECOND
 
     def record_rejection(self, call: Submit | Read, failure: Failure) -> None:
         key, rate = _classify_call(call), _MAX_REJECTIONS_PER_SECOND
         previous = self._rejections.get(key)
         bucket = previous[0] if previous else TokenBucket(tokens_per_second=rate, capacity=rate)
-        bucket.take_token(time.monotonic())
+        bucket.token_count = max(bucket.count_tokens(time.monotonic()) - 1, -_MAX_REJECTION_DEBT)
         self._rejections[key] = bucket, failure
 
 
@@ -87,7 +94,6 @@ class _Exchange:
         self._next_waits_ms: list[int] = []
 
     def send_item(self, item: _Item) -> None:
-        self._throttle.check_call(item.call)
         call_id = item.get_read().call_id
         self.items[call_id] = item
         self._backend.send_call(call_id, item.call, self._mailbox)
@@ -175,16 +181,18 @@ class RequestClient:
         """A string in `inputs` is a request ID to read."""
         exchange = _Exchange(self._backend, self._throttle, wait_ms)
         rejections: ItemResults = []
+        is_throttled = False
         try:
             for index, value in enumerate(inputs):
                 try:
-                    exchange.send_item(
-                        self._create_item(tenant, index, value, wait_ms != 0, is_bulk)
-                    )
+                    item = self._create_item(tenant, index, value, wait_ms != 0, is_bulk)
+                    is_throttled |= self._throttle.check_call(item.call)
+                    exchange.send_item(item)
                 except VenireError as error:
                     rejections.append((index, error.with_traceback(None)))
                 if (index + 1) % _SLICE_SIZE == 0:
-                    await asyncio.sleep(0)
+                    await asyncio.sleep(_THROTTLED_SLICE_INTERVAL_S if is_throttled else 0)
+                    is_throttled = False
             for chunk in split_chunks(rejections, _SLICE_SIZE):
                 yield list(chunk)
                 await asyncio.sleep(0)

@@ -19,8 +19,8 @@ from venire.gateway.frontend.problems import (
     build_error_response,
 )
 
-# Per frontend. One tenant can reserve half: about 4,000 waiting requests or 50,000 bulk items.
-_TENANT_MEMORY_BYTES: Final = 512 * 1024 * 1024
+# Per frontend. One tenant can reserve half: about 8,000 waiting requests or 100,000 bulk items.
+_TENANT_MEMORY_BYTES: Final = 1024 * 1024 * 1024
 _ANONYMOUS_MEMORY_BYTES: Final = 32 * 1024 * 1024
 # A body is held as bytes, as decoded strings and as UTF-8 texts.
 _BODY_COPY_COUNT: Final = 3

@@ -25,12 +25,11 @@ from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Genesis
-from venire.replica.replica import VerifierPools
+from venire.replica.replica import STALL_TIMEOUT_S, VerifierPools, preload_roster_keys
 from venire.runtime import run_together
 
 logger = logging.getLogger(__name__)
 
-STALL_TIMEOUT_S: Final = 2.5
 _ABANDONED_POSITION_COUNT: Final = 64
 # A source can thus misstate log time by this much at most.
 _VERIFICATION_INTERVAL_MS: Final = 500
@@ -107,6 +106,7 @@ class RemoteStore:
             await run_together(
                 self._pools.beacon.run(),
                 self._pools.general.run(),
+                preload_roster_keys(self._pools.general, lambda: self._epoch.roster),
                 self._sources.run(),
                 self._maintain_sources(),
                 self._probe_log(),

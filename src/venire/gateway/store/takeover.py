@@ -95,6 +95,10 @@ class Takeover:
             and (state.gateway != self._name or not _is_bound_as(scheduled[key], state))
         ]
 
+    def pause_tracking(self) -> None:
+        """Collect no entries until `adopt_requests`, which then reloads them from the ledger."""
+        self._is_stale = True
+
     def abandon_accepts(self, origin: str, positions: Iterable[int]) -> None:
         for accept in filter(None, map(self._accepts.get, positions)):
             accept.is_abandoned |= accept.origin == origin
