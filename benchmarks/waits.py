@@ -2,7 +2,7 @@
 
 python -m benchmarks.waits startup
 python -m benchmarks.waits live CONTRACTS [--nodes 200]
-python -m benchmarks.waits history DIR [lookups] [export] [restart] [catch-up] [audit]
+python -m benchmarks.waits history DIR [lookups] [export] [restart] [catch-up] [audit] [erase]
 
 DIR comes from `benchmarks.waits_history`.
 """
@@ -32,9 +32,11 @@ from venire.client import Client
 from venire.cluster.bench.texts import generate_texts
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
+from venire.gateway.tenants import list_tenants
 from venire.protocol.api import GatewayStatus
 from venire.protocol.certificate import decode_reply
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.replica.maintenance import ERASURE_DEADLINE_S
 from venire.signer.config import SignerConfig
 
 LOOKUP_COUNT = 10_000
@@ -165,6 +167,18 @@ def time_restarts(cluster, *, is_disk_lost):
         )
 
 
+def time_erasure(cluster):
+    """Irreversible, so it runs only if it is named."""
+    [tenant] = list_tenants(cluster.layout.tenants_path)
+    config_path = cluster.layout.get_config_path("gateway-0")
+    directory = cluster.layout.get_data_directory("gateway-0")
+    click.echo(f"before erasure: {measure_size_bytes(directory) / 1e6:.1f} MB")
+    with timing.report_times("erase the tenant", list_pids(cluster)):
+        timing.run_venire(["admin", "erase", tenant.name, "--config", config_path])
+    time.sleep(ERASURE_DEADLINE_S / 2)
+    click.echo(f"after erasure: {measure_size_bytes(directory) / 1e6:.1f} MB")
+
+
 ONLINE_STEPS = {
     "lookups": time_lookups,
     "export": time_export,
@@ -180,7 +194,7 @@ def main():
 
 @main.command("history")
 @click.argument("directory", type=Path)
-@click.argument("step_names", nargs=-1, type=click.Choice([*ONLINE_STEPS, "audit"]))
+@click.argument("step_names", nargs=-1, type=click.Choice([*ONLINE_STEPS, "audit", "erase"]))
 def time_history(directory, step_names):
     cluster, step_names = LocalCluster(directory), step_names or [*ONLINE_STEPS, "audit"]
     if steps := [ONLINE_STEPS[name] for name in step_names if name in ONLINE_STEPS]:
@@ -189,6 +203,9 @@ def time_history(directory, step_names):
                 run_step(cluster)
     if "audit" in step_names:
         time_audit(cluster)
+    if "erase" in step_names:
+        with run_cluster(cluster):
+            time_erasure(cluster)
 
 
 @main.command("startup")

@@ -1,6 +1,9 @@
+from hashlib import sha256
+
 import pytest
 from msgspec.structs import replace
 
+from venire.gateway import compression
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.merkle import MerkleTree
@@ -76,3 +79,7 @@ def test_every_other_change_of_a_payload_changes_the_items_hash():
         {"items": [first + second, third], "erased_bitmap": b"\x01"},
     ]:
         assert hash_items(replace(itemized, **changes).encode()) != hash_items(payload)
+
+
+def test_dictionary_of_stored_texts_is_unchanged():
+    assert sha256(compression._DICTIONARY.as_bytes()).hexdigest().startswith("a7282ed7f87fe357")

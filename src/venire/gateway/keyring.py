@@ -16,8 +16,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from venire.errors import VenireError
+from venire.gateway.compression import compress_item, decode_item, encode_raw_item
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.payloads import (
     ItemizedPayload,
     decode_itemized_payload,
@@ -40,17 +40,6 @@ _VERSION_1_KEY_PREFIX_SIZE_BYTES: Final = 33
 _NONCE_SIZE_BYTES: Final = 12
 # Item `index` uses the nonce `index + 1`.
 _FIRST_NONCE: Final = bytes(_NONCE_SIZE_BYTES)
-
-# The first byte of an item's plaintext. Each text is compressed alone, so its size depends on no
-# other request.
-_RAW_CODEC: Final = b"\x00"
-_ZSTD_CODEC: Final = b"\x01"
-_COMPRESSOR: Final = zstandard.ZstdCompressor(
-    compression_params=zstandard.ZstdCompressionParameters(
-        format=zstandard.FORMAT_ZSTD1_MAGICLESS, compression_level=1, write_content_size=0
-    )
-)
-_DECOMPRESSOR: Final = zstandard.ZstdDecompressor(format=zstandard.FORMAT_ZSTD1_MAGICLESS)
 
 _ITEMS_DECODER: Final = msgspec.msgpack.Decoder(list[bytes])
 _TENANTS_DECODER: Final = msgspec.msgpack.Decoder(dict[bytes, bytes])
@@ -135,7 +124,7 @@ class Keyring:
         tenants = msgspec.msgpack.encode({key: encode_mask(mask) for key, mask in masks.items()})
         key_prefix, cipher = self._generate_cipher()
         preamble = key_prefix + cipher.encrypt(_FIRST_NONCE, tenants, None)
-        return _encrypt_each_item(cipher, preamble, list(map(_compress_text, texts)))
+        return _encrypt_each_item(cipher, preamble, list(map(compress_item, texts)))
 
     def encrypt_outputs(
         self,
@@ -153,7 +142,7 @@ class Keyring:
     def itemize_outputs(self, leaves: Sequence[bytes], outputs: Sequence[bytes]) -> bytes:
         """A leaf hides its output behind the salt, so `leaves` need no encryption."""
         key_prefix, cipher = self._generate_cipher()
-        items = [_RAW_CODEC + output for output in outputs]
+        items = list(map(encode_raw_item, outputs))
         return _encrypt_each_item(cipher, b"".join((key_prefix, *leaves)), items)
 
     def open_inputs(self, payload: bytes) -> OpenedInputs:
@@ -238,10 +227,6 @@ def _compute_output_leaves(
     ]
 
 
-def _compress_text(text: bytes) -> bytes:
-    return min(_RAW_CODEC + text, _ZSTD_CODEC + _COMPRESSOR.compress(text), key=len)
-
-
 def _encrypt_each_item(cipher: AESGCM, preamble: bytes, items: Sequence[bytes]) -> bytes:
     ciphertexts = [
         cipher.encrypt(number.to_bytes(_NONCE_SIZE_BYTES), item, None)
@@ -253,6 +238,4 @@ def _encrypt_each_item(cipher: AESGCM, preamble: bytes, items: Sequence[bytes]) 
 def _decrypt_item(cipher: AESGCM, payload: ItemizedPayload, index: int) -> bytes:
     with _translate_errors():
         item = cipher.decrypt((index + 1).to_bytes(_NONCE_SIZE_BYTES), payload.items[index], None)
-        if item.startswith(_RAW_CODEC):
-            return item[1:]
-        return _DECOMPRESSOR.stream_reader(item[1:]).read(MAX_TEXT_SIZE_BYTES)
+        return decode_item(item)

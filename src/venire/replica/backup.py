@@ -74,7 +74,7 @@ def copy_verified_store(backup_directory: Path, output_directory: Path) -> None:
 def _copy_files(source_directory: Path, output_directory: Path) -> dict[str, str]:
     output_directory.mkdir(mode=0o700)
     checksums = {}
-    for path in sorted(source_directory.iterdir()):
+    for path in sorted(filter(Path.is_file, source_directory.iterdir())):
         with shutil.copyfile(path, output_directory / path.name).open("rb") as file:
             os.fsync(file.fileno())
             checksums[path.name] = hashlib.file_digest(file, "sha256").hexdigest()

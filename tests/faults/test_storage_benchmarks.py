@@ -1,0 +1,17 @@
+import subprocess
+import sys
+from pathlib import Path
+
+
+def run_benchmark(arguments):
+    command = [sys.executable, "-m", *f"benchmarks.{arguments}".split()]
+    return subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
+
+
+def test_pairings_run():
+    assert "CPU ms" in run_benchmark("pairings --repeats 1")
+
+
+def test_generated_history_is_fetched_and_erased(tmp_path):
+    run_benchmark(f"waits_history {tmp_path}/cluster --answers 4000 --nodes 512 --log etcd")
+    assert "after erasure" in run_benchmark(f"waits history {tmp_path}/cluster catch-up erase")
