@@ -16,6 +16,7 @@ from benchmarks.distributed.exchange import Exchange
 from benchmarks.distributed.monitor import format_mean_rates, monitor_machine, wait_until_connected
 from benchmarks.distributed.network import DistributedProvisioner
 from benchmarks.distributed.topology import Machine, list_hosts, parse_machines
+from venire.cli._cluster_options import add_span_option
 from venire.client.config import load_client_config
 from venire.cluster.bench.check import check_results
 from venire.cluster.bench.concurrency import run_threads
@@ -149,7 +150,8 @@ class MachineRun:
 @click.option("--set-signer", "signer_overrides", multiple=True, metavar="KEY=VALUE")
 @click.option("--set-log", "log_overrides", multiple=True, metavar="KEY=VALUE")
 @click.option("--gateway-command", help="Replaces `venire` for gateways, in an experiment.")
-@click.option("--relay-host", help="The host that nodes dial, in an experiment.")
+@click.option("--cache-share", default=0.0, help="The share of nodes that are also caches.")
+@add_span_option
 def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: Any) -> None:
     """Start a network, load it under the standard fault mix, check every answer, and stop it.
 
@@ -167,7 +169,8 @@ def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: A
     provisioner = DistributedProvisioner(
         directory / "network",
         machines,
-        relay_host=options["relay_host"],
+        cache_share=options["cache_share"],
+        segments_per_committee=options["segments_per_committee"],
         **{name: value for name, value in options.items() if name.endswith("_overrides")},
     )
     directory.mkdir(mode=0o700, parents=True)

@@ -29,11 +29,12 @@ class DistributedProvisioner(Provisioner):
         gateway_overrides: tuple[str, ...],
         signer_overrides: tuple[str, ...],
         log_overrides: tuple[str, ...],
-        relay_host: str | None,
+        cache_share: float,
+        segments_per_committee: int,
     ) -> None:
         self._machines = machines
         self._log_overrides = log_overrides
-        self._relay_host = relay_host
+        self._cache_share = cache_share
         self._api_key_path = directory / "api.key"
         settings = NetworkSettings(
             first_port=_FIRST_PORT,
@@ -48,6 +49,7 @@ class DistributedProvisioner(Provisioner):
             strategy="",
             gateway_overrides=gateway_overrides,
             signer_overrides=signer_overrides,
+            segments_per_committee=segments_per_committee,
         )
         super().__init__(Layout(directory), settings)
 
@@ -67,6 +69,7 @@ class DistributedProvisioner(Provisioner):
             api_key=self._api_key_path.read_text(),
             ca_path=self._layout.operator_directory / "ca.pem",
             operator_directory=self._layout.operator_directory,
+            cache_addresses=machine.list_cache_addresses(self._cache_share),
             starts_honest=True,
         )
         shutil.copytree(self._layout.directory, cluster.directory, dirs_exist_ok=True)
@@ -76,8 +79,6 @@ class DistributedProvisioner(Provisioner):
 
     def get_address(self, purpose: str, index: int) -> str:
         host = list_hosts(self._machines, purpose.split("-")[0])[index]
-        if purpose == "gateway-node":
-            host = self._relay_host or host
         return f"{host}:{parse_address(super().get_address(purpose, index))[1]}"
 
     def get_gateway_url(self, index: int) -> str:
@@ -97,6 +98,10 @@ class DistributedProvisioner(Provisioner):
     def _compute_child_count(self) -> int:
         """Return the default of a deployed gateway or signer, whatever this machine's size."""
         return 3
+
+    def _list_cache_addresses(self) -> list[str]:
+        share = self._cache_share
+        return [item for machine in self._machines for item in machine.list_cache_addresses(share)]
 
     def _list_hosts(self, name: str) -> list[str]:
         return [machine.host for machine in self._machines if name in machine.process_names]

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 _ROLES = ("log", "signer", "gateway", "load")
+_FIRST_CACHE_PORT = 8000
 
 
 @dataclass(frozen=True)
@@ -13,6 +14,10 @@ class Machine:
     # Such as "gateway-2". The processes of a role are numbered in the order of the machines.
     process_names: tuple[str, ...]
     node_count: int
+
+    def list_cache_addresses(self, cache_share: float) -> list[str]:
+        indices = range(round(cache_share * self.node_count))
+        return [f"{self.host}:{_FIRST_CACHE_PORT + index}" for index in indices]
 
     def list_indices(self, role: str) -> list[int]:
         pairs = (name.split("-") for name in self.process_names)

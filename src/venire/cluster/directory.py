@@ -141,6 +141,7 @@ class ClusterDirectory:
         ca_path: Path | None = None,
         operator_directory: Path | None = None,
         invites: Sequence[str] = (),
+        cache_addresses: Sequence[str] = (),
         starts_honest: bool = False,
     ) -> None:
         """Prepare the directory so that `add_nodes` joins a network that runs elsewhere."""
@@ -151,6 +152,7 @@ class ClusterDirectory:
         settings = ClusterSettings(
             operator_directory=str(operator_directory.resolve()) if operator_directory else None,
             invites=tuple(invites),
+            cache_addresses=tuple(cache_addresses),
         )
         with self._initialize_directory(starts_honest=starts_honest):
             shutil.copyfile(genesis_path, self.genesis_path)

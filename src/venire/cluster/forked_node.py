@@ -57,10 +57,13 @@ def _initialize_libraries() -> None:
 
 
 def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
-    network = read_json(layout.settings_path, ClusterSettings).network
+    settings = read_json(layout.settings_path, ClusterSettings)
+    network = settings.network
     node_index, cache_address = int(spec.name.removeprefix("node-")), None
     if network and node_index < network.cache_count:
         cache_address = format_cache_address(network.first_port, node_index)
+    elif node_index < len(settings.cache_addresses):
+        cache_address = settings.cache_addresses[node_index]
     config = NodeConfig(
         identity_path=layout.get_identity_path(spec.name),
         data_directory=layout.get_data_directory(spec.name),

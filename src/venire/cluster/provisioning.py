@@ -64,10 +64,7 @@ class Provisioner:
                 ModelSettings(model.model_id, name, settings.segments_per_committee)
                 for name, model in models.items()
             ),
-            caches=tuple(
-                f"http://{format_cache_address(settings.first_port, index)}"
-                for index in range(settings.cache_count)
-            ),
+            caches=tuple(f"http://{address}" for address in self._list_cache_addresses()),
             planned_size=settings.planned_size,
             epoch_duration_ms=settings.epoch_duration_ms,
             signers=transcript.signers,
@@ -184,6 +181,10 @@ class Provisioner:
         files = issue_tls_files(authority, directory, role=role, name=name, hosts=hosts)
         self._operator.record_certificate(files.certificate_path.read_text(), role=role, name=name)
         return files
+
+    def _list_cache_addresses(self) -> list[str]:
+        indices = range(self._settings.cache_count)
+        return [format_cache_address(self._settings.first_port, index) for index in indices]
 
     def _list_hosts(self, name: str) -> list[str]:
         return [HOST]

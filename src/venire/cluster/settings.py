@@ -41,3 +41,5 @@ class ClusterSettings(Struct, frozen=True, kw_only=True):
     # Node `index` uses `invites[index]`, unless the operator's key is there to sign new ones.
     operator_directory: str | None = None
     invites: tuple[str, ...] = ()
+    # Where the first nodes of a fleet serve as activation caches.
+    cache_addresses: tuple[str, ...] = ()
