@@ -7,11 +7,12 @@ from tests.api.test_lifecycle import pause_processes
 def test_shedding_binds_nothing_and_spares_known_ids(start_cluster):
     def list_shed_ids():
         items = [
-            {"request_id": generate_id(), "text": "a" * 60_000, "deadline_ms": 5_000}
-            for _ in range(16)
+            {"request_id": generate_id(), "text": "a" * 900, "deadline_ms": 20_000}
+            for _ in range(1000)
         ]
         headers = {"Prefer": "respond-async"}
         lines = caller.send_request("POST", "/v1/bulk", {"requests": items}, headers).decode_lines()
+        assert {line["status"] for line in lines} <= {"pending", 429}, lines[-1]
         return [line["request_id"] for line in lines if line["status"] == 429]
 
     cluster = start_cluster(4, gateway_count=1, signer_count=1)
@@ -19,7 +20,7 @@ def test_shedding_binds_nothing_and_spares_known_ids(start_cluster):
     certified_body = caller.submit_text("certified").body
     with pause_processes(cluster.list_processes("node")):
         assert caller.submit_text("pending", is_async=True, deadline_ms=600_000).status == 202
-        shed_ids = next(filter(None, (list_shed_ids() for _ in range(300))))
+        shed_ids = next(filter(None, (list_shed_ids() for _ in range(200))))
         assert caller.submit_text("certified").body == certified_body
         assert caller.submit_text("certified", "Another text.").status == 409
         assert caller.submit_text("pending", is_async=True).status == 202

@@ -259,7 +259,7 @@ class LedgerGateway(Gateway):
             if self.follower.is_current():
                 for request in self._takeover.adopt_requests(
                     self.driver.requests,
-                    serving_peers=self._health.serving_peers,
+                    serving_reports=self.follower.get_serving_reports(),
                     served_model_ids=self._health.served_model_ids,
                 ):
                     self.driver.add_request(request)

@@ -23,7 +23,7 @@ class Health:
     def update(self, *, helpers: Iterable[Child], frontends: Iterable[Child]) -> None:
         self._has_stalled_frontend = not all(child.is_responsive() for child in frontends)
         self._has_stalled_helper = not all(child.is_responsive() for child in helpers)
-        self.serving_peers = self._store.list_serving_peers()
+        self._serving_peers = self._store.list_serving_peers()
         # By model ID, for each model of the policy: why its requests get no answer here.
         self.serving_errors = {
             model_id: self._find_serving_error(model_id)
@@ -35,7 +35,7 @@ class Health:
         }
         self._store.is_serving = bool(self.served_model_ids)
         # If no gateway can do better, requests are still bound, and end in provable refusals.
-        self._is_last_resort = self._store.is_current() and not self.serving_peers
+        self._is_last_resort = self._store.is_current() and not self._serving_peers
 
     def start_draining(self) -> None:
         """Let admitted requests finish, and send new ones to other gateways."""
@@ -43,7 +43,7 @@ class Health:
 
     def find_readiness_error(self) -> str | None:
         """Return why clients should prefer another gateway."""
-        if self._has_stalled_frontend and self.serving_peers:
+        if self._has_stalled_frontend and self._serving_peers:
             return "a child process of the gateway that serves clients is not responding"
         return self.find_admission_error(next(iter(self.serving_errors)))
 

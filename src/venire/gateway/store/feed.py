@@ -196,7 +196,9 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                 unbound_keys=self._list_unbound_keys(entries),
                 finished_keys=finished_keys,
                 epoch_records=[ledger.tables.epochs[number] for number in numbers],
-                invite_keys={key: ledger.membership.get_invite_key(key) or b"" for key in new_keys},
+                invite_keys={
+                    key: ledger.membership.get_invite_key(key) or b"" for key in sorted(new_keys)
+                },
                 records={
                     key: records[key] for key in (indexed.record_keys if previous else records)
                 },

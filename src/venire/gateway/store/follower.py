@@ -69,12 +69,16 @@ class Follower(Replica):
         peers, policy = self.peers.get_live_peers(), self.ledger.membership.epoch.policy
         return {spec.name: peers[spec.name][1] for spec in policy.gateways if spec.name in peers}
 
-    def list_serving_peers(self) -> list[str]:
+    def get_serving_reports(self) -> dict[str, bool]:
+        """Return whether each other live gateway reports that it is serving."""
         statuses: dict[str, Status | LightHeartbeat] = {
             **self.get_gateway_statuses(),
             **self.light_statuses,
         }
-        return [name for name, status in statuses.items() if status.is_serving]
+        return {name: status.is_serving for name, status in statuses.items()}
+
+    def list_serving_peers(self) -> list[str]:
+        return [name for name, is_serving in self.get_serving_reports().items() if is_serving]
 
     def estimate_log_time_ms(self) -> int:
         """Extrapolate from the freshest header seen. Meaningful only if `is_current`."""

@@ -26,6 +26,8 @@ BULK_DEADLINE_MS: Final = 30_000
 _PROGRESS_TIMEOUT_SHARE: Final = 0.25
 _MIN_PROGRESS_TIMEOUT_MS: Final = 3_000
 _MAX_PROGRESS_TIMEOUT_MS: Final = 60_000
+# For this long after an entry, a report of not serving may be older than the entry.
+_REPORT_DELAY_MS: Final = 300
 # Decrypting and queuing this many requests blocks the loop for about 10 ms.
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
 _MAX_INSPECTIONS_PER_CALL: Final = 512
@@ -107,7 +109,7 @@ class Takeover:
         self,
         scheduled: Mapping[bytes, Request],
         *,
-        serving_peers: Collection[str],
+        serving_reports: Mapping[str, bool],
         served_model_ids: Collection[bytes],
     ) -> list[Request]:
         """Return requests to add to `scheduled`. Call it periodically while the ledger is current.
@@ -124,7 +126,7 @@ class Takeover:
         for _ in range(min(len(self._rotation), _MAX_INSPECTIONS_PER_CALL)):
             accept = self._rotation.popleft()
             if not pending_keys.isdisjoint(accept.request_keys):
-                self._advance_owner(accept, serving_peers, served_model_ids)
+                self._advance_owner(accept, serving_reports, served_model_ids)
                 if accept.owner != self._name:
                     self._rotation.append(accept)
                     continue
@@ -164,20 +166,25 @@ class Takeover:
                 self._progress_times_ms[accept.origin, accept.owner] = time_ms
 
     def _advance_owner(
-        self, accept: _OpenAccept, serving_peers: Collection[str], model_ids: Collection[bytes]
+        self, accept: _OpenAccept, serving_reports: Mapping[str, bool], model_ids: Collection[bytes]
     ) -> None:
         time_ms = self._header.time_ms
         if accept.model_id not in model_ids:
             accept.assignment_time_ms = time_ms
             return
-        if accept.owner == self._name or (
-            accept.owner in serving_peers and not self._is_overdue(accept)
+        is_serving = serving_reports.get(accept.owner)
+        if (
+            accept.owner == self._name
+            or (is_serving and not self._is_overdue(accept))
+            or (is_serving is False and time_ms < accept.assignment_time_ms + _REPORT_DELAY_MS)
         ):
             return
         succession = self._list_succession(accept)
         start_index = succession.index(accept.owner) + 1 if accept.owner in succession else 0
         candidates = (
-            name for name in succession[start_index:] if name == self._name or name in serving_peers
+            name
+            for name in succession[start_index:]
+            if name == self._name or serving_reports.get(name)
         )
         accept.owner, accept.assignment_time_ms = next(candidates, self._name), time_ms
 
