@@ -5,6 +5,7 @@ beyond that point adds no throughput. It spreads the reply times, so that honest
 absent, and each skipped node enlarges a quorum.
 """
 
+import math
 from typing import Final
 
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_timeout_ms
@@ -23,6 +24,7 @@ class CongestionWindow:
         self.size = 1.0
         # By model ID: the service time per cost without queueing.
         self._base_ratios: dict[bytes, float] = {}
+        self._min_vote_ms = math.inf
 
     def get_batch_cost_limit_ms(self) -> float:
         return FULL_BATCH_COST_MS * min(self.size, 1.0)
@@ -37,11 +39,13 @@ class CongestionWindow:
         """
         ratio = vote_ms / (cost_ms + TASK_OVERHEAD_MS)
         base_ratio = min(self._base_ratios.get(model_id, ratio), ratio)
+        self._min_vote_ms = min(self._min_vote_ms, vote_ms)
+        base_ms = max(base_ratio * (cost_ms + TASK_OVERHEAD_MS), self._min_vote_ms)
         if vote_ms > (limit_ms := _MAX_QUEUEING_MS + MAX_SLOWDOWN * cost_ms):
             self.size = max(self.size * (1 + limit_ms / vote_ms) / 2, _MIN_SIZE)
         elif self.size < 1:
             self.size = min(self.size + share / 4, 1.0)
-        elif vote_ms <= compute_timeout_ms(base_ratio * (cost_ms + TASK_OVERHEAD_MS)):
+        elif vote_ms <= compute_timeout_ms(base_ms):
             self.size = min(self.size + is_limited * share / 2, _MAX_SIZE)
         elif self.size > 1:
             self.size = max(self.size - share / 2, 1.0)

@@ -164,7 +164,8 @@ class Executor:
                 workers=self._workers,
                 now_ms=now_ms,
             )
-            lane.batches[batch], self._timed_batches[batch] = share, lane
+            lane.add_batch(batch, share)
+            self._timed_batches[batch] = lane
             effects += [*batch.advance(self._epoch, now_ms), FlushAccepts()]
         return effects
 

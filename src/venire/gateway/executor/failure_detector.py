@@ -67,8 +67,9 @@ class NodeRecord:
     penalty_time_ms: float | None = None
     timeout_ms: float = 0.0
     probe_time_ms: float = 0.0
-    # How many of its next tasks must bypass the caches.
+    # How many of its next tasks must bypass the caches, and the same after another cache timeout.
     direct_task_count: int = 0
+    next_direct_task_count: int = 1
 
     def is_eligible(self, model_id: bytes) -> bool:
         return self.state is NodeState.ELIGIBLE and model_id in self.connection.model_ids
@@ -165,6 +166,8 @@ class FailureDetector:
             record.penalty = max(record.penalty - 1 / VOTES_PER_PENALTY, 0.0)
         if record.direct_task_count:
             record.direct_task_count -= 1
+        elif record.next_direct_task_count > 1:
+            record.next_direct_task_count -= 1
         self._readmission_credit += 1 / _VOTES_PER_READMISSION
         self.failure_rate -= self.failure_rate / MAX_COMMITTEE_SIZE
 
@@ -184,7 +187,8 @@ class FailureDetector:
 
     def record_cached_timeout(self, record: NodeRecord) -> None:
         """A cache may be the cause, and must not be able to exclude a node."""
-        record.direct_task_count = VOTES_PER_PENALTY // 3
+        record.direct_task_count = record.next_direct_task_count
+        record.next_direct_task_count = min(2 * record.direct_task_count, VOTES_PER_PENALTY)
 
     def record_refusal(self, record: NodeRecord, now_ms: float) -> None:
         """The node declined a task, or sent an unusable reply."""

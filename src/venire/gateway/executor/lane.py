@@ -1,6 +1,7 @@
 """The queue, estimates and running batches of one model at one priority."""
 
 import math
+from typing import Final
 
 from venire.gateway.executor.batch import Batch, BatchTimes
 from venire.gateway.executor.congestion import CongestionWindow
@@ -8,6 +9,9 @@ from venire.gateway.executor.fair_queue import FairQueue
 from venire.gateway.executor.latency import MAX_SLOWDOWN, LatencyEstimates
 from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS, Request
 from venire.protocol.limits import SEGMENT_COUNT
+
+# Measured in journal/executor.md.
+_INTERVAL_FACTOR: Final = 1.3
 
 
 class Lane:
@@ -23,6 +27,7 @@ class Lane:
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
         self.min_duration_ms = math.inf
+        self._last_request_count, self._last_start_ms = 0, -math.inf
         self._deferred_requests: list[Request] = []
 
     def compute_occupancy(self) -> float:
@@ -40,21 +45,29 @@ class Lane:
         """Return whether to start a batch if the window allows it.
 
         A batch costs about 200 signatures whatever its size. As in Nagle's algorithm, a partial
-        one therefore waits for the previous one, but not for its network round trips. Batches
-        thus grow by themselves when the pool, the log or this gateway slows down.
+        one therefore waits for about the service time of the previous one, and batches grow by
+        themselves when the pool, the log or this gateway slows down. Larger batches also take
+        more round trips, so the wait shrinks with the network's share of a batch's duration.
         """
-        if not self.queue:
-            return False
-        if not self.batches or self.queue.cost_ms >= window.get_batch_cost_limit_ms():
-            return True
-        # The estimates follow a slowdown only once its batches end, so each overdue batch
-        # multiplies the wait.
+        if not self.queue or self.queue.cost_ms >= window.get_batch_cost_limit_ms():
+            return bool(self.queue)
+        total = self.estimates.batch_total
+        total_ms = self.estimate_duration_ms(total.median_cost_ms)
+        service_ms = self.estimates.batch_service.estimate_ms(0)
+        interval_ms = _INTERVAL_FACTOR * service_ms**2 / max(total.median_ms, service_ms, 1)
+        if not self.batches:
+            # A lone request's caller may be waiting for the answer before it sends the next.
+            return self._last_request_count < 2 or now_ms - self._last_start_ms >= interval_ms
+        # The estimates follow a slowdown only once its batches end.
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
-        overdue_ms = 2 * self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
-        overdue_count = sum(age_ms > overdue_ms for age_ms in ages_ms)
-        return ages_ms[-1] >= self.estimates.batch_service.estimate_ms(0) * math.pow(
-            MAX_SLOWDOWN, overdue_count
+        overdue_count = sum(age_ms > 2 * total_ms for age_ms in ages_ms)
+        return ages_ms[-1] >= interval_ms * math.pow(MAX_SLOWDOWN, overdue_count) and (
+            now_ms - self._last_start_ms >= interval_ms
         )
+
+    def add_batch(self, batch: Batch, share: float) -> None:
+        self.batches[batch] = share
+        self._last_request_count, self._last_start_ms = len(batch.requests), batch.start_time_ms
 
     def take_requests(
         self, window: CongestionWindow, *, log_time_ms: float
