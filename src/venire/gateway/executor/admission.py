@@ -6,9 +6,9 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Final
 
-from venire.gateway.executor.congestion import CongestionWindow
+from venire.gateway.executor.congestion import CongestionWindow, compute_window_share
 from venire.gateway.executor.lane import Lane
-from venire.gateway.executor.request import FULL_BATCH_COST_MS, Request, estimate_cost_ms
+from venire.gateway.executor.request import Request, estimate_cost_ms
 from venire.protocol.manifest import ModelManifest
 
 # A long queue absorbs a burst. Once a tenant overflows it, the overload is sustained, and a queue
@@ -158,14 +158,13 @@ class Admission:
 
     def _estimate_wait_ms(self, lane: Lane, cost_ahead_ms: float) -> float:
         """Apply Little's law to the part of the window that the lane can count on."""
-        size = self._window.size
         others = sum(item.compute_occupancy() for item in self.lanes.values() if item is not lane)
-        batch_count = max(size - others, 1.0)
         batch_cost_ms = max(
-            FULL_BATCH_COST_MS * min(size, 1.0), lane.estimates.batch_total.median_cost_ms
+            lane.get_cost_limit_ms(self._window), lane.estimates.batch_total.median_cost_ms
         )
+        share = compute_window_share(batch_cost_ms)
         ahead_count = cost_ahead_ms // batch_cost_ms + lane.is_background * others
         wait_ms = ahead_count * lane.estimate_duration_ms(batch_cost_ms)
         if lane.batches:
             wait_ms += lane.estimate_duration_ms(next(reversed(lane.batches)).cost_ms) / 2
-        return wait_ms / max(batch_count, len(lane.batches) * (not lane.is_background))
+        return wait_ms / max((self._window.size - others * lane.is_background) / share, 1.0)

@@ -118,6 +118,7 @@ class Batch:
             detector=detector,
             workers=workers,
         )
+        self.size_bytes = self._pipeline.activation_size_bytes
         self._commit: _Commit | None = None
         self._commit_count = 0
         # By task ID. Those of abandoned commits stay, because their votes can prove a forgery.

@@ -56,8 +56,10 @@ class Check:
         self.asked: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
         self._reply_counts: dict[NodeRecord, int] = {}
-        # The extra time of each member that fetches the inputs from a cache.
-        self._cache_delays_ms: dict[NodeRecord, float] = {}
+        # The members that fetch the inputs from a cache, and their extra time. A cache may be as
+        # distant as any member, and a new connection to it needs a round trip.
+        self._cached_nodes: set[NodeRecord] = set()
+        self._cache_delay_ms = (self._round_trip_count + 1) * detector.round_trip_ms
         # Unverified signatures, by the output roots of the task's segments.
         self._votes: dict[tuple[bytes, ...], dict[NodeRecord, bytes]] = {self._claimed_roots: {}}
         # The size of the first request, and the count and longest service time of the replies
@@ -106,10 +108,7 @@ class Check:
         return [SendTask(replace(self.task, sent_ms=now_ms), public_keys, direct_keys)]
 
     def handle_cached_delivery(self, nodes: Iterable[NodeRecord]) -> None:
-        """A cache may be as distant as any member, and its connection needs a round trip."""
-        round_trip_ms = max(node.connection.round_trip_ms for node in self.asked)
-        delay_ms = (self._round_trip_count + 1) * round_trip_ms
-        self._cache_delays_ms.update(dict.fromkeys(nodes, delay_ms))
+        self._cached_nodes.update(nodes)
 
     def handle_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> Vote | None:
         """Record `reply`, and return it if it is a well-formed vote of an asked member."""
@@ -122,7 +121,7 @@ class Check:
         if not isinstance(reply, Vote) or len(reply.inner_roots) != self.task.segment_count - 1:
             if was_awaited:
                 self._record_failures(1)
-                if node in self._cache_delays_ms:
+                if node in self._cached_nodes:
                     self._detector.record_cached_timeout(node)
                 else:
                     self._detector.record_refusal(node, now_ms)
@@ -153,7 +152,7 @@ class Check:
             timeouts_ms = self._find_late_members(median_ms, cutoff_ms)
         for node, timeout_ms in timeouts_ms.items():
             del self._awaited[node]
-            if node in self._cache_delays_ms:
+            if node in self._cached_nodes:
                 self._detector.record_cached_timeout(node)
             else:
                 is_at_fault = missing_share <= _MAX_INDIVIDUAL_FAILURE_SHARE
@@ -190,12 +189,15 @@ class Check:
         for node, ask_time_ms in self._awaited.items():
             timeout_ms = latency.compute_timeout_ms(
                 service_ms,
-                round_trip_ms=node.connection.round_trip_ms,
-                round_trip_count=1 if node in self._cache_delays_ms else self._round_trip_count,
+                round_trip_ms=self._detector.get_round_trip_ms(node),
+                round_trip_count=self._round_trip_count + (node in self._cached_nodes),
             )
             # A node runs its tasks in turn, so this one may have started at its latest vote.
             start_ms = max(ask_time_ms, min(node.reply_time_ms, ask_time_ms + timeout_ms))
-            if start_ms + timeout_ms + self._cache_delays_ms.get(node, 0.0) <= cutoff_ms:
+            if (
+                start_ms + timeout_ms + self._cache_delay_ms * (node in self._cached_nodes)
+                <= cutoff_ms
+            ):
                 timeouts_ms[node] = timeout_ms
         return timeouts_ms
 
@@ -219,9 +221,10 @@ class Check:
     def _add_sample(self, node: NodeRecord, reply_time_ms: float) -> None:
         service_time_ms = latency.compute_service_time_ms(
             reply_time_ms,
-            round_trip_ms=node.connection.round_trip_ms,
-            round_trip_count=self._round_trip_count + 2 * (node in self._cache_delays_ms),
+            round_trip_ms=self._detector.get_round_trip_ms(node),
+            round_trip_count=self._round_trip_count,
         )
+        service_time_ms -= self._cache_delay_ms * (node in self._cached_nodes)
         self._sample_count += 1
         self._sample_ms = max(self._sample_ms, service_time_ms)
 
@@ -268,14 +271,11 @@ class Check:
 
     def _compute_acceptable_risk(self) -> float:
         """Return the probability of an extension at which a spare saves as much as it delays."""
-        if not self._ranks:
-            for _ in zip(range(self._rule.compute_quorum_size(0)), self._iterate_members()):  # noqa: B905
-                pass
         service_ms = self._expected_service_ms
         # The first request's slowest members take most of the timeout in any case.
         extension_delay_ms = latency.compute_timeout_ms(
             service_ms if self.asked and not self._awaited else 0.0,
-            round_trip_ms=max((node.connection.round_trip_ms for node in self._ranks), default=0),
+            round_trip_ms=self._detector.round_trip_ms,
             round_trip_count=self._round_trip_count,
         )
         spare_delay_ms = _SPARE_COST_SHARE * latency.compute_timeout_ms(service_ms)

@@ -19,6 +19,10 @@ _MAX_SIZE: Final = 64
 _MAX_QUEUEING_MS: Final = 250
 
 
+def compute_window_share(batch_cost_ms: float) -> float:
+    return min((batch_cost_ms + TASK_OVERHEAD_MS) / FULL_BATCH_COST_MS, 1.0)
+
+
 class CongestionWindow:
     def __init__(self) -> None:
         self.size = 1.0

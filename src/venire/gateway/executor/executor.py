@@ -134,6 +134,7 @@ class Executor:
         if now_ms >= self._maintenance_time_ms:
             self._maintenance_time_ms = now_ms + MAINTENANCE_INTERVAL_MS
             self._expire_batches(cutoff_ms=cutoff_ms, now_ms=now_ms)
+            self.detector.update_round_trip()
             self.detector.readmit_nodes(now_ms)
             effects += self._create_probes(now_ms)
         if self._evictions and now_ms >= self._eviction_time_ms:
@@ -252,7 +253,7 @@ class Executor:
     def _close_batch(self, batch: Batch, now_ms: float) -> None:
         lane = self._timed_batches[batch]
         if times := batch.measure_times(now_ms):
-            lane.record_times(batch, times)
+            lane.record_times(batch, times, self.detector.round_trip_ms)
             self.window.record_batch(
                 lane.model_id,
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),

@@ -91,6 +91,8 @@ class FailureDetector:
         self._sweep_time_ms = 0.0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
         self.failure_rate = 0.0
+        # The upper quartile over the connected nodes, which the dishonest ones cannot raise.
+        self.round_trip_ms = 0.0
         self.set_epoch(epoch, dishonest_count=len(epoch.roster))
 
     def get_record(self, public_key: bytes) -> NodeRecord:
@@ -98,6 +100,16 @@ class FailureDetector:
         if record is None:
             record = self._records[public_key] = NodeRecord(public_key)
         return record
+
+    def get_round_trip_ms(self, record: NodeRecord) -> float:
+        """A node can feign any distance, so it is granted at most twice the pool's."""
+        return min(record.connection.round_trip_ms, 2 * self.round_trip_ms)
+
+    def update_round_trip(self) -> None:
+        sample = list(self._records.values())[:: 1 + len(self._records) // MAX_COMMITTEE_SIZE]
+        connections = [record.connection for record in sample if record.connection.model_ids]
+        times_ms = sorted([connection.round_trip_ms for connection in connections])
+        self.round_trip_ms = times_ms[len(times_ms) * 3 // 4] if times_ms else 0.0
 
     def get_excluded_keys(self, model_id: bytes) -> Collection[bytes]:
         return self._excluded_keys.get(model_id, self._roster)
@@ -180,7 +192,7 @@ class FailureDetector:
         """`is_at_fault` is False if the pool, this gateway or a poor estimate may be the cause."""
         if record.penalty_time_ms is None:
             # TCP needs about three round trips to replace a lost packet.
-            loss_delay_ms = 3 * record.connection.round_trip_ms
+            loss_delay_ms = 3 * self.get_round_trip_ms(record)
             record.penalty_time_ms = now_ms + loss_delay_ms if is_at_fault else math.inf
             record.timeout_ms, record.probe_time_ms = timeout_ms, now_ms + _BASE_BACKOFF_MS
             self._update_state(record)

@@ -4,10 +4,14 @@ import math
 from typing import Final
 
 from venire.gateway.executor.batch import Batch, BatchTimes
-from venire.gateway.executor.congestion import CongestionWindow
+from venire.gateway.executor.congestion import CongestionWindow, compute_window_share
 from venire.gateway.executor.fair_queue import FairQueue
-from venire.gateway.executor.latency import MAX_SLOWDOWN, LatencyEstimates
-from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS, Request
+from venire.gateway.executor.latency import (
+    MAX_SLOWDOWN,
+    LatencyEstimates,
+    compute_transfer_limit_bytes,
+)
+from venire.gateway.executor.request import TASK_OVERHEAD_MS, Request
 from venire.protocol.limits import SEGMENT_COUNT
 
 # Measured in journal/executor.md.
@@ -26,9 +30,12 @@ class Lane:
         self.estimates = LatencyEstimates()
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
-        self.min_duration_ms = math.inf
+        self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
         self._last_request_count, self._last_start_ms = 0, -math.inf
         self._deferred_requests: list[Request] = []
+
+    def get_cost_limit_ms(self, window: CongestionWindow) -> float:
+        return min(window.get_batch_cost_limit_ms(), self._transfer_cost_limit_ms)
 
     def compute_occupancy(self) -> float:
         return sum(self.batches.values())
@@ -49,7 +56,7 @@ class Lane:
         themselves when the pool, the log or this gateway slows down. Larger batches also take
         more round trips, so the wait shrinks with the network's share of a batch's duration.
         """
-        if not self.queue or self.queue.cost_ms >= window.get_batch_cost_limit_ms():
+        if not self.queue or self.queue.cost_ms >= self.get_cost_limit_ms(window):
             return bool(self.queue)
         total = self.estimates.batch_total
         total_ms = self.estimate_duration_ms(total.median_cost_ms)
@@ -77,7 +84,7 @@ class Lane:
         Requests that are unlikely to finish in time are deferred while the lane has other work,
         so the result may be empty. Otherwise a backlog fills every batch with expiring requests.
         """
-        limit_ms = window.get_batch_cost_limit_ms()
+        limit_ms = self.get_cost_limit_ms(window)
         requests: list[Request] = []
         cost_ms, max_duration_ms = 0.0, math.inf
         for request in self.queue.iterate_requests():
@@ -99,7 +106,7 @@ class Lane:
             ):
                 requests.append(self._deferred_requests.pop())
                 cost_ms += requests[-1].cost_ms
-        return requests, min((cost_ms + TASK_OVERHEAD_MS) / FULL_BATCH_COST_MS, 1.0)
+        return requests, compute_window_share(cost_ms)
 
     def remove_batch(self, batch: Batch) -> None:
         """Queue anew those of its requests, and of the deferred ones, that have no outcome."""
@@ -109,7 +116,7 @@ class Lane:
                 self.queue.push(request)
         self._deferred_requests.clear()
 
-    def record_times(self, batch: Batch, times: BatchTimes) -> None:
+    def record_times(self, batch: Batch, times: BatchTimes, round_trip_ms: float) -> None:
         estimates = self.estimates
         self.min_duration_ms = min(self.min_duration_ms, times.total_ms)
         for estimate, duration_ms in (
@@ -119,3 +126,9 @@ class Lane:
             (estimates.batch_total, times.total_ms),
         ):
             estimate.add_sample(cost_ms=batch.cost_ms, duration_ms=duration_ms)
+        # A larger batch is not worth more round trips than the service time that it shares.
+        limit_bytes = compute_transfer_limit_bytes(
+            duration_ms=estimates.batch_service.median_ms + self.is_background * round_trip_ms,
+            round_trip_ms=round_trip_ms,
+        )
+        self._transfer_cost_limit_ms = batch.cost_ms * limit_bytes / batch.size_bytes

@@ -11,6 +11,7 @@ from statistics import median_low
 from typing import Final
 
 from venire.gateway.executor.request import TASK_OVERHEAD_MS
+from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES
 
 # Added to every timeout, for the scheduling jitter of three processes.
 TIMEOUT_MARGIN_MS: Final = 8.0
@@ -19,8 +20,9 @@ MIN_TTL_MS: Final = 3_000
 # A node may be this much slower than the reference core before its time counts as queueing.
 MAX_SLOWDOWN: Final = 4
 _SAMPLE_COUNT: Final = 5
-# RFC 6928. A connection is idle between tasks, so each transfer is in slow start.
-_INITIAL_TCP_WINDOW_BYTES: Final = 14_600
+# What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,
+# so each transfer is in slow start.
+_INITIAL_TCP_WINDOW_BYTES: Final = 17_500
 
 
 class DurationEstimate:
@@ -58,6 +60,13 @@ class LatencyEstimates:
 def count_round_trips(size_bytes: int) -> int:
     """Return the round trips in which TCP delivers `size_bytes` and a short reply returns."""
     return max(math.ceil(math.log2(size_bytes / _INITIAL_TCP_WINDOW_BYTES + 1)), 1)
+
+
+def compute_transfer_limit_bytes(*, duration_ms: float, round_trip_ms: float) -> float:
+    """Return what TCP delivers in `duration_ms`, rounded up to whole round trips."""
+    if duration_ms >= count_round_trips(MAX_TASK_DATA_SIZE_BYTES) * round_trip_ms:
+        return math.inf
+    return _INITIAL_TCP_WINDOW_BYTES * (math.exp2(duration_ms // round_trip_ms + 1) - 1)
 
 
 def compute_service_time_ms(

@@ -81,6 +81,7 @@ class Pipeline:
         self._detector = detector
         self._workers = workers
         self._text_sizes = [len(text) for text in template.inputs]
+        self.activation_size_bytes = sum(map(manifest.estimate_activation_size, self._text_sizes))
         self._first_stage = _Stage(0, input_root, template.inputs)
         # By segment index and input root. Index SEGMENT_COUNT holds final outputs.
         self._stages = {(0, input_root): self._first_stage}
@@ -151,7 +152,7 @@ class Pipeline:
             reply_time_ms = now_ms - assignment.start_time_ms
             service_time_ms = latency.compute_service_time_ms(
                 reply_time_ms,
-                round_trip_ms=worker.connection.round_trip_ms,
+                round_trip_ms=self._detector.get_round_trip_ms(worker),
                 round_trip_count=assignment.round_trip_count,
             )
             self.service_time_ms += service_time_ms
@@ -217,13 +218,14 @@ class Pipeline:
         self, stage: _Stage, segments: range, workers: list[NodeRecord], now_ms: float
     ) -> SendTask:
         task_id, ttl_ms = next(self._task_ids), 0
-        activation_size = sum(map(self._manifest.estimate_activation_size, self._text_sizes))
         round_trip_count = latency.count_round_trips(sum(map(len, stage.inputs)))
-        round_trip_count += latency.count_round_trips(len(segments) * activation_size) - 1
+        round_trip_count += (
+            latency.count_round_trips(len(segments) * self.activation_size_bytes) - 1
+        )
         for worker in workers:
             base_timeout_ms = latency.compute_timeout_ms(
                 2 * self._expected_service_ms,
-                round_trip_ms=worker.connection.round_trip_ms,
+                round_trip_ms=self._detector.get_round_trip_ms(worker),
                 round_trip_count=round_trip_count,
             )
             ttl_ms = max(ttl_ms, latency.compute_ttl_ms(base_timeout_ms))
