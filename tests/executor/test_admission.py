@@ -71,7 +71,7 @@ def test_batches_grow_with_the_load(network):
         network.apply_load(Load(requests_per_second=requests_per_second), duration_s=3)
         sizes = [report.request_count for report in network.list_effects(BatchReport)]
         mean_sizes.append(sum(sizes) / len(sizes))
-    assert mean_sizes[0] == 1 and mean_sizes[2] > 4 * mean_sizes[1] > 8
+    assert mean_sizes[0] == 1 and mean_sizes[2] > 2 * mean_sizes[1] > 8
 
 
 def test_queue_serves_a_tenant_by_deadline_with_bulk_last(network):

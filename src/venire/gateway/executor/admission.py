@@ -3,12 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final
 
 from venire.gateway.executor.congestion import CongestionWindow, compute_window_share
 from venire.gateway.executor.lane import Lane
-from venire.gateway.executor.request import Request, estimate_cost_ms
+from venire.gateway.executor.latency import MAX_SLOWDOWN
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, Request, estimate_cost_ms
 from venire.protocol.manifest import ModelManifest
 
 # A long queue absorbs a burst. Once a tenant overflows it, the overload is sustained, and a queue
@@ -21,20 +22,26 @@ _REQUEST_SIZE_BYTES: Final = 2048
 
 
 @dataclass(slots=True)
+class _RecentCost:
+    """A sum of costs that decays exponentially."""
+
+    cost_ms: float = 0.0
+    time_ms: float = 0.0
+
+    def add_cost(self, cost_ms: float, now_ms: float) -> None:
+        decay = math.exp(4 * min(self.time_ms - now_ms, 0) / _OVERLOAD_WAIT_MS)
+        self.cost_ms, self.time_ms = self.cost_ms * decay + cost_ms, now_ms
+
+
+@dataclass(slots=True)
 class _Tenant:
     size_bytes: int = 0
-    # The cost of its recent interactive requests, admitted or not, with exponential decay.
-    offered_cost_ms: float = 0.0
-    offer_time_ms: float = 0.0
+    # Its interactive requests, admitted or not.
+    offered: _RecentCost = field(default_factory=_RecentCost)
     rejection_time_ms: float = -math.inf
 
     def is_overloaded(self) -> bool:
-        return self.offer_time_ms - self.rejection_time_ms < _OVERLOAD_WAIT_MS
-
-    def add_offer(self, cost_ms: float, now_ms: float) -> None:
-        decay = math.exp(4 * min(self.offer_time_ms - now_ms, 0) / _OVERLOAD_WAIT_MS)
-        self.offered_cost_ms = self.offered_cost_ms * decay + cost_ms
-        self.offer_time_ms = now_ms
+        return self.offered.time_ms - self.rejection_time_ms < _OVERLOAD_WAIT_MS
 
 
 class Admission:
@@ -57,8 +64,8 @@ class Admission:
         self._manifests = manifests
         self.lanes = {key: lane for key, lane in self.lanes.items() if lane.model_id in manifests}
         for model_id in manifests:
-            foreground = self.lanes.setdefault((model_id, False), Lane(model_id))
-            self.lanes.setdefault((model_id, True), Lane(model_id, foreground))
+            foreground = self.lanes.setdefault((model_id, False), Lane(model_id, self._window))
+            self.lanes.setdefault((model_id, True), Lane(model_id, self._window, foreground))
 
     def compute_retry_delay_ms(
         self,
@@ -76,7 +83,7 @@ class Admission:
             return None
         tenant = self._tenants[tenant_id]
         cost_ms = estimate_cost_ms(self._manifests[model_id], text_size_bytes)
-        tenant.add_offer(0.0, now_ms)
+        tenant.offered.add_cost(0.0, now_ms)
         lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=is_bulk)
         own_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=is_bulk)
         # The other tenants are served meanwhile, and those in the background replace what is.
@@ -84,7 +91,7 @@ class Admission:
         if not lane.is_background:
             other_cost_ms = min(other_cost_ms, lane.queue.cost_ms - own_cost_ms)
         cost_ahead_ms = own_cost_ms + other_cost_ms
-        wait_ms = self._estimate_wait_ms(lane, cost_ahead_ms)
+        wait_ms = self._estimate_wait_ms(lane, cost_ahead_ms, now_ms)
         batch_cost_ms = max(min(cost_ahead_ms, self._window.get_batch_cost_limit_ms()), cost_ms)
         duration_ms = lane.estimate_duration_ms(batch_cost_ms) * (1 + lane.is_background)
         # Half of the slack is a reserve for new tenants and for errors of the estimate.
@@ -97,12 +104,12 @@ class Admission:
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
             or not (lane.queue or lane.batches)
-            or (timeout_ms < lane.min_duration_ms and not self._is_heavy(tenant))
+            or (timeout_ms < lane.min_duration_ms and not self._is_heavy(tenant, lane))
         ):
             return None
         if not is_bulk:
             tenant.rejection_time_ms = now_ms
-            tenant.add_offer(cost_ms, now_ms)
+            tenant.offered.add_cost(cost_ms, now_ms)
         return max(wait_ms - max(max_wait_ms, 0), _OVERLOAD_WAIT_MS)
 
     def add_request(self, request: Request, now_ms: float) -> None:
@@ -116,11 +123,15 @@ class Admission:
         self.requests[request.key] = request
         tenant = self._tenants[tenant_id]
         self._add_size(tenant, len(request.text) + _REQUEST_SIZE_BYTES)
-        tenant.add_offer(0.0 if request.is_bulk else request.cost_ms, now_ms)
+        tenant.offered.add_cost(0.0 if request.is_bulk else request.cost_ms, now_ms)
         lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=request.is_bulk)
         queued_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=True)
         lane.queue.push(request)
-        if not lane.is_background and queued_cost_ms > self._window.get_batch_cost_limit_ms():
+        # A backlog moves to the background, and sooner if it delays other tenants.
+        limit_ms = self._window.get_batch_cost_limit_ms()
+        if tenant.size_bytes < self._size_bytes:
+            limit_ms /= MAX_SLOWDOWN
+        if not lane.is_background and queued_cost_ms > limit_ms:
             for backlog_request in lane.queue.take_tenant_requests(tenant_id):
                 self.lanes[model_id, True].queue.push(backlog_request)
 
@@ -137,34 +148,36 @@ class Admission:
         tenant.size_bytes += size_bytes
         self._size_bytes += size_bytes
 
-    def _is_heavy(self, tenant: _Tenant) -> bool:
-        """Return whether the tenant alone would make the foreground's batches slow."""
-        return tenant.offered_cost_ms > self._window.get_batch_cost_limit_ms() / 4
+    def _is_heavy(self, tenant: _Tenant, lane: Lane) -> bool:
+        """Return whether the tenant offers over a quarter of what `lane` can serve."""
+        batch_cost_ms = lane.get_cost_limit_ms(tenant.offered.time_ms)
+        offered_rate = 4 * tenant.offered.cost_ms / _OVERLOAD_WAIT_MS
+        window_cost_ms = self._window.size * FULL_BATCH_COST_MS
+        return offered_rate * lane.estimate_duration_ms(batch_cost_ms) > window_cost_ms / 4
 
     def _select_lane(
         self, tenant_id: bytes, tenant: _Tenant, model_id: bytes, *, is_bulk: bool
     ) -> Lane:
         """After a burst has ended, the tenant's new requests overtake its backlog."""
         background = self.lanes[model_id, True]
+        has_backlog = background.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False) > 0
         if is_bulk or (
-            self._is_heavy(tenant)
-            and (
-                tenant.is_overloaded()
-                or background.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False)
-            )
+            (has_backlog or tenant.is_overloaded()) and self._is_heavy(tenant, background)
         ):
             return background
         return self.lanes[model_id, False]
 
-    def _estimate_wait_ms(self, lane: Lane, cost_ahead_ms: float) -> float:
+    def _estimate_wait_ms(self, lane: Lane, cost_ahead_ms: float, now_ms: float) -> float:
         """Apply Little's law to the part of the window that the lane can count on."""
         others = sum(item.compute_occupancy() for item in self.lanes.values() if item is not lane)
         batch_cost_ms = max(
-            lane.get_cost_limit_ms(self._window), lane.estimates.batch_total.median_cost_ms
+            lane.get_cost_limit_ms(now_ms), lane.estimates.batch_total.median_cost_ms
         )
         share = compute_window_share(batch_cost_ms)
         ahead_count = cost_ahead_ms // batch_cost_ms + lane.is_background * others
         wait_ms = ahead_count * lane.estimate_duration_ms(batch_cost_ms)
         if lane.batches:
             wait_ms += lane.estimate_duration_ms(next(reversed(lane.batches)).cost_ms) / 2
-        return wait_ms / max((self._window.size - others * lane.is_background) / share, 1.0)
+        return wait_ms / max(
+            (lane.get_window_size(now_ms) - others * lane.is_background) / share, 1.0
+        )

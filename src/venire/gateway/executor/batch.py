@@ -77,6 +77,7 @@ class Batch:
         epoch: Epoch,
         *,
         is_background: bool,
+        is_congested: bool,
         estimates: latency.LatencyEstimates,
         task_ids: Iterator[int],
         detector: FailureDetector,
@@ -89,6 +90,7 @@ class Batch:
         self.cost_ms = sum([request.cost_ms for request in requests])
         self.start_time_ms = self._progress_time_ms = now_ms
         self._identity = identity
+        self._has_spares = not (is_background or is_congested)
         self._task_ids = task_ids
         self._detector = detector
         self._workers = workers
@@ -257,6 +259,8 @@ class Batch:
                 eligible,
                 network_id=self._identity.network_id,
                 expected_service_ms=self._expected_vote_ms,
+                cost_ms=self.cost_ms * len(segments),
+                has_spares=self._has_spares,
                 detector=self._detector,
             )
             self._checks[check.task.task_id] = check

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from venire.gateway.executor import latency
 from venire.gateway.executor.effects import Effect, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
+from venire.gateway.executor.request import TASK_OVERHEAD_MS
 from venire.gateway.executor.signatures import aggregate_votes
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.evidence import Execution
@@ -39,8 +40,11 @@ class Check:
         *,
         network_id: bytes,
         expected_service_ms: float,
+        cost_ms: float,
+        has_spares: bool,
         detector: FailureDetector,
     ) -> None:
+        """Without `has_spares`, it provides only for the median number of failures."""
         assert task.draw is not None and isinstance(task.inputs, tuple)
         self.task = task
         self._claimed = claimed
@@ -49,6 +53,8 @@ class Check:
         self._network_id = network_id
         self._expected_service_ms = expected_service_ms
         self._detector = detector
+        self._has_spares = has_spares
+        self._slow_node_delay_ms = latency.MAX_SLOWDOWN * (cost_ms + TASK_OVERHEAD_MS)
         self._ranking = eligible.rank_committee(task.draw, task.segment_index)
         self._ranks: dict[NodeRecord, int] = {}
         self._round_trip_count = latency.count_round_trips(sum(map(len, task.inputs)))
@@ -183,6 +189,7 @@ class Check:
         # The more members are missing, the costlier the extension, and so the longer the wait.
         service_ms *= max(DISHONEST_DIVISOR * len(self._awaited) / len(self.asked), 1.0)
         service_ms = min(service_ms, max(self.task.ttl_ms / 2, median_ms))
+        service_ms += self._slow_node_delay_ms / 2
         timeouts_ms: dict[NodeRecord, float] = {}
         if next(iter(self._awaited.values())) + latency.compute_timeout_ms(service_ms) > cutoff_ms:
             return timeouts_ms
@@ -279,7 +286,7 @@ class Check:
             round_trip_count=self._round_trip_count,
         )
         spare_delay_ms = _SPARE_COST_SHARE * latency.compute_timeout_ms(service_ms)
-        return min(spare_delay_ms / extension_delay_ms, 0.5)
+        return min(spare_delay_ms / extension_delay_ms if self._has_spares else 1.0, 0.5)
 
     def _examine_votes(self, roots: tuple[bytes, ...], now_ms: float) -> list[Effect]:
         votes, is_claimed = self._votes[roots], roots == self._claimed_roots

@@ -15,6 +15,8 @@ from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
 # upper one bounds the activations in memory.
 _MIN_SIZE: Final = 1 / 8
 _MAX_SIZE: Final = 64
+# One batch keeps the nodes busy while another waits for its workers, a timeout or the log.
+_NORMAL_SIZE: Final = 2.0
 # Smaller batches cost more per request, so only this much queueing justifies them.
 _MAX_QUEUEING_MS: Final = 250
 
@@ -25,10 +27,13 @@ def compute_window_share(batch_cost_ms: float) -> float:
 
 class CongestionWindow:
     def __init__(self) -> None:
-        self.size = 1.0
+        self.size = _NORMAL_SIZE
         # By model ID: the service time per cost without queueing.
         self._base_ratios: dict[bytes, float] = {}
         self._min_vote_ms = math.inf
+
+    def is_congested(self) -> bool:
+        return self.size < _NORMAL_SIZE
 
     def get_batch_cost_limit_ms(self) -> float:
         return FULL_BATCH_COST_MS * min(self.size, 1.0)
@@ -47,13 +52,13 @@ class CongestionWindow:
         base_ms = max(base_ratio * (cost_ms + TASK_OVERHEAD_MS), self._min_vote_ms)
         if vote_ms > (limit_ms := _MAX_QUEUEING_MS + MAX_SLOWDOWN * cost_ms):
             self.size = max(self.size * (1 + limit_ms / vote_ms) / 2, _MIN_SIZE)
-        elif self.size < 1:
-            self.size = min(self.size + share / 4, 1.0)
+        elif self.size < _NORMAL_SIZE:
+            self.size = min(self.size + share / 4, _NORMAL_SIZE)
         elif vote_ms <= compute_timeout_ms(base_ms):
             self.size = min(self.size + is_limited * share / 2, _MAX_SIZE)
-        elif self.size > 1:
-            self.size = max(self.size - share / 2, 1.0)
+        elif self.size > _NORMAL_SIZE:
+            self.size = max(self.size - share / 2, _NORMAL_SIZE)
         else:
-            # One batch alone is this slow, so the pool itself may have become slower.
+            # The normal size is this slow, so the pool itself may have become slower.
             base_ratio += (ratio - base_ratio) / _MAX_SIZE
         self._base_ratios[model_id] = base_ratio

@@ -84,7 +84,7 @@ class Executor:
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> list[Effect]:
         """`public_key` must be the authenticated sender of `reply`."""
         node = self.detector.get_record(public_key)
-        self.detector.record_message(node, now_ms)
+        self.detector.record_message(node, now_ms, is_probe_reply=reply.task_id == PROBE_TASK_ID)
         batch = self._batches.get(reply.task_id >> _BATCH_ID_SHIFT)
         return batch.handle_reply(node, reply, self._epoch, now_ms) if batch else []
 
@@ -149,7 +149,7 @@ class Executor:
         effects: list[Effect] = []
         while now_ms >= self._retry_time_ms and (lane := self._choose_lane(now_ms)):
             requests, share = lane.take_requests(
-                self.window, log_time_ms=now_ms + self._log_clock_offset_ms
+                log_time_ms=now_ms + self._log_clock_offset_ms, now_ms=now_ms
             )
             if not requests:
                 continue
@@ -159,6 +159,7 @@ class Executor:
                 self._identity,
                 self._epoch,
                 is_background=lane.is_background,
+                is_congested=self.window.is_congested(),
                 estimates=lane.estimates,
                 task_ids=count(batch_id << _BATCH_ID_SHIFT),
                 detector=self.detector,
@@ -183,7 +184,13 @@ class Executor:
     def _choose_lane(self, now_ms: float) -> Lane | None:
         """Each lane may run one batch. Beyond that, the background gets what the others leave."""
         lanes = self.admission.lanes.values()
-        due_lanes = [lane for lane in lanes if lane.is_batch_due(self.window, now_ms)]
+        gateway_count = len(self._epoch.policy.gateways)
+        is_pool_shared = any(lane.is_background and lane.batches for lane in lanes)
+        due_lanes = [
+            lane
+            for lane in lanes
+            if lane.is_batch_due(now_ms, gateway_count=gateway_count, is_pool_shared=is_pool_shared)
+        ]
         due_lanes.sort(key=lambda lane: (lane.is_background, lane.compute_occupancy()))
         for lane in due_lanes:
             occupancy = sum(
@@ -191,7 +198,7 @@ class Executor:
                 for item in lanes
                 if lane.is_background or not item.is_background
             )
-            has_room = not lane.batches or occupancy < self.window.size
+            has_room = not lane.batches or occupancy < lane.get_window_size(now_ms)
             if has_room and self.detector.can_reach_quorum(lane.model_id):
                 return lane
         return None
@@ -259,9 +266,7 @@ class Executor:
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),
                 vote_ms=times.vote_ms,
                 share=lane.batches[batch],
-                is_limited=lane.is_batch_due(self.window, now_ms)
-                and sum(item.compute_occupancy() for item in self.admission.lanes.values())
-                >= self.window.size,
+                is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms),
             )
         batch.is_closed = True
         lane.remove_batch(batch)

@@ -21,7 +21,7 @@ _BASE_BACKOFF_MS: Final = 1_000
 _MAX_PENALTY: Final = 11
 # One node in back-off returns per this many timely votes, which bounds the share of tasks that
 # repeat offenders can miss.
-_VOTES_PER_READMISSION: Final = 64
+_VOTES_PER_READMISSION: Final = 100
 _MAX_PROBE_INTERVAL_MS: Final = 4 * _BASE_BACKOFF_MS
 # How long an invalid or forged signature excludes its sender, and a former member is remembered.
 _QUARANTINE_MS: Final = 3_600_000
@@ -166,10 +166,13 @@ class FailureDetector:
             record.connection = replace(record.connection, model_ids=())
             self._update_state(record)
 
-    def record_message(self, record: NodeRecord, now_ms: float) -> None:
-        """End a suspicion. A node can recognize a probe, so this never lowers its penalty."""
+    def record_message(self, record: NodeRecord, now_ms: float, *, is_probe_reply: bool) -> None:
+        """End a suspicion. A node can recognize a probe, so this never lowers its penalty.
+
+        A paused node answers its tasks in order, so skipping to a probe counts twice.
+        """
         if record.penalty_time_ms is not None:
-            self._apply_penalty(record, now_ms)
+            self._apply_penalty(record, now_ms, weight=1 + is_probe_reply)
             self._update_state(record)
 
     def record_timely_vote(self, record: NodeRecord, now_ms: float) -> None:
@@ -204,8 +207,9 @@ class FailureDetector:
 
     def record_refusal(self, record: NodeRecord, now_ms: float) -> None:
         """The node declined a task, or sent an unusable reply."""
-        self._raise_penalty(record, 1.0, now_ms)
-        self._update_state(record)
+        if not record.release_time_ms:
+            self._raise_penalty(record, 1.0, now_ms)
+            self._update_state(record)
 
     def quarantine_node(self, record: NodeRecord, now_ms: float) -> None:
         record.release_time_ms = now_ms + _QUARANTINE_MS
@@ -251,11 +255,11 @@ class FailureDetector:
             and any(model_id in record.connection.model_ids for record in records)
         ]
 
-    def _apply_penalty(self, record: NodeRecord, now_ms: float) -> None:
+    def _apply_penalty(self, record: NodeRecord, now_ms: float, *, weight: int = 1) -> None:
         start_ms, record.penalty_time_ms = record.penalty_time_ms, None
         if start_ms is not None and start_ms <= now_ms:
             lateness = (now_ms - start_ms) / record.timeout_ms
-            self._raise_penalty(record, min((1 + lateness) / 2, 1.0), start_ms)
+            self._raise_penalty(record, weight * min((1 + lateness) / 2, 1.0), start_ms)
 
     def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:
         record.penalty = min(record.penalty + increase, _MAX_PENALTY)

@@ -11,18 +11,22 @@ from venire.gateway.executor.latency import (
     LatencyEstimates,
     compute_transfer_limit_bytes,
 )
-from venire.gateway.executor.request import TASK_OVERHEAD_MS, Request
+from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS, Request
 from venire.protocol.limits import SEGMENT_COUNT
 
-# Measured in journal/executor.md.
-_INTERVAL_FACTOR: Final = 1.3
+# Between the partial batches of a network's only gateway. Every signer checks every batch, and
+# the sum of that cost and of the requests' wait is least if it grows as the root of their count.
+_BATCH_INTERVAL_MS: Final = 60
 
 
 class Lane:
     """Background lanes hold bulk requests and backlogs, which no other request waits behind."""
 
-    def __init__(self, model_id: bytes, foreground: "Lane | None" = None) -> None:
+    def __init__(
+        self, model_id: bytes, window: CongestionWindow, foreground: "Lane | None" = None
+    ) -> None:
         """A background lane uses the durations of `foreground` until it has its own."""
+        self._window = window
         self._foreground = foreground
         self.model_id = model_id
         self.is_background = foreground is not None
@@ -31,11 +35,22 @@ class Lane:
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
         self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
-        self._last_request_count, self._last_start_ms = 0, -math.inf
+        self._last_cost_ms, self._last_start_ms = 0.0, -math.inf
         self._deferred_requests: list[Request] = []
 
-    def get_cost_limit_ms(self, window: CongestionWindow) -> float:
-        return min(window.get_batch_cost_limit_ms(), self._transfer_cost_limit_ms)
+    def get_window_size(self, now_ms: float) -> float:
+        """The background uses a quarter of the window while the foreground has traffic."""
+        foreground = self._foreground
+        is_yielding = (
+            foreground is not None
+            and now_ms - foreground._last_start_ms
+            < MAX_SLOWDOWN * foreground.estimates.batch_total.median_ms
+        )
+        return self._window.size / (MAX_SLOWDOWN if is_yielding else 1)
+
+    def get_cost_limit_ms(self, now_ms: float) -> float:
+        limit_ms = FULL_BATCH_COST_MS * min(self.get_window_size(now_ms), 1.0)
+        return min(limit_ms, self._transfer_cost_limit_ms)
 
     def compute_occupancy(self) -> float:
         return sum(self.batches.values())
@@ -48,43 +63,38 @@ class Lane:
             return self._foreground.estimate_duration_ms(cost_ms)
         return self.estimates.batch_total.estimate_ms(cost_ms) * SEGMENT_COUNT / 2
 
-    def is_batch_due(self, window: CongestionWindow, now_ms: float) -> bool:
+    def is_batch_due(self, now_ms: float, *, gateway_count: int, is_pool_shared: bool) -> bool:
         """Return whether to start a batch if the window allows it.
 
         A batch costs about 200 signatures whatever its size. As in Nagle's algorithm, a partial
-        one therefore waits for about the service time of the previous one, and batches grow by
-        themselves when the pool, the log or this gateway slows down. Larger batches also take
-        more round trips, so the wait shrinks with the network's share of a batch's duration.
+        one therefore waits for half the service time of the previous one, so batches grow by
+        themselves when the pool, the log or this gateway slows down.
         """
-        if not self.queue or self.queue.cost_ms >= self.get_cost_limit_ms(window):
+        if not self.queue or self.queue.cost_ms >= self.get_cost_limit_ms(now_ms):
             return bool(self.queue)
-        total = self.estimates.batch_total
-        total_ms = self.estimate_duration_ms(total.median_cost_ms)
-        service_ms = self.estimates.batch_service.estimate_ms(0)
-        interval_ms = _INTERVAL_FACTOR * service_ms**2 / max(total.median_ms, service_ms, 1)
-        if not self.batches:
-            # A lone request's caller may be waiting for the answer before it sends the next.
-            return self._last_request_count < 2 or now_ms - self._last_start_ms >= interval_ms
+        # A few callers may all be waiting for their answers, so a light load is paced less.
+        load_share = 1.0 if is_pool_shared else min(self._last_cost_ms / TASK_OVERHEAD_MS * 3, 1.0)
+        interval_ms = load_share * _BATCH_INTERVAL_MS * math.sqrt(gateway_count)
+        if now_ms - self._last_start_ms < interval_ms:
+            return False
         # The estimates follow a slowdown only once its batches end.
+        total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         overdue_count = sum(age_ms > 2 * total_ms for age_ms in ages_ms)
-        return ages_ms[-1] >= interval_ms * math.pow(MAX_SLOWDOWN, overdue_count) and (
-            now_ms - self._last_start_ms >= interval_ms
-        )
+        service_ms = self.estimates.batch_service.estimate_ms(0) / 2
+        return not ages_ms or ages_ms[-1] >= service_ms * math.pow(MAX_SLOWDOWN, overdue_count)
 
     def add_batch(self, batch: Batch, share: float) -> None:
         self.batches[batch] = share
-        self._last_request_count, self._last_start_ms = len(batch.requests), batch.start_time_ms
+        self._last_cost_ms, self._last_start_ms = batch.cost_ms, batch.start_time_ms
 
-    def take_requests(
-        self, window: CongestionWindow, *, log_time_ms: float
-    ) -> tuple[list[Request], float]:
+    def take_requests(self, *, log_time_ms: float, now_ms: float) -> tuple[list[Request], float]:
         """Remove the requests of the next batch, and return them with its share of `window`.
 
         Requests that are unlikely to finish in time are deferred while the lane has other work,
         so the result may be empty. Otherwise a backlog fills every batch with expiring requests.
         """
-        limit_ms = self.get_cost_limit_ms(window)
+        limit_ms = self.get_cost_limit_ms(now_ms)
         requests: list[Request] = []
         cost_ms, max_duration_ms = 0.0, math.inf
         for request in self.queue.iterate_requests():
