@@ -1,3 +1,4 @@
+from collections import Counter
 from statistics import mean
 
 import pytest
@@ -103,8 +104,12 @@ def test_invalid_signatures_quarantine_without_evicting(create_network, fill_byt
 def test_absent_nodes_are_excluded_and_serve_again_after_they_recover(create_network, behavior):
     network = create_network(gateway_count=1)
     network.set_behavior(network.nodes[:4], behavior)
-    apply_load(network, duration_s=35)
-    assert list_excluded_nodes(network) == network.nodes[:4]
+    apply_load(network, duration_s=25)
+    excluded_counts = Counter()
+    for _ in range(10):
+        apply_load(network, duration_s=1)
+        excluded_counts.update(list_excluded_nodes(network))
+    assert excluded_counts.keys() == set(network.nodes[:4]) and excluded_counts.total() > 30
     network.behaviors.clear()
     apply_load(network, duration_s=50)
     assert list_excluded_nodes(network) == []

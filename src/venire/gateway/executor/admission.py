@@ -6,15 +6,17 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Final
 
-from venire.gateway.executor.congestion import CongestionWindow, compute_window_share
+from venire.gateway.executor.congestion import CongestionWindow
 from venire.gateway.executor.lane import Lane
 from venire.gateway.executor.latency import MAX_SLOWDOWN
-from venire.gateway.executor.request import FULL_BATCH_COST_MS, Request, estimate_cost_ms
+from venire.gateway.executor.request import Request, estimate_cost_ms
 from venire.protocol.manifest import ModelManifest
 
 # A long queue absorbs a burst. Once a tenant overflows it, the overload is sustained, and a queue
 # longer than this would only add latency and delay the recovery, as in CoDel.
+_BURST_WAIT_MS: Final = 3_000
 _OVERLOAD_WAIT_MS: Final = 1_000
+_DECAY_TIME_MS: Final = _OVERLOAD_WAIT_MS / 4
 # A tenant may hold as many bytes as remain free, so that one alone takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
 # The memory of a request besides its text, here and in each replica's ledger.
@@ -29,7 +31,7 @@ class _RecentCost:
     time_ms: float = 0.0
 
     def add_cost(self, cost_ms: float, now_ms: float) -> None:
-        decay = math.exp(4 * min(self.time_ms - now_ms, 0) / _OVERLOAD_WAIT_MS)
+        decay = math.exp(min(self.time_ms - now_ms, 0) / _DECAY_TIME_MS)
         self.cost_ms, self.time_ms = self.cost_ms * decay + cost_ms, now_ms
 
 
@@ -86,20 +88,20 @@ class Admission:
         tenant.offered.add_cost(0.0, now_ms)
         lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=is_bulk)
         own_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=is_bulk)
-        # The other tenants are served meanwhile, and those in the background replace what is.
+        # The other tenants are served meanwhile, and those in the background refill their queues.
         other_cost_ms = (own_cost_ms + cost_ms) * lane.queue.sum_other_weights(tenant_id) / weight
         if not lane.is_background:
             other_cost_ms = min(other_cost_ms, lane.queue.cost_ms - own_cost_ms)
         cost_ahead_ms = own_cost_ms + other_cost_ms
-        wait_ms = self._estimate_wait_ms(lane, cost_ahead_ms, now_ms)
-        batch_cost_ms = max(min(cost_ahead_ms, self._window.get_batch_cost_limit_ms()), cost_ms)
-        duration_ms = lane.estimate_duration_ms(batch_cost_ms) * (1 + lane.is_background)
-        # Half of the slack is a reserve for new tenants and for errors of the estimate.
+        wait_ms = lane.estimate_drain_ms(cost_ahead_ms, now_ms)
+        batch_cost_ms = max(min(cost_ahead_ms, lane.get_cost_limit_ms(now_ms)), cost_ms)
+        # A request may wait for a running batch before its own. Half of the remaining time is a
+        # reserve for new tenants and for errors of the estimates.
+        duration_ms = lane.estimate_duration_ms(batch_cost_ms) * (1 + bool(lane.batches))
         max_wait_ms = (timeout_ms - duration_ms) / 2
-        if not is_bulk and tenant.is_overloaded():
-            max_wait_ms = min(
-                max_wait_ms, max(_OVERLOAD_WAIT_MS, 2 * lane.estimates.batch_total.median_ms)
-            )
+        if not is_bulk and cost_ahead_ms > lane.get_cost_limit_ms(now_ms):
+            limit_ms = _OVERLOAD_WAIT_MS if tenant.is_overloaded() else _BURST_WAIT_MS
+            max_wait_ms = min(max_wait_ms, limit_ms)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
@@ -150,10 +152,8 @@ class Admission:
 
     def _is_heavy(self, tenant: _Tenant, lane: Lane) -> bool:
         """Return whether the tenant offers over a quarter of what `lane` can serve."""
-        batch_cost_ms = lane.get_cost_limit_ms(tenant.offered.time_ms)
-        offered_rate = 4 * tenant.offered.cost_ms / _OVERLOAD_WAIT_MS
-        window_cost_ms = self._window.size * FULL_BATCH_COST_MS
-        return offered_rate * lane.estimate_duration_ms(batch_cost_ms) > window_cost_ms / 4
+        service_ms = lane.estimate_drain_ms(tenant.offered.cost_ms, tenant.offered.time_ms)
+        return service_ms > _DECAY_TIME_MS / 4
 
     def _select_lane(
         self, tenant_id: bytes, tenant: _Tenant, model_id: bytes, *, is_bulk: bool
@@ -166,18 +166,3 @@ class Admission:
         ):
             return background
         return self.lanes[model_id, False]
-
-    def _estimate_wait_ms(self, lane: Lane, cost_ahead_ms: float, now_ms: float) -> float:
-        """Apply Little's law to the part of the window that the lane can count on."""
-        others = sum(item.compute_occupancy() for item in self.lanes.values() if item is not lane)
-        batch_cost_ms = max(
-            lane.get_cost_limit_ms(now_ms), lane.estimates.batch_total.median_cost_ms
-        )
-        share = compute_window_share(batch_cost_ms)
-        ahead_count = cost_ahead_ms // batch_cost_ms + lane.is_background * others
-        wait_ms = ahead_count * lane.estimate_duration_ms(batch_cost_ms)
-        if lane.batches:
-            wait_ms += lane.estimate_duration_ms(next(reversed(lane.batches)).cost_ms) / 2
-        return wait_ms / max(
-            (lane.get_window_size(now_ms) - others * lane.is_background) / share, 1.0
-        )

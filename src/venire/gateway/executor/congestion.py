@@ -11,14 +11,14 @@ from typing import Final
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_timeout_ms
 from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
 
-# In full batches. The lower bound keeps the overhead below a third of a task's cost, and the
+# In full batches. The lower bound keeps the overhead below a fifth of a task's cost, and the
 # upper one bounds the activations in memory.
-_MIN_SIZE: Final = 1 / 8
+_MIN_SIZE: Final = 1 / 4
 _MAX_SIZE: Final = 64
 # One batch keeps the nodes busy while another waits for its workers, a timeout or the log.
 _NORMAL_SIZE: Final = 2.0
 # Smaller batches cost more per request, so only this much queueing justifies them.
-_MAX_QUEUEING_MS: Final = 250
+_MAX_QUEUEING_MS: Final = 500
 
 
 def compute_window_share(batch_cost_ms: float) -> float:

@@ -260,7 +260,9 @@ class Executor:
     def _close_batch(self, batch: Batch, now_ms: float) -> None:
         lane = self._timed_batches[batch]
         if times := batch.measure_times(now_ms):
-            lane.record_times(batch, times, self.detector.round_trip_ms)
+            lane.record_times(
+                batch, times, round_trip_ms=self.detector.round_trip_ms, now_ms=now_ms
+            )
             self.window.record_batch(
                 lane.model_id,
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),

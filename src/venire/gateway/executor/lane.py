@@ -1,6 +1,7 @@
 """The queue, estimates and running batches of one model at one priority."""
 
 import math
+from collections import deque
 from typing import Final
 
 from venire.gateway.executor.batch import Batch, BatchTimes
@@ -8,6 +9,7 @@ from venire.gateway.executor.congestion import CongestionWindow, compute_window_
 from venire.gateway.executor.fair_queue import FairQueue
 from venire.gateway.executor.latency import (
     MAX_SLOWDOWN,
+    SAMPLE_COUNT,
     LatencyEstimates,
     compute_transfer_limit_bytes,
 )
@@ -36,6 +38,9 @@ class Lane:
         self.batches: dict[Batch, float] = {}
         self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
         self._last_cost_ms, self._last_start_ms = 0.0, -math.inf
+        # The cost of each recent batch, and the time for which the lane was busy until its end.
+        self._work_samples: deque[tuple[float, float]] = deque(maxlen=2 * SAMPLE_COUNT)
+        self._last_end_ms, self._time_per_cost = -math.inf, 0.0
         self._deferred_requests: list[Request] = []
 
     def get_window_size(self, now_ms: float) -> float:
@@ -62,6 +67,14 @@ class Lane:
         if self._foreground is not None:
             return self._foreground.estimate_duration_ms(cost_ms)
         return self.estimates.batch_total.estimate_ms(cost_ms) * SEGMENT_COUNT / 2
+
+    def estimate_drain_ms(self, cost_ms: float, now_ms: float) -> float:
+        """Return the time to serve requests of `cost_ms` at the lane's recent throughput."""
+        time_per_cost = self._time_per_cost or (self._foreground or self)._time_per_cost
+        limit_ms = self.get_cost_limit_ms(now_ms)
+        if not time_per_cost:
+            return cost_ms / limit_ms * self.estimate_duration_ms(limit_ms)
+        return cost_ms * (1 + TASK_OVERHEAD_MS / limit_ms) * time_per_cost
 
     def is_batch_due(self, now_ms: float, *, gateway_count: int, is_pool_shared: bool) -> bool:
         """Return whether to start a batch if the window allows it.
@@ -126,7 +139,14 @@ class Lane:
                 self.queue.push(request)
         self._deferred_requests.clear()
 
-    def record_times(self, batch: Batch, times: BatchTimes, round_trip_ms: float) -> None:
+    def record_times(
+        self, batch: Batch, times: BatchTimes, *, round_trip_ms: float, now_ms: float
+    ) -> None:
+        busy_ms = min(now_ms - self._last_end_ms, times.total_ms)
+        self._work_samples.append((batch.cost_ms + TASK_OVERHEAD_MS, busy_ms))
+        self._last_end_ms = now_ms
+        work_ms, busy_ms = map(math.fsum, zip(*self._work_samples, strict=True))
+        self._time_per_cost = busy_ms / work_ms
         estimates = self.estimates
         self.min_duration_ms = min(self.min_duration_ms, times.total_ms)
         for estimate, duration_ms in (

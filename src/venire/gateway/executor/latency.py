@@ -19,7 +19,7 @@ TIMEOUT_MARGIN_MS: Final = 8.0
 MIN_TTL_MS: Final = 3_000
 # A node may be this much slower than the reference core before its time counts as queueing.
 MAX_SLOWDOWN: Final = 4
-_SAMPLE_COUNT: Final = 5
+SAMPLE_COUNT: Final = 5
 # What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,
 # so each transfer is in slow start.
 _INITIAL_TCP_WINDOW_BYTES: Final = 17_500
@@ -29,8 +29,8 @@ class DurationEstimate:
     """The median of the latest samples, scaled up for work that costs more than theirs did."""
 
     def __init__(self) -> None:
-        self._costs_ms: deque[float] = deque(maxlen=_SAMPLE_COUNT)
-        self._durations_ms: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self._costs_ms: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._durations_ms: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self.median_cost_ms = self.median_ms = 0.0
 
     def add_sample(self, *, cost_ms: float, duration_ms: float) -> None:
