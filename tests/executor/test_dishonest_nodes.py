@@ -5,8 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.checks import list_reachable_objects
+from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.effects import BatchReport, SendTask
 from venire.protocol.messages import Claim, Decline, Vote
+from venire.protocol.policy import ModelSettings
 
 
 def apply_load(network, *, duration_s):
@@ -22,8 +24,10 @@ def list_excluded_nodes(network):
 
 
 @pytest.mark.parametrize("order", ["forged", "forged honest", "honest forged"])
-def test_forgers_are_evicted_and_change_no_answer(create_network, order):
-    network = create_network()
+@pytest.mark.parametrize("span", [1, 2, 3, 6])
+def test_forgers_are_evicted_and_change_no_answer(create_network, span, order):
+    settings = ModelSettings(FAKE_MANIFEST.compute_model_id(), segments_per_committee=span)
+    network = create_network(model_settings=(settings,))
     behaviors = {"forged": network.forge_reply, "honest": network.compute_reply}
     network.set_behavior(
         network.nodes[:4],
@@ -32,6 +36,7 @@ def test_forgers_are_evicted_and_change_no_answer(create_network, order):
     apply_load(network, duration_s=5)
     assert list_excluded_nodes(network) == network.nodes[:4]
     assert network.ledger.counters.eviction_count == 4
+    assert network.infer("text").certificate.evidence.get_span() == span
 
 
 def test_committee_overrules_unanimous_workers(create_network):
@@ -134,6 +139,19 @@ def test_forgers_alone_cause_a_refusal_and_service_returns(create_network):
     assert network.infer("text").status == "refused"
     network.set_behavior(network.nodes[4:], network.compute_reply)
     network.assert_certified([network.infer("text")])
+
+
+@pytest.mark.parametrize(("rules_version", "expected_count"), [(1, 41), (2, 31)])
+def test_eligible_sets_shrink_the_quorum_when_a_fifth_is_absent(
+    create_network, rules_version, expected_count
+):
+    network = create_network(1000, rules_version=rules_version)
+    for node in network.nodes[:200]:
+        network.executor.detector.remove_connection(node.public_key)
+    apply_load(network, duration_s=2)
+    reports = network.list_effects(BatchReport)
+    signer_count = mean(count for report in reports for count in report.signer_counts)
+    assert signer_count == pytest.approx(expected_count, abs=2)
 
 
 def test_5_percent_absence_causes_no_redraw_and_at_most_45_asks(create_network):

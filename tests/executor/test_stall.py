@@ -42,6 +42,19 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
         assert cluster.list_eligible_counts() == [20] * 3
 
 
+def test_idle_gateways_notice_that_every_node_pauses_and_resumes():
+    with LoadedCluster(node_count=60) as cluster:
+        drivers = [gateway.driver for gateway in cluster.gateways.values()]
+        for is_paused in (False, True, False):
+            for process in cluster.nodes:
+                process.resume()
+                process.is_paused = is_paused
+            cluster.loop.run_for(5)
+            assert {driver.can_serve(cluster.keys.model_id) for driver in drivers} == {
+                not is_paused
+            }
+
+
 def settle_with_delays(network, *, claim_delay_ms, vote_delay_ms):
     def delay_reply(node, task):
         due_time_ms = network.now_ms + (vote_delay_ms if task.draw else claim_delay_ms)

@@ -42,3 +42,9 @@ def test_seed_reproduces_every_frame_across_processes_and_hash_seeds():
     }
     assert len(outputs) == 1
     assert run_scenario(generate_scenario(1)).trace_hash[:16] in outputs.pop()
+
+
+@pytest.mark.parametrize("strategy", ["forge", "withhold"])
+def test_gateway_that_excludes_every_honest_node_violates_nothing(strategy):
+    scenario = Scenario(seed=0, node_count=25, strategy=strategy, has_hostile_gateway=True)
+    assert run_scenario(scenario).violations == {}

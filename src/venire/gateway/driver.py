@@ -95,7 +95,8 @@ class Driver:
         return self.executor.is_stalled(now_ms=read_clock_ms())
 
     def can_serve(self, model_id: bytes) -> bool:
-        return self.executor.detector.can_reach_quorum(model_id)
+        detector = self.executor.detector
+        return not detector.is_pool_silent() and detector.can_reach_quorum(model_id)
 
     def count_eligible_nodes(self, model_id: bytes) -> int:
         return self.executor.detector.count_eligible_nodes(model_id)

@@ -40,6 +40,7 @@ class _Tenant:
     size_bytes: int = 0
     # Its interactive requests, admitted or not.
     offered: _RecentCost = field(default_factory=_RecentCost)
+    backlog_time_ms: float = -math.inf
     rejection_time_ms: float = -math.inf
 
     def is_overloaded(self) -> bool:
@@ -86,7 +87,7 @@ class Admission:
         tenant = self._tenants[tenant_id]
         cost_ms = estimate_cost_ms(self._manifests[model_id], text_size_bytes)
         tenant.offered.add_cost(0.0, now_ms)
-        lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=is_bulk)
+        lane = self._select_lane(tenant, model_id, is_bulk=is_bulk)
         own_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=is_bulk)
         # The other tenants are served meanwhile, and those in the background refill their queues.
         other_cost_ms = (own_cost_ms + cost_ms) * lane.queue.sum_other_weights(tenant_id) / weight
@@ -126,16 +127,24 @@ class Admission:
         tenant = self._tenants[tenant_id]
         self._add_size(tenant, len(request.text) + _REQUEST_SIZE_BYTES)
         tenant.offered.add_cost(0.0 if request.is_bulk else request.cost_ms, now_ms)
-        lane = self._select_lane(tenant_id, tenant, model_id, is_bulk=request.is_bulk)
-        queued_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=True)
-        lane.queue.push(request)
+        lane = self._select_lane(tenant, model_id, is_bulk=request.is_bulk)
+        background = self.lanes[model_id, True]
         # A backlog moves to the background, and sooner if it delays other tenants.
         limit_ms = self._window.get_batch_cost_limit_ms()
         if tenant.size_bytes < self._size_bytes:
             limit_ms /= MAX_SLOWDOWN
-        if not lane.is_background and queued_cost_ms > limit_ms:
+        has_backlog = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False) > limit_ms
+        lane.queue.push(request)
+        if has_backlog:
+            tenant.backlog_time_ms = now_ms
+        if lane is background:
+            return
+        background.yield_times_ms.pop(tenant_id, None)
+        if has_backlog:
             for backlog_request in lane.queue.take_tenant_requests(tenant_id):
-                self.lanes[model_id, True].queue.push(backlog_request)
+                background.queue.push(backlog_request)
+        else:
+            background.yield_times_ms[tenant_id] = now_ms + _BURST_WAIT_MS
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
         for key in request_keys:
@@ -155,14 +164,12 @@ class Admission:
         service_ms = lane.estimate_drain_ms(tenant.offered.cost_ms, tenant.offered.time_ms)
         return service_ms > _DECAY_TIME_MS / 4
 
-    def _select_lane(
-        self, tenant_id: bytes, tenant: _Tenant, model_id: bytes, *, is_bulk: bool
-    ) -> Lane:
+    def _select_lane(self, tenant: _Tenant, model_id: bytes, *, is_bulk: bool) -> Lane:
         """After a burst has ended, the tenant's new requests overtake its backlog."""
         background = self.lanes[model_id, True]
-        has_backlog = background.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False) > 0
-        if is_bulk or (
-            (has_backlog or tenant.is_overloaded()) and self._is_heavy(tenant, background)
-        ):
+        backlog_age_ms = tenant.offered.time_ms - max(
+            tenant.backlog_time_ms, tenant.rejection_time_ms
+        )
+        if is_bulk or (backlog_age_ms < _OVERLOAD_WAIT_MS and self._is_heavy(tenant, background)):
             return background
         return self.lanes[model_id, False]

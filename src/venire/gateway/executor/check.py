@@ -214,8 +214,8 @@ class Check:
         Only a few members are replaced sooner, because that costs little.
         """
         timeout_ms = float(self.task.ttl_ms)
-        if len(self._awaited) * _SPARE_COST_SHARE < 1:
-            timeout_ms /= latency.MAX_SLOWDOWN
+        if len(self.asked) * _SPARE_COST_SHARE < 1:
+            timeout_ms /= 3
         return {
             node: timeout_ms
             for node, ask_time_ms in self._awaited.items()

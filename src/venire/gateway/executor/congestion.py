@@ -6,23 +6,33 @@ absent, and each skipped node enlarges a quorum.
 """
 
 import math
-from typing import Final
+from typing import Final, NamedTuple
 
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_timeout_ms
 from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
 
 # In full batches. The lower bound keeps the overhead below a fifth of a task's cost, and the
 # upper one bounds the activations in memory.
-_MIN_SIZE: Final = 1 / 4
+MIN_WINDOW_SIZE: Final = 1 / 4
 _MAX_SIZE: Final = 64
 # One batch keeps the nodes busy while another waits for its workers, a timeout or the log.
 _NORMAL_SIZE: Final = 2.0
 # Smaller batches cost more per request, so only this much queueing justifies them.
-_MAX_QUEUEING_MS: Final = 500
+_MAX_QUEUEING_MS: Final = 400
 
 
 def compute_window_share(batch_cost_ms: float) -> float:
     return min((batch_cost_ms + TASK_OVERHEAD_MS) / FULL_BATCH_COST_MS, 1.0)
+
+
+class CongestionSample(NamedTuple):
+    model_id: bytes
+    start_time_ms: float
+    # The cost and the median service time of a checker's task.
+    cost_ms: float
+    vote_ms: float
+    share: float  # The part of the window that the batch occupied.
+    is_limited: bool  # Whether a further batch is waiting for the window.
 
 
 class CongestionWindow:
@@ -31,6 +41,7 @@ class CongestionWindow:
         # By model ID: the service time per cost without queueing.
         self._base_ratios: dict[bytes, float] = {}
         self._min_vote_ms = math.inf
+        self._decrease_time_ms = -math.inf
 
     def is_congested(self) -> bool:
         return self.size < _NORMAL_SIZE
@@ -38,27 +49,25 @@ class CongestionWindow:
     def get_batch_cost_limit_ms(self) -> float:
         return FULL_BATCH_COST_MS * min(self.size, 1.0)
 
-    def record_batch(
-        self, model_id: bytes, *, cost_ms: float, vote_ms: float, share: float, is_limited: bool
-    ) -> None:
-        """Adjust the size after a batch that occupied `share` of it.
-
-        `cost_ms` and `vote_ms` are the cost and the median service time of a checker's task.
-        `is_limited` tells whether requests are waiting for the window.
-        """
-        ratio = vote_ms / (cost_ms + TASK_OVERHEAD_MS)
-        base_ratio = min(self._base_ratios.get(model_id, ratio), ratio)
+    def record_batch(self, sample: CongestionSample, now_ms: float) -> None:
+        vote_ms, share = sample.vote_ms, sample.share
+        task_cost_ms = sample.cost_ms + TASK_OVERHEAD_MS
+        ratio = vote_ms / task_cost_ms
+        base_ratio = min(self._base_ratios.get(sample.model_id, ratio), ratio)
         self._min_vote_ms = min(self._min_vote_ms, vote_ms)
-        base_ms = max(base_ratio * (cost_ms + TASK_OVERHEAD_MS), self._min_vote_ms)
-        if vote_ms > (limit_ms := _MAX_QUEUEING_MS + MAX_SLOWDOWN * cost_ms):
-            self.size = max(self.size * (1 + limit_ms / vote_ms) / 2, _MIN_SIZE)
-        elif self.size < _NORMAL_SIZE:
-            self.size = min(self.size + share / 4, _NORMAL_SIZE)
-        elif vote_ms <= compute_timeout_ms(base_ms):
-            self.size = min(self.size + is_limited * share / 2, _MAX_SIZE)
+        load = vote_ms / (_MAX_QUEUEING_MS + MAX_SLOWDOWN * sample.cost_ms)
+        if load > 1:
+            # The batches that were already running report the same congestion.
+            if sample.start_time_ms >= self._decrease_time_ms:
+                self.size = max(self.size / max(load, 1.25), MIN_WINDOW_SIZE)
+                self._decrease_time_ms = now_ms
+        elif self.is_congested():
+            self.size = min(self.size + share * (1 - load), _NORMAL_SIZE)
+        elif vote_ms <= compute_timeout_ms(max(base_ratio * task_cost_ms, self._min_vote_ms)):
+            self.size = min(self.size + sample.is_limited * share / 2, _MAX_SIZE)
         elif self.size > _NORMAL_SIZE:
             self.size = max(self.size - share / 2, _NORMAL_SIZE)
         else:
             # The normal size is this slow, so the pool itself may have become slower.
             base_ratio += (ratio - base_ratio) / _MAX_SIZE
-        self._base_ratios[model_id] = base_ratio
+        self._base_ratios[sample.model_id] = base_ratio

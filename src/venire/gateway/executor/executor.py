@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple
 
 from venire.gateway.executor.admission import Admission
 from venire.gateway.executor.batch import Batch, GatewayIdentity
-from venire.gateway.executor.congestion import CongestionWindow
+from venire.gateway.executor.congestion import CongestionSample, CongestionWindow
 from venire.gateway.executor.effects import AppendEntry, Effect, FlushAccepts, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.lane import Lane
@@ -49,7 +49,7 @@ class Executor:
         self._identity = identity
         self._epoch = epoch
         self._dishonest_count = 0
-        self.detector = FailureDetector(epoch)
+        self.detector = FailureDetector(epoch, random, now_ms)
         self.window = CongestionWindow()
         self.admission = Admission(self.window)
         self.admission.set_models(epoch.manifests)
@@ -263,13 +263,15 @@ class Executor:
             lane.record_times(
                 batch, times, round_trip_ms=self.detector.round_trip_ms, now_ms=now_ms
             )
-            self.window.record_batch(
+            sample = CongestionSample(
                 lane.model_id,
+                start_time_ms=batch.start_time_ms,
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),
                 vote_ms=times.vote_ms,
                 share=lane.batches[batch],
                 is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms),
             )
+            self.window.record_batch(sample, now_ms)
         batch.is_closed = True
         lane.remove_batch(batch)
 

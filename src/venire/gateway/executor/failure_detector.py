@@ -7,6 +7,7 @@ import math
 from collections.abc import Collection
 from dataclasses import dataclass, replace
 from enum import Enum
+from random import Random
 from typing import Final
 
 from venire.protocol.eligibility import compute_eligible_floor
@@ -79,7 +80,7 @@ class NodeRecord:
 
 
 class FailureDetector:
-    def __init__(self, epoch: Epoch) -> None:
+    def __init__(self, epoch: Epoch, random: Random, now_ms: float) -> None:
         self._records: dict[bytes, NodeRecord] = {}
         self._records_by_invite: dict[bytes, NodeRecord] = {}
         # The roster members in each state, in a deterministic order.
@@ -88,7 +89,9 @@ class FailureDetector:
         self._epoch = epoch
         self._roster = epoch.indices.keys()
         self._readmission_credit = 0.0
-        self._sweep_time_ms = 0.0
+        self._random = random
+        self._sweep_time_ms = self._heartbeat_time_ms = now_ms + _BASE_BACKOFF_MS
+        self._unanswered_heartbeat_count = 0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
         self.failure_rate = 0.0
         # The upper quartile over the connected nodes, which the dishonest ones cannot raise.
@@ -123,6 +126,10 @@ class FailureDetector:
     def list_members(self, state: NodeState) -> list[NodeRecord]:
         return list(self._members[state])
 
+    def is_pool_silent(self) -> bool:
+        """Return whether no node at all replies, which a gateway with few requests also notices."""
+        return self._unanswered_heartbeat_count * _BASE_BACKOFF_MS >= _MAX_PROBE_INTERVAL_MS
+
     def can_reach_quorum(self, model_id: bytes) -> bool:
         """Return whether the eligible nodes are a quorum of an average committee."""
         eligible_count = self.count_eligible_nodes(model_id)
@@ -150,6 +157,7 @@ class FailureDetector:
     def set_connection(self, public_key: bytes, connection: NodeConnection, now_ms: float) -> None:
         record = self.get_record(public_key)
         record.connection = connection
+        self._unanswered_heartbeat_count = min(self._unanswered_heartbeat_count, 2)
         previous = self._records_by_invite.get(connection.invite_key, record)
         self._records_by_invite[connection.invite_key] = record
         if previous is not record:
@@ -171,6 +179,7 @@ class FailureDetector:
 
         A paused node answers its tasks in order, so skipping to a probe counts twice.
         """
+        self._heartbeat_time_ms, self._unanswered_heartbeat_count = now_ms + _BASE_BACKOFF_MS, 0
         if record.penalty_time_ms is not None:
             self._apply_penalty(record, now_ms, weight=1 + is_probe_reply)
             self._update_state(record)
@@ -245,6 +254,14 @@ class FailureDetector:
         records = [record for record in suspected if record.probe_time_ms <= now_ms]
         for record in records:
             record.probe_time_ms = now_ms + _MAX_PROBE_INTERVAL_MS
+        if now_ms >= self._heartbeat_time_ms and (
+            eligible := self.list_members(NodeState.ELIGIBLE)
+        ):
+            # While nothing arrives, a growing sample of the pool is probed too.
+            sample_size = min(4 ** min(self._unanswered_heartbeat_count, 2), len(eligible))
+            records += self._random.sample(eligible, sample_size)
+            self._heartbeat_time_ms = now_ms + _BASE_BACKOFF_MS
+            self._unanswered_heartbeat_count += 1
         return records
 
     def _list_announced_models(self, records: Collection[NodeRecord]) -> list[bytes]:

@@ -5,7 +5,11 @@ from collections import deque
 from typing import Final
 
 from venire.gateway.executor.batch import Batch, BatchTimes
-from venire.gateway.executor.congestion import CongestionWindow, compute_window_share
+from venire.gateway.executor.congestion import (
+    MIN_WINDOW_SIZE,
+    CongestionWindow,
+    compute_window_share,
+)
 from venire.gateway.executor.fair_queue import FairQueue
 from venire.gateway.executor.latency import (
     MAX_SLOWDOWN,
@@ -36,6 +40,8 @@ class Lane:
         self.estimates = LatencyEstimates()
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
+        # By tenant, in ascending order: until when its foreground traffic restricts this lane.
+        self.yield_times_ms: dict[bytes, float] = {}
         self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
         self._last_cost_ms, self._last_start_ms = 0.0, -math.inf
         # The cost of each recent batch, and the time for which the lane was busy until its end.
@@ -45,13 +51,10 @@ class Lane:
 
     def get_window_size(self, now_ms: float) -> float:
         """The background uses a quarter of the window while the foreground has traffic."""
-        foreground = self._foreground
-        is_yielding = (
-            foreground is not None
-            and now_ms - foreground._last_start_ms
-            < MAX_SLOWDOWN * foreground.estimates.batch_total.median_ms
-        )
-        return self._window.size / (MAX_SLOWDOWN if is_yielding else 1)
+        size = self._window.size
+        if now_ms < next(reversed(self.yield_times_ms.values()), -math.inf):
+            return max(size / MAX_SLOWDOWN, MIN_WINDOW_SIZE)
+        return size
 
     def get_cost_limit_ms(self, now_ms: float) -> float:
         limit_ms = FULL_BATCH_COST_MS * min(self.get_window_size(now_ms), 1.0)
@@ -94,7 +97,8 @@ class Lane:
         total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         overdue_count = sum(age_ms > 2 * total_ms for age_ms in ages_ms)
-        service_ms = self.estimates.batch_service.estimate_ms(0) / 2
+        service_ms = self.estimates.batch_service.estimate_ms(0)
+        service_ms /= 1 if overdue_count or self._window.is_congested() else 2
         return not ages_ms or ages_ms[-1] >= service_ms * math.pow(MAX_SLOWDOWN, overdue_count)
 
     def add_batch(self, batch: Batch, share: float) -> None:

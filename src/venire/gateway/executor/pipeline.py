@@ -125,8 +125,8 @@ class Pipeline:
                 stage = self._stages[index + 1, claim.execution.output_root]
                 continue
             assignments = [item for item in assignments if index in item.segments]
-            is_dispute = len(stage.signatures) > 1 and not self._timeout_count
-            missing_count = (1 if is_dispute else 2) - sum(item.is_awaited for item in assignments)
+            is_retry = len(stage.signatures) > 1 or self._timeout_count == 1
+            missing_count = (1 if is_retry else 2) - sum(item.is_awaited for item in assignments)
             workers = self._workers.choose_workers(
                 self._template.model_id,
                 min(missing_count, _MAX_WORKER_COUNT - len(assignments)),
