@@ -58,7 +58,7 @@ def test_committee_overrules_unanimous_workers(create_network):
 @pytest.mark.parametrize("forger_index", [0, 1])
 def test_third_worker_settles_a_dispute_before_any_check(create_network, forger_index):
     def forge_one_claim(node, task):
-        if task.draw is None:
+        if task.segment_count > 1:
             workers.append(node)
         is_forger = task.draw is None and len(workers) == forger_index + 1
         return (network.forge_reply if is_forger else network.compute_reply)(node, task)

@@ -23,6 +23,8 @@ from venire.protocol.limits import SEGMENT_COUNT
 # Between the partial batches of a network's only gateway. Every signer checks every batch, and
 # the sum of that cost and of the requests' wait is least if it grows as the root of their count.
 _BATCH_INTERVAL_MS: Final = 60
+# However distant the nodes are, this many requests may share the signers' work for a batch.
+_MIN_REQUEST_LIMIT: Final = 8
 
 
 class Lane:
@@ -160,9 +162,14 @@ class Lane:
             (estimates.batch_total, times.total_ms),
         ):
             estimate.add_sample(cost_ms=batch.cost_ms, duration_ms=duration_ms)
-        # A larger batch is not worth more round trips than the service time that it shares.
+        # A larger batch is not worth more round trips than the service time that it shares. Only a
+        # part of the pool's time counts, because larger batches do not relieve an uplink.
+        pool_ms = estimates.claim.median_ms + 2 * estimates.vote.median_ms
+        log_ms = max(estimates.batch_service.median_ms - pool_ms, 0)
         limit_bytes = compute_transfer_limit_bytes(
-            duration_ms=estimates.batch_service.median_ms + self.is_background * round_trip_ms,
+            duration_ms=log_ms
+            + min(pool_ms + self.is_background * round_trip_ms, MAX_SLOWDOWN * _BATCH_INTERVAL_MS),
             round_trip_ms=round_trip_ms,
         )
-        self._transfer_cost_limit_ms = batch.cost_ms * limit_bytes / batch.size_bytes
+        size_ratio = max(limit_bytes / batch.size_bytes, _MIN_REQUEST_LIMIT / len(batch.requests))
+        self._transfer_cost_limit_ms = batch.cost_ms * size_ratio
