@@ -138,8 +138,8 @@ class Check:
             self._add_sample(node, now_ms - ask_time_ms)
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)
-        elif was_awaited:
-            self._needs_members = True
+        # The plan counted on this vote for the leading roots, which may have changed.
+        self._needs_members |= len(self._votes) > 1 or not self._awaited
         return reply
 
     def expire_members(self, *, cutoff_ms: float, now_ms: float) -> None:
@@ -299,7 +299,6 @@ class Check:
         }
         ranks = self._rule.find_quorum(sorted(voters))
         if ranks is None:
-            self._needs_members |= not self._awaited
             return []
         if not is_claimed:
             if not self.quorum_ranks or ranks[-1] < self.quorum_ranks[-1]:
