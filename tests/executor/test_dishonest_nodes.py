@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tests.simulation.checks import list_reachable_objects
 from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.effects import BatchReport, SendTask
+from venire.gateway.executor.executor import PROBE_TASK_ID
 from venire.protocol.messages import Claim, Decline, Vote
 from venire.protocol.policy import ModelSettings
 
@@ -58,7 +59,7 @@ def test_committee_overrules_unanimous_workers(create_network):
 @pytest.mark.parametrize("forger_index", [0, 1])
 def test_third_worker_settles_a_dispute_before_any_check(create_network, forger_index):
     def forge_one_claim(node, task):
-        if task.segment_count > 1:
+        if task.draw is None and task.task_id != PROBE_TASK_ID:
             workers.append(node)
         is_forger = task.draw is None and len(workers) == forger_index + 1
         return (network.forge_reply if is_forger else network.compute_reply)(node, task)
