@@ -1,9 +1,12 @@
 """Runs `venire bench` across machines. See docs/performance-distributed.md."""
 
+import asyncio
 import json
 import shlex
+import signal
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from threading import Event
@@ -20,11 +23,13 @@ from venire.cli._cluster_options import add_span_option
 from venire.client.config import load_client_config
 from venire.cluster.bench.check import check_results
 from venire.cluster.bench.concurrency import run_threads
+from venire.cluster.bench.crashes import find_log_leader
 from venire.cluster.bench.faults import FaultConfig
 from venire.cluster.bench.host import HostRun
 from venire.cluster.bench.load import run_load
 from venire.cluster.bench.rendering import render_report
 from venire.cluster.bench.report import Report, build_report
+from venire.cluster.bench.results import BenchError
 from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Phase, Schedule
 from venire.cluster.dishonest import STRATEGY_NAMES
@@ -70,7 +75,9 @@ class MachineRun:
         wait_until_connected(self.cluster, self._machine, node_count)
         self.exchange.gather_payloads()
 
-    def run_workload(self, workload: Workload, *, start_duration_s: float) -> Schedule:
+    def run_workload(
+        self, workload: Workload, *, start_duration_s: float, has_failover: bool
+    ) -> Schedule:
         host_run = HostRun(self.cluster, FaultConfig(), scenario=workload.scenario)
         ready_times_s = map(float, self.exchange.gather_payloads(str(time.time()).encode()))
         schedule = Schedule(
@@ -88,14 +95,16 @@ class MachineRun:
             ),
             partial(self._save_timeline, schedule),
         ]
+        if has_failover:
+            parts.append(partial(self._crash_processes, schedule))
         run_threads(parts, Event())
         self._share_results("*.*")
         return schedule
 
-    def check_replies(self) -> None:
+    def check_replies(self, *, has_failover: bool) -> None:
         """Each generator compares some gateways' logs. The overlaps link all of them."""
         client = load_client_config(self.cluster.config_path)
-        urls = client.gateway_urls
+        urls = client.gateway_urls[has_failover:]
         for index in self._machine.list_indices("load"):
             own_urls = {*urls[index :: self._load_count], urls[(index + 1) % len(urls)]}
             own_client = msgspec.structs.replace(client, gateway_urls=sorted(own_urls))
@@ -114,6 +123,20 @@ class MachineRun:
                     rates = format_mean_rates(rows[int(start_s) : int(end_s)])
                     click.echo(f"  {machine.host} ({machine.node_count} nodes): {rates}")
         return report
+
+    def _crash_processes(self, schedule: Schedule, stop: Event) -> None:
+        """Kill whichever of gateway-0, signer-0 and the log's leader run on this machine."""
+        offset_s, own_names = schedule.compute_timed_offset(1 / 3), self._machine.process_names
+        names = [name for name in own_names if name in ("gateway-0", "signer-0")]
+        # Every machine looks for the leader before any machine kills it.
+        stop.wait(schedule.measure_delay(offset_s - _START_DELAY_S))
+        with suppress(BenchError):
+            log_names = [name for name in own_names if name.startswith("log")]
+            names.append(asyncio.run(find_log_leader(self.cluster, log_names)))
+        if not stop.wait(schedule.measure_delay(offset_s)):
+            for name in names:
+                click.echo(f"Killing {name}.", err=True)
+                self.cluster.processes.send_signal(name, signal.SIGKILL)
 
     def _save_timeline(self, schedule: Schedule, stop: Event) -> None:
         rows = monitor_machine(self.cluster, self._machine, schedule, stop)
@@ -151,6 +174,12 @@ class MachineRun:
 @click.option("--set-log", "log_overrides", multiple=True, metavar="KEY=VALUE")
 @click.option("--gateway-command", help="Replaces `venire` for gateways, in an experiment.")
 @click.option("--cache-share", default=0.0, help="The share of nodes that are also caches.")
+@click.option(
+    "--failover",
+    "has_failover",
+    is_flag=True,
+    help="Kill a ledger gateway, a signer and the log leader after a third of the first rate.",
+)
 @add_span_option
 def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: Any) -> None:
     """Start a network, load it under the standard fault mix, check every answer, and stop it.
@@ -187,8 +216,12 @@ def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: A
         run.start_processes(
             dishonest_share=options["dishonest_share"], strategy=options["strategy"]
         )
-        schedule = run.run_workload(workload, start_duration_s=time.monotonic() - start_s)
-        run.check_replies()
+        schedule = run.run_workload(
+            workload,
+            start_duration_s=time.monotonic() - start_s,
+            has_failover=options["has_failover"],
+        )
+        run.check_replies(has_failover=options["has_failover"])
     finally:
         run.cluster.down()
     if index == 0 and run.print_report(schedule).violations:

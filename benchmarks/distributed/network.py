@@ -8,7 +8,7 @@ from benchmarks.distributed.topology import Machine, list_hosts
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.layout import Layout, ProcessSpec
 from venire.cluster.provisioning import Provisioner
-from venire.cluster.settings import NetworkSettings
+from venire.cluster.settings import NetworkSettings, count_light_gateways
 from venire.config import load_config, write_config
 from venire.files import write_json
 from venire.gateway.config import GatewayConfig
@@ -40,6 +40,7 @@ class DistributedProvisioner(Provisioner):
             first_port=_FIRST_PORT,
             planned_size=sum(machine.node_count for machine in machines),
             gateway_count=len(list_hosts(machines, "gateway")),
+            light_gateway_count=count_light_gateways(len(list_hosts(machines, "gateway"))),
             signer_count=len(list_hosts(machines, "signer")),
             log_backend="etcd",
             log_member_count=len(list_hosts(machines, "log")),

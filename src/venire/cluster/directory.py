@@ -17,7 +17,7 @@ from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.fork_client import HoldPort, send_request
 from venire.cluster.layout import ClusterError, Layout, ProcessSpec, Role
 from venire.cluster.processes import ProcessStatus, ProcessTable
-from venire.cluster.settings import ClusterSettings, NetworkSettings
+from venire.cluster.settings import ClusterSettings, NetworkSettings, count_light_gateways
 from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.files import read_json, write_json
@@ -78,7 +78,6 @@ class ClusterDirectory:
 
         With `starts_honest`, dishonest nodes behave honestly until `switch_path` exists. Overrides
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
-        Of more than 5 gateways, by default only 3 keep a ledger.
         """
         from venire.cluster.provisioning import Provisioner, load_named_models
         from venire.gateway.tenants import create_api_key
@@ -89,7 +88,7 @@ class ClusterDirectory:
             raise ClusterError(f"{cache_count=} exceeds {node_count=}; every cache is a node")
         models = load_named_models(model_paths)
         if light_gateway_count is None:
-            light_gateway_count = gateway_count - 3 if gateway_count > 5 else 0
+            light_gateway_count = count_light_gateways(gateway_count)
         fields = {
             "first_port": 0,
             "planned_size": planned_size or max(node_count, 2),

@@ -11,6 +11,11 @@ MAX_LOCAL_GATEWAY_COUNT: Final = 25
 MAX_LOCAL_NODE_COUNT: Final = 100_000
 
 
+def count_light_gateways(gateway_count: int) -> int:
+    """Of more than 5 gateways, by default only 3 keep a ledger."""
+    return gateway_count - 3 if gateway_count > 5 else 0
+
+
 class NetworkSettings(Struct, frozen=True, kw_only=True):
     first_port: int
     planned_size: Annotated[int, Meta(ge=2, le=MAX_LOCAL_NODE_COUNT)]
