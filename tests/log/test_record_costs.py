@@ -1,16 +1,21 @@
-import pytest
+import asyncio
 
+from tests.log.harness import LogCluster
 from tests.support.batches import PAYLOAD, ManualBatch
 from tests.support.signed_log import create_log
-from venire.log.messages import MAX_WRITE_RECORD_COUNT, Append, WriteId
 from venire.protocol.entries import Sync, encode_record
 
 
-def test_write_holds_fewer_settlements_than_cheap_entries():
-    batch, write_id = ManualBatch(create_log()), WriteId(b"", 0)
+async def test_write_holds_fewer_settlements_than_cheap_entries(tmp_path, monkeypatch):
+    async def record_write(write_id, records):
+        record_counts.append(len(records))
+
+    batch, record_counts = ManualBatch(create_log()), []
     assert batch.commit()
-    settlement = encode_record(batch.build_settle(), PAYLOAD)
-    Append(0, write_id, [encode_record(Sync(bytes(32)))] * MAX_WRITE_RECORD_COUNT)
-    Append(0, write_id, [settlement] * 13)
-    with pytest.raises(ValueError, match="cost=104"):
-        Append(0, write_id, [settlement] * 14)
+    settlement, sync = encode_record(batch.build_settle(), PAYLOAD), encode_record(Sync(bytes(32)))
+    async with LogCluster(tmp_path, "embedded") as cluster:
+        monkeypatch.setattr(cluster.log, "_send_write", record_write)
+        for data, expected_count in ((b"", 64), (sync, 12), (settlement, 8)):
+            record_counts.clear()
+            await asyncio.gather(*map(cluster.log.append, [data] * 100))
+            assert (max(record_counts), sum(record_counts)) == (expected_count, 100)

@@ -87,7 +87,7 @@ class Deployment:
     def run_admin(self, arguments, **options):
         environment = {
             "VENIRE_OPERATOR": str(self.genesis_path.parent),
-            "VENIRE_CLIENT_CONFIG": str(self.config_path),
+            "VENIRE_CLIENT_CONFIG": str(self.config_path) if self.config_path.exists() else None,
         }
         return run_command(f"admin {arguments}", env=environment, **options)
 
