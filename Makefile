@@ -22,7 +22,6 @@ demo: install
 	$(BIN)/venire demo
 
 verifier: install
-	$(BIN)/python web/build.py
 	$(BIN)/venire verifier --output dist/verifier.html
 
 test: install

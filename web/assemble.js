@@ -29,7 +29,8 @@ const policy = [
   "trusted-types worker",
 ].join("; ");
 const { dependencies } = JSON.parse(readFileSync("package.json", "utf8"));
-const licenses = Object.keys(dependencies).map(
+const bundledNames = Object.keys(dependencies).filter((name) => name !== "esbuild");
+const licenses = bundledNames.map(
   (name) => `${name}\n\n${readFileSync(`node_modules/${name}/LICENSE`, "utf8")}`,
 );
 const fragments = {

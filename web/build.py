@@ -5,39 +5,49 @@ import functools
 import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Final
 
-from venire.conda import install_executable
+from venire.conda import InstallError, install_executable
 
 WEB_DIRECTORY: Final = Path(__file__).resolve().parent
-# It is committed, so that installing the package needs no Node.js. A test keeps it current.
-PACKAGED_PAGE_PATH: Final = WEB_DIRECTORY.parent / "src" / "venire" / "review" / "verifier.html"
+# The page's inputs outside WEB_DIRECTORY, relative to the repository.
+SHARED_INPUT_PATHS: Final = ("src/venire/review/categories.json",)
 # The oldest release that @noble/curves supports.
 MIN_NODE_VERSION: Final = (20, 19)
 NODE_REQUIREMENT: Final = "nodejs >=24.11,<25"
+
+
+def has_usable_node() -> bool:
+    if not (shutil.which("node") and shutil.which("npm")):
+        return False
+    version = subprocess.check_output(["node", "--print", "process.versions.node"], text=True)
+    return tuple(map(int, version.split(".")[:2])) >= MIN_NODE_VERSION
 
 
 @functools.cache
 def find_or_install_node() -> str:
     """Return a value for PATH on which `node` is recent enough and `npm` exists."""
     search_path = os.environ["PATH"]
-    if shutil.which("node") and shutil.which("npm"):
-        version = subprocess.check_output(["node", "--print", "process.versions.node"], text=True)
-        if tuple(map(int, version.split(".")[:2])) >= MIN_NODE_VERSION:
-            return search_path
+    if has_usable_node():
+        return search_path
     return f"{install_executable('node', NODE_REQUIREMENT).parent}{os.pathsep}{search_path}"
 
 
-def run_node_command(*command: str | Path, input_text: str = "") -> str:
-    """Run `node` or `npm` in the web directory, and return its standard output."""
+def run_node_command(
+    *command: str | Path, input_text: str = "", directory: Path = WEB_DIRECTORY
+) -> str:
+    """Run `node` or `npm` in `directory`, and return its standard output."""
     environment = {**os.environ, "PATH": find_or_install_node()}
     return subprocess.check_output(
-        command, cwd=WEB_DIRECTORY, env=environment, input=input_text, encoding="utf-8"
+        command, cwd=directory, env=environment, input=input_text, encoding="utf-8"
     )
 
 
 def install_packages() -> None:
+    """Install the packages of the tests and the formatter too, in WEB_DIRECTORY."""
     lock = (WEB_DIRECTORY / "package-lock.json").read_bytes()
     installed_lock_path = WEB_DIRECTORY / "node_modules" / ".installed-lock.json"
     with (WEB_DIRECTORY / "package.json").open() as file:
@@ -48,12 +58,21 @@ def install_packages() -> None:
             installed_lock_path.write_bytes(lock)
 
 
-def build_page(output_path: Path) -> Path:
-    install_packages()
-    output_path.parent.mkdir(parents=True, exist_ok=True)
-    run_node_command("node", "assemble.js", output_path.resolve())
-    return output_path
+def build_page(output_path: Path) -> None:
+    """Build in a temporary copy, because the source tree may be read-only."""
+    with TemporaryDirectory() as root:
+        directory = Path(root, "web")
+        shutil.copytree(WEB_DIRECTORY, directory, ignore=shutil.ignore_patterns("node_modules"))
+        directory.chmod(0o700)
+        for path in SHARED_INPUT_PATHS:
+            Path(root, path).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copyfile(WEB_DIRECTORY.parent / path, Path(root, path))
+        run_node_command("npm", "ci", "--omit=dev", "--prefer-offline", directory=directory)
+        run_node_command("node", "assemble.js", output_path.resolve(), directory=directory)
 
 
 if __name__ == "__main__":
-    print(build_page(PACKAGED_PAGE_PATH))
+    try:
+        build_page(Path(sys.argv[1]))
+    except (subprocess.CalledProcessError, InstallError) as error:
+        sys.exit(str(error))

@@ -1,9 +1,17 @@
 import pytest
 
-from web.build import build_page
+from tests.support.commands import invoke_command
+from web.build import install_packages
 
 
 @pytest.fixture(scope="session", autouse=True)
+def node_packages():
+    install_packages()
+
+
+@pytest.fixture(scope="session")
 def page_path(tmp_path_factory):
-    """The built page. Building it also installs the packages that the other tests import."""
-    return build_page(tmp_path_factory.mktemp("page") / "verifier.html")
+    path = tmp_path_factory.mktemp("page") / "public" / "verifier.html"
+    result = invoke_command("verifier", "--output", path)
+    assert result.exit_code == 0, result.output
+    return path
