@@ -87,3 +87,42 @@ parent's heap before the fork gave 748 KiB, so about half is fragmentation.
 - The 256-bit VNNI back end first measured slower than AVX2 (87 against 67). That was an artifact of
   compiling it for an AVX-512 target, where LLVM splits and rejoins registers in the inner loop.
   Compiled for its own targets it takes 38 to 60, AVX2 72 to 149 and the generic back end 166 to 250.
+
+## Byte products on AVX2
+
+Most volunteers lack VNNI, and there the kernel took 3.7 times as long. These runs are on a shared
+Zen 4 virtual machine whose sibling threads were busy. Variants alternate call by call; the table has
+the 1st percentile and the median of 3,000 calls at batch 8, compiled for Haswell.
+
+On registers, `vpmaddwd` and an addition take 0.19 ns for 16 products, and `vpmaddubsw` and an addition
+0.20 ns for 32. Widening each result at once raises that to 0.31 ns. A segment therefore needs 58 µs
+with 16-bit operands, 48 µs with bytes, and 31 µs if sums could stay in int16.
+
+The plan was to rely on the 7 bits that ReLU leaves. Bounding the weights instead covers both matrices:
+if the positive and the negative weights of a lane each add up to at most 128, no byte input can
+saturate it. A greedy pass at start-up (0.3 s) groups rows into such runs and splits the few that do not
+fit, so any weights are exact. The shipped model gets runs of 2 and 8, for a roofline of 38 µs.
+
+| Variant | 1st percentile | Median |
+| --- | --- | --- |
+| 747e526 | 83.6 | 113.5 |
+| State in int16 pairs instead of int32 | 81.4 | 111.4 |
+| + `vpmaddubsw`, runs of 1 | 76.3 | 94.4 |
+| + runs of 8 in the project matrix | 66.1 | 83.6 |
+| **+ runs of 2 in the expand matrix** | 61.1 | 80.6 |
+| runs of 3 and 8 | 59.9 | 78.9 |
+| runs of 2 and 4 | 62.5 | 82.1 |
+
+That is 1.4 times faster, and 62% of the roofline at the 1st percentile; the fastest call took 47 µs.
+Runs of 3 need 7% more bytes, and runs of 4 were slower. A tile of 8 channels was 10% slower.
+Saturating additions and an assembly barrier, meant to stop LLVM from reordering the sums, gained
+nothing. A bound on the inputs at run time was dropped on paper: normalized values reach 68, too near
+the limit that longer runs would need.
+
+## What is left with VNNI
+
+On Zen 4 the dot products alone take 23 µs. The int16 state lowered the median from 30.7 to 30.2 µs and
+the fastest call from 27.8 to 27.0; a tile of 24 is within the noise of 16. With every cache evicted,
+a call now costs about 28 µs more (105 against 76 at batch 1, and 37.7 against 35.3 per request at batch
+8). It now also checks the sizes and splits the result, which its caller did before. That part was not
+tuned.

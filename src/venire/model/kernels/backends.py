@@ -137,7 +137,7 @@ class Avx2Backend(Backend):
     name = "avx2"
     required_features = ("avx2",)
     tile_size = 4
-    tile_row_count = 6
+    tile_row_count = 4
     register_lane_count = 8
     fraction_intrinsic_name = "llvm.x86.avx2.pmul.hr.sw"
 

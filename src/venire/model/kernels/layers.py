@@ -193,9 +193,7 @@ class LayerEmitter:
             products = [
                 backend.multiply_bytes(operands, word) for word in backend.broadcast_row(row)
             ]
-            # Nothing saturates, but LLVM would reorder plain additions and run out of registers.
-            add_lanes = partial(backend.call_generic, "sadd.sat")
-            sums = list(map(add_lanes, sums, products)) if sums else products
+            sums = list(map(builder.add, sums, products)) if sums else products
         return [backend.cast_lanes(vector, INT32) for vector in sums]
 
     def expand_channels(self, cursor: ir.Value) -> None:

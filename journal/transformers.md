@@ -1,0 +1,66 @@
+# Pretrained transformers in integers
+
+## Problem
+
+Users want their own models. ONNX Runtime's int8 results change with the batch and the CPU, so a
+committee cannot compare them. The requirements were 99% equal labels, a cosine similarity of 0.995,
+no overflow for any file, and more speed than the float-assisted runtimes.
+
+## Choices
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Lanes | Output channels | Tokens, as in the shipped model: padding 70 tokens to a multiple of 16 wastes a tenth |
+| Nonlinearities | Polynomials with `vpmulhrsw`, 32 values per instruction | Tables, which need gathers |
+| Too many tokens | A certified error | A flag on a truncated result, which a caller can overlook. Windows, which make an activation as large as 25 MB |
+| Character tables | Recorded from `tokenizers` at import | `unicodedata`, which differs between Python releases |
+| Float model for calibration | 70 lines of NumPy | PyTorch, for its size |
+| Confidence | Softmax by 20 squarings of a double | `exp`, which differs between C libraries |
+
+These were decided by reasoning; the rejected forms were not built. The tokenizer equals `tokenizers`
+0.23 on every code point, alone and inside a word, and on 50,000 random mixtures, for BERT's uncased,
+cased and multilingual vocabularies.
+
+## Accuracy
+
+Mean cosine similarity on 40 training clauses. Smoothing divides a channel by a power of its range,
+and multiplies its weights by that.
+
+| Exponent after LayerNorm, after GELU | MiniLM-L6 | E5-small | BERT-base |
+| --- | --- | --- | --- |
+| 0.5, 0.5 (the prototype's) | 0.9952 | 0.9986 | 0.9328 |
+| 0.5, 0.15 | 0.9988 | 0.9996 | 0.9957 |
+| **0.5, 0** | 0.9990 | 0.9997 | 0.9983 |
+| 0.25, 0 | 0.9989 | 0.9997 | 0.9983 |
+| 0.75, 0 | 0.9990 | 0.9997 | 0.9982 |
+
+A few hidden units reach values in the hundreds on rare tokens. Smoothing enlarged their weights until
+the other weights of each column had few levels left. More bits for the residual changed nothing.
+
+DistilBERT's logit difference has a mean error of 0.11, which flips 7 labels of 1,000. Alone, the word
+embeddings cause a deviation of 0.02, the segment boundaries 0.05, attention 0.06 and the feed-forward
+blocks 0.11, of which 0.075 is the rounding of their hidden values. Two remedies failed:
+
+- GPTQ's error feedback (`experiments/error_feedback_rounding.py`) gave 0.096 to 0.123, and 0.9989 to
+  0.9992 for MiniLM, depending on the damping.
+- A separate scale for the 32 or 256 largest hidden units lowered the 0.075 only to 0.074 or 0.060.
+
+## Speed
+
+The figures are in [the guide](../docs/model-import.md#speed). One MiniLM segment of 66 tokens takes
+785 µs at best, against 562 µs for its dot products. Removing one subroutine at a time gives:
+
+| Part | µs |
+| --- | --- |
+| Matrix products, with rescaling | 652 |
+| Softmax | 42 |
+| Residuals and LayerNorm | 33 |
+| Packing keys and values | 17 |
+| GELU; other quantization | 11; 11 |
+| Python and the copies | 32 |
+
+Tiles of 6 and 12 tokens took 790 and 802 µs. Tokenization took 122 µs a clause, because `re` scans
+every range above U+FFFF before it rejects a character; matching the complement instead takes 48 µs.
+
+ONNX Runtime's optimizer does not fuse the attention of our export. It does for
+`Xenova/all-MiniLM-L6-v2`, which was then slower: 13.4 against 12.0 ms at 77 tokens.
