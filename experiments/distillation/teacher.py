@@ -48,7 +48,11 @@ def main():
         splits[name] = embed_texts(record.text for record in records)
     inputs, targets = splits["examples"], torch.tensor(targets).float()
     network = nn.Sequential(
-        nn.Dropout(0.1), nn.Linear(inputs.shape[1], 1024), nn.GELU(), nn.Dropout(0.3), nn.Linear(1024, targets.shape[1])
+        nn.Dropout(0.1),
+        nn.Linear(inputs.shape[1], 1024),
+        nn.GELU(),
+        nn.Dropout(0.3),
+        nn.Linear(1024, targets.shape[1]),
     )
     nn.init.constant_(network[-1].bias, -5)
     optimizer = torch.optim.AdamW(network.parameters(), weight_decay=0.05)

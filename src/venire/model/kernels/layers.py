@@ -1,7 +1,7 @@
 """The register-tiled kernel of the mixer layers. The 16 tokens are the lanes of one vector."""
 
 from collections.abc import Callable, Sequence
-from functools import cache, partial
+from functools import cache
 from typing import Final
 
 from llvmlite import ir
