@@ -89,16 +89,14 @@ def build_node(name, strategy=None, forgeries=()):
         public_key=name.encode(),
         strategy=strategy,
         vote_count=None,
-        was_suspended=False,
         forgeries=set(forgeries),
     )
 
 
-@pytest.mark.parametrize("sanction", ["evicted", "banned"])
-def test_sanction_of_an_honest_node_is_detected(sanction):
+def test_eviction_of_an_honest_node_is_detected():
     nodes = [build_node("a"), build_node("b"), build_node("c", "forge")]
-    log = LogSummary(**{f"{sanction}_keys": {b"b", b"c"}})
-    assert check_sanctions(nodes, log).violations == [f"honest node b was {sanction}"]
+    log = LogSummary(evicted_keys={b"b", b"c"})
+    assert check_sanctions(nodes, log).violations == ["honest node b was evicted"]
 
 
 def test_unevicted_offender_is_reported():

@@ -214,7 +214,7 @@ def command(
     """Start a cluster, offer open-loop load under the fault mix, and check every answer.
 
     The exit status is 1 if a reply is wrong, the gateways' logs differ, or an honest node is
-    evicted or banned. The subcommands run the same parts on separate machines.
+    evicted. The subcommands run the same parts on separate machines.
 
     \b
     Scenario      Rate    Seconds

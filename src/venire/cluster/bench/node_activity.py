@@ -43,7 +43,6 @@ class ActivityCollector:
                 public_key=report.public_key,
                 strategy=node.strategy,
                 vote_count=vote_counts.get(node.name),
-                was_suspended=bool(report.last_suspension_reason),
                 forgeries=read_forgeries(node.data_directory),
             )
             for node in self._nodes

@@ -1,4 +1,4 @@
-"""Checks exported logs: the gateways agree, and only dishonest nodes are evicted or banned."""
+"""Checks exported logs: the gateways agree, and only dishonest nodes are evicted."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -9,7 +9,7 @@ import msgspec
 
 from venire.client.public_log import create_epoch_loader, iterate_rounds, read_manifest
 from venire.cluster.bench.results import CheckResult, NodeSummary
-from venire.protocol.entries import Ban, Evict, PublicRound, RedactedSettle, Settle
+from venire.protocol.entries import Evict, PublicRound, RedactedSettle, Settle
 from venire.protocol.epochs import EpochRecord
 
 
@@ -20,7 +20,6 @@ class LogSummary:
     epoch_hashes: list[bytes] = field(default_factory=list)
     settled_inputs: set[tuple[int, bytes]] = field(default_factory=set)
     evicted_keys: set[bytes] = field(default_factory=set)
-    banned_keys: set[bytes] = field(default_factory=set)
 
 
 def _hash_record(record: PublicRound | EpochRecord) -> bytes:
@@ -37,8 +36,6 @@ def summarize_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) 
                     summary.settled_inputs.update(enumerate(entry.evidence.roots[:-1]))
                 case Evict():
                     summary.evicted_keys.add(entry.public_key)
-                case Ban():
-                    summary.banned_keys.update(entry.public_keys)
     return summary
 
 
@@ -66,7 +63,7 @@ def check_log_agreement(summaries: Mapping[str, LogSummary], *, last_round: int)
 
 
 def check_sanctions(nodes: Sequence[NodeSummary], log: LogSummary) -> CheckResult:
-    """Compare the log's evictions and bans with what each node really did.
+    """Compare the log's evictions with what each node really did.
 
     An unevicted offender is no violation, because its proof is lost if a gateway dies.
     """
@@ -79,10 +76,8 @@ def check_sanctions(nodes: Sequence[NodeSummary], log: LogSummary) -> CheckResul
         "offenders": len(offenders),
         "offenders_evicted": len(offenders) - len(unevicted_names),
     }
-    violations = []
-    for sanction, keys in (("evicted", log.evicted_keys), ("banned", log.banned_keys)):
-        names = sorted(honest[key] for key in honest.keys() & keys)
-        counts[f"honest_{sanction}"] = len(names)
-        counts[f"dishonest_{sanction}"] = len(dishonest_keys & keys)
-        violations += [f"honest node {name} was {sanction}" for name in names]
+    names = sorted(honest[key] for key in honest.keys() & log.evicted_keys)
+    counts["honest_evicted"] = len(names)
+    counts["dishonest_evicted"] = len(dishonest_keys & log.evicted_keys)
+    violations = [f"honest node {name} was evicted" for name in names]
     return CheckResult(counts=counts, violations=violations, unevicted_names=unevicted_names)

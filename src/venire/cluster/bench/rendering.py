@@ -91,10 +91,6 @@ def _describe_nodes(nodes: NodeReport) -> Iterator[tuple[str, str]]:
         f"min {nodes.min_vote_count}, mean {nodes.mean_vote_count:.0f}, "
         f"max {nodes.max_vote_count}, standard deviation {nodes.vote_count_deviation:.1f}",
     )
-    yield (
-        "suspended",
-        f"honest {nodes.honest_suspended_count}, dishonest {nodes.dishonest_suspended_count}",
-    )
 
 
 def _describe_run(report: Report) -> Iterator[tuple[str, str]]:
@@ -112,9 +108,8 @@ def _describe_run(report: Report) -> Iterator[tuple[str, str]]:
     counts = Counter(report.check_counts)
     if report.nodes:
         yield from _describe_nodes(report.nodes)
-        for sanction in ("banned", "evicted"):
-            by_kind = {kind: counts[f"{kind}_{sanction}"] for kind in ("honest", "dishonest")}
-            yield sanction, f"{_format_mapping(by_kind, ',')} of {counts['dishonest_nodes']:,}"
+        by_kind = {kind: counts[f"{kind}_evicted"] for kind in ("honest", "dishonest")}
+        yield "evicted", f"{_format_mapping(by_kind, ',')} of {counts['dishonest_nodes']:,}"
         yield (
             "offenders",
             f"{counts['offenders']:,} contradicted a settled quorum, "

@@ -68,8 +68,6 @@ class OverloadReport(Struct, kw_only=True):
 class NodeReport(Struct, kw_only=True):
     start_duration_s: float | None
     mean_pss_mib: float
-    honest_suspended_count: int
-    dishonest_suspended_count: int
     # Over the honest nodes that ran throughout, including the warm-up.
     min_vote_count: int
     mean_vote_count: float
@@ -276,12 +274,9 @@ def _build_node_report(activities: Sequence[results.NodeActivity]) -> NodeReport
         node.vote_count for node in nodes if node.vote_count is not None and not node.strategy
     ] or [0]
     pss_sizes_bytes = [size for activity in activities for size in activity.pss_sizes_bytes] or [0]
-    suspended_counts = Counter(bool(node.strategy) for node in nodes if node.was_suspended)
     return NodeReport(
         start_duration_s=activities[0].start_duration_s,
         mean_pss_mib=fmean(pss_sizes_bytes) / 2**20,
-        honest_suspended_count=suspended_counts[False],
-        dishonest_suspended_count=suspended_counts[True],
         min_vote_count=min(vote_counts),
         mean_vote_count=fmean(vote_counts),
         max_vote_count=max(vote_counts),

@@ -72,7 +72,6 @@ class NodeSummary(Struct, kw_only=True):
     strategy: str | None
     # None unless the node ran from the start of the run to its end.
     vote_count: int | None
-    was_suspended: bool
     # Each (segment index, input root) for which it signed a wrong output.
     forgeries: set[tuple[int, bytes]]
 

@@ -11,6 +11,5 @@ def run_scenario(trial: Trial) -> None:
     trial.cluster.switch_path.touch()
     with trial.injector.kill_processes(*names):
         time.sleep(20)
-        # The window includes the end of the first suspensions, which last 30 s.
         trial.observe_window("service", f"from 20 s after {DESCRIPTION}", 35)
     trial.wait_for_recovery()
