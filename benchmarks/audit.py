@@ -94,7 +94,8 @@ def append_batch(log, *, output_root, live_ranks, payloads=(b"", b""), **leaves)
 @click.option(
     "--processes", "process_counts", type=int, multiple=True, default=[psutil.cpu_count()]
 )
-def main(directory, answer_count, batch_size, node_count, process_counts):
+@click.option("--redacted", "is_redacted", is_flag=True, help="Generate an anonymous export.")
+def main(directory, is_redacted, answer_count, batch_size, node_count, process_counts):
     if not directory.exists():
         # The audit verifies the entries, so the generator need not.
         with patch("tests.support.signed_log.is_valid_entry", lambda *_: True):
@@ -114,7 +115,7 @@ def main(directory, answer_count, batch_size, node_count, process_counts):
                 )
                 if first_index % ANSWERS_PER_TICK < batch_size:
                     log.advance_time(TICK_INTERVAL_MS)
-        write_export(log.ledger, directory)
+        write_export(log.ledger, directory, is_redacted=is_redacted)
     for process_count in process_counts:
         options = f"--genesis={directory / 'genesis.json'}", f"--processes={process_count}"
         start_s, start_cpu_s = (

@@ -3,13 +3,19 @@
 import msgspec
 
 from venire.client.public_log import EPOCHS, MANIFEST_NAME, ROUNDS, LogManifest
+from venire.protocol.entries import redact_round
 
 
-def write_export(ledger, output_directory):
+def write_export(ledger, output_directory, *, is_redacted=False):
     """Also write `genesis.json` into `output_directory`."""
     header = ledger.header
+
+    def read_round(number):
+        public_round = ledger.tables.read_public_round(number)
+        return redact_round(public_round) if is_redacted else public_round
+
     for series, last_number, read_record in (
-        (ROUNDS, header.round, ledger.tables.read_public_round),
+        (ROUNDS, header.round, read_round),
         (EPOCHS, header.epoch, ledger.tables.epochs.get),
     ):
         (output_directory / series.name).mkdir(parents=True)

@@ -1,7 +1,11 @@
 """The registrar's incremental state equals what the roster and the links imply."""
 
-from venire.protocol.authorization import sign_join
-from venire.protocol.entries import encode_record
+import pytest
+
+from venire.node import node
+from venire.node.signals import LEAVE_SIGNAL
+from venire.protocol.authorization import sign_join, sign_rejoin
+from venire.protocol.entries import Join, encode_record
 
 
 def wait_for_roster_size(cluster, roster_size):
@@ -45,3 +49,22 @@ def test_reuse_of_an_invite_does_not_disconnect_its_member(cluster, monkeypatch)
     cluster.loop.run_for(1)
     assert "another node has used the invite" in str(machine.process.exit_error)
     assert [link.is_open for link in links] == [True] * 3
+
+
+@pytest.mark.parametrize("is_signature_valid", [True, False])
+def test_rejoin_is_appended_only_with_a_valid_signature(cluster, monkeypatch, is_signature_valid):
+    machine = cluster.machines["node-0"]
+    machine.process.call_soon(machine.process.signal_handlers[LEAVE_SIGNAL])
+    wait_for_roster_size(cluster, 9)
+    cluster.loop.run_for(1)
+    if not is_signature_valid:
+        monkeypatch.setattr(
+            node, "sign_rejoin", lambda _, join, **fields: sign_rejoin(7, join, **fields)
+        )
+    ledger = cluster.gateways["gateway-0"].follower.ledger
+    first_position = ledger.position
+    cluster.start_machine(machine)
+    cluster.loop.run_for(8)
+    rows = ledger.tables.entries.scan(range(first_position, ledger.position))
+    assert any(isinstance(logged.entry, Join) for _, logged in rows) == is_signature_valid
+    assert cluster.read_header().roster_size == 9 + is_signature_valid

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from venire.protocol import authorization, bls, ed25519
 from venire.protocol.entries import ClockReading, Join
+from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import GatewaySpec, Genesis, Policy, SignerSpec
 from venire.protocol.threshold import compute_threshold
 
@@ -54,6 +55,7 @@ class NetworkKeys:
             for index, name in enumerate(names)
         )
         fields = {"models": (manifest,), "signers": signers, "gateways": gateways, **policy_fields}
+        fields.setdefault("rules_version", RULES_VERSION)
         self.genesis = Genesis(
             version=1,
             beacon_key=bls.derive_public_key(self.beacon_secret),
