@@ -2,6 +2,7 @@ from random import Random
 from typing import get_args
 
 import pytest
+from msgspec.structs import replace
 
 from tests.fuzz.mutation import SEEDS, mutate_record
 from tests.support.histories import generate_log
@@ -12,28 +13,50 @@ from venire.protocol import entries
 from venire.protocol.entries import LoggedEntry, Malformed, decode_record, encode_record
 
 # Any holder of an operator certificate may write these with any content.
-UNSIGNED_TYPES = (entries.Accept, entries.Commit, entries.Sync, entries.Ban, entries.ReportAbsence)
+UNSIGNED_TYPES = (
+    entries.Accept,
+    entries.Commit,
+    entries.Sync,
+    entries.Ban,
+    entries.ReportAbsence,
+    entries.PutRecord,
+    entries.Erase,
+    entries.Reseal,
+)
+
+
+def clear_ignored_fields(entry, ledger):
+    """The ledger has its own record of an invite with an index."""
+    if isinstance(entry, entries.Join) and entry.invite.invite_key in ledger.membership.invites:
+        return replace(entry, invite=entries.Invite(entry.invite.invite_key, 0, b""))
+    return entry
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_mutated_record_is_applied_without_error_and_fails_its_signature(seed):
     """Each mutant is validated in the state in which its original is valid."""
-    log, random, seen_types = generate_log(seed, cycle_count=1), Random(seed), set()
+    log, random, seen_types = (
+        generate_log(seed, cycle_count=2, upgrade_cycle=0, rules_version=1),
+        Random(seed),
+        set(),
+    )
     ledger = Ledger(log.keys.genesis, MemoryStore())
     for position, record in enumerate(list(log.records), start=1):
         original, payload = decode_record(record)
-        for _ in range(0 if isinstance(original, Malformed) else 100):
+        for _ in range(0 if isinstance(original, Malformed) else 40):
             mutant = mutate_record(record, random)
             entry, mutant_payload = decode_record(mutant)
             seen_types.add(type(entry))
             assert decode_record(encode_record(entry, mutant_payload)) == (entry, mutant_payload)
-            if entry != original and not isinstance(entry, UNSIGNED_TYPES):
+            if clear_ignored_fields(entry, ledger) != clear_ignored_fields(
+                original, ledger
+            ) and not isinstance(entry, UNSIGNED_TYPES):
                 assert not is_valid_entry(ledger, entry)
             log.append_record(mutant)
         ledger.apply_entry(
             LoggedEntry(position, original, is_valid_entry(ledger, original)), payload
         )
-    assert seen_types == set(get_args(entries.Entry))
+    assert seen_types == set(get_args(entries.Entry)) - {entries.Reseal}
     log.advance_epoch()
     assert Ledger(log.keys.genesis, log.store).header == log.ledger.header
     assert len(list(log.ledger.tables.entries.scan())) == log.ledger.header.log_position

@@ -61,7 +61,7 @@ def test_rejoin_is_appended_only_with_a_valid_signature(cluster, monkeypatch, is
         monkeypatch.setattr(
             node, "sign_rejoin", lambda _, join, **fields: sign_rejoin(7, join, **fields)
         )
-    ledger = cluster.gateways["gateway-0"].follower.ledger
+    ledger = next(iter(cluster.gateways.values())).follower.ledger
     first_position = ledger.position
     cluster.start_machine(machine)
     cluster.loop.run_for(8)

@@ -146,7 +146,7 @@ def test_committee_comes_from_the_roster_of_the_draw(log, batch):
 
 
 def test_draw_budget_holds_in_every_second_of_log_time():
-    log = create_log(max_commits_per_second=3)
+    log = create_log(max_commits_per_second=3, gateway_count=1)
     for _ in range(3):
         verdicts = []
         for _ in range(10):

@@ -1,4 +1,4 @@
-"""Alters replies that the production scheduler, nodes and ledger issued."""
+"""Alters replies that the production executor, nodes and ledger issued."""
 
 import base64
 import copy
@@ -20,7 +20,8 @@ TEXTS = [f"This Agreement renews for {count} years unless terminated." for count
 # The first pattern that matches the dotted path of a field gives the cause that must be named.
 CAUSES = {
     r"^status": r"\$\.status",
-    r"version$": r"\$\.certificate\.version",
+    r"outcome.header.rules_version$": "but its outcome header has rules_version",
+    r"\.version$": r"\$\.certificate\.version",
     r"type$": r"\$\.certificate\.type",
     r"^reason": "a refusal needs",
     r"network_id$": "the genesis file is for network",
@@ -28,6 +29,7 @@ CAUSES = {
     r"^request_id|^text|tenant_id$|salt$": "tenant, request ID, text",
     r"leaf_index$|input_path": "input_path does not reach root 0",
     r"label$": "the label is",
+    r"category$": "the category is",
     r"logits|output_path": "the logits are not the certified output",
     r"outcome\.(index|path)": "the outcome path",
     r"draw\.(index|path)|nonce|model_id|roots|worker_signatures": "has no commitment to",

@@ -84,7 +84,7 @@ def test_malformed_entry_under_a_matching_forged_header_is_detected(log):
 
 
 def test_every_omitted_or_altered_state_row_is_detected():
-    log = generate_log(0, cycle_count=2)
+    log = generate_log(0, cycle_count=2, rules_version=1)
     assert log.ledger.counters.certified_count
     for stored in read_rounds(log):
         rows = msgspec.msgpack.decode(stored.state_changes)

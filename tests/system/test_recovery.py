@@ -10,17 +10,21 @@ from tests.support.disks import flip_byte
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
     certify_clause,
+    export_verifier,
     fetch_reply,
     fetch_status,
     run_command,
     wait_for_node_status,
 )
+from venire.client.public_log import create_epoch_loader
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.log.client import LogClient
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.interface import LogTrimmedError
+from venire.protocol.committee import decode_bitmap
+from venire.protocol.epochs import EpochHistory
 from venire.replica.recovery import list_quarantined_stores
 
 NODE_COUNT = 8
@@ -72,15 +76,22 @@ async def is_voting(cluster, name):
     return False
 
 
-def test_absent_node_is_suspended_and_returns_by_itself(cluster):
-    data_directory = cluster.layout.get_data_directory("node-1")
+def test_absent_node_is_excluded_and_returns_by_itself(cluster, tmp_path):
+    def is_excluded():
+        certificate = certify_clause(cluster.config_path).certificate
+        assert certificate.draw.header.roster_size == NODE_COUNT
+        return index in decode_bitmap(certificate.evidence.excluded)
+
+    public_key = wait_for_node_status(
+        cluster.layout.get_data_directory("node-1"), "active"
+    ).public_key
+    epoch_number = fetch_status(cluster.config_path).epoch
+    export_verifier(cluster.config_path, tmp_path)
+    index = EpochHistory(create_epoch_loader(tmp_path)).get_epoch(epoch_number).indices[public_key]
     cluster.stop("node-1", signal_number=signal.SIGKILL)
-    wait_until(lambda: fetch_status(cluster.config_path).roster_size == NODE_COUNT - 1)
-    assert fetch_status(cluster.config_path).member_count == NODE_COUNT
+    wait_until(is_excluded)
     cluster.start("node-1")
-    assert "disconnected" in wait_for_node_status(data_directory, "suspended").reason
-    assert "disconnected" in wait_for_node_status(data_directory, "active").last_suspension_reason
-    assert certify_clause(cluster.config_path).certificate.draw.header.roster_size == NODE_COUNT
+    wait_until(lambda: not is_excluded())
 
 
 @pytest.mark.parametrize("disk", ["own", "old", "empty"])

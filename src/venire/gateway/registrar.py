@@ -3,7 +3,6 @@
 import asyncio
 from abc import ABC, abstractmethod
 from collections import Counter
-from itertools import islice
 from typing import Final, TypeAlias
 
 from msgspec.structs import asdict, replace
@@ -25,8 +24,6 @@ _LinkMessage: TypeAlias = messages.Hello | messages.Ready | messages.Rejoin | me
 _APPEND_RETRY_MS: Final = 3_000
 _MAX_CONCURRENT_APPEND_COUNT: Final = 16
 _POLL_INTERVAL_S: Final = 0.5
-# Evicting or revoking a suspended node changes no roster, so such nodes are polled in rotation.
-_SUSPENDED_LINKS_PER_POLL: Final = 64
 _DEPARTURE_UPDATES: Final = {
     "left": MembershipUpdate("left", "it left the network"),
     "revoked": MembershipUpdate("left", "its invite was revoked, reissued or ended by an eviction"),
@@ -117,9 +114,8 @@ class LedgerRegistrar(Registrar):
         self._follower = follower
         self._ledger = follower.ledger
         self._tasks = tasks
-        # By public key: the links that are joining or leaving, and the suspended.
+        # By public key: the links that are leaving or not in the roster.
         self._pending_links: dict[bytes, Link] = {}
-        self._suspended_links: dict[bytes, Link] = {}
         # By invite key: links admitted before their join. Their holder can create any number of
         # keys, so each invite keeps only its latest, unless the earlier one has joined.
         self._joining_links: dict[bytes, Link] = {}
@@ -141,8 +137,7 @@ class LedgerRegistrar(Registrar):
     async def run(self) -> None:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            suspended_links = islice(self._suspended_links.values(), _SUSPENDED_LINKS_PER_POLL)
-            for link in [*self._pending_links.values(), *suspended_links]:
+            for link in list(self._pending_links.values()):
                 self._update_link(link)
 
     def _handle_hello(self, link: Link) -> None:
@@ -151,9 +146,8 @@ class LedgerRegistrar(Registrar):
     def _handle_close(self, link: Link) -> None:
         if self._joining_links.get(link.join.invite.invite_key) is link:
             del self._joining_links[link.join.invite.invite_key]
-        for links in (self._pending_links, self._suspended_links):
-            if links.get(link.join.public_key) is link:
-                del links[link.join.public_key]
+        if self._pending_links.get(link.join.public_key) is link:
+            del self._pending_links[link.join.public_key]
 
     def _handle_roster_change(self, public_key: bytes) -> None:
         if link := self.links.get(public_key):
@@ -200,11 +194,8 @@ class LedgerRegistrar(Registrar):
         if membership.status in messages.FINAL_STATUSES:
             link.close()
             return
-        self._suspended_links.pop(public_key, None)
-        if membership.status != "joining" and link.leave is None:
+        if membership.status == "active" and link.leave is None:
             self._pending_links.pop(public_key, None)
-            if membership.status == "suspended":
-                self._suspended_links[public_key] = link
             return
         self._pending_links[public_key] = link
         if self._find_missing_entry(link) and link.append_time_ms <= read_clock_ms():
@@ -244,11 +235,7 @@ class LedgerRegistrar(Registrar):
         if join.public_key in self._roster_keys:
             return MembershipUpdate("active", use_count=use_count)
         if member and member.return_time_ms:
-            reason = (
-                "it sent an invalid signature"
-                if member.is_banned
-                else "gateways found it disconnected, late or declining its tasks"
-            )
+            reason = "rules version 1 suspended it"
             return MembershipUpdate("suspended", reason, member.return_time_ms)
         if not member:
             error = ledger.membership.find_invite_error(join, ledger.time_ms)
