@@ -64,5 +64,5 @@ def test_metrics_count_requests_stages_and_errors(caller):
 def test_dashboard_embeds_its_assets_and_forbids_others(caller):
     response = caller.send_request("GET", "/")
     assert response.headers["Content-Security-Policy"].startswith("default-src 'none'")
-    assert b"pollStatus()" in response.body
+    assert b"pollOverview()" in response.body
     assert caller.send_request("HEAD", "/").headers["Content-Length"] == str(len(response.body))

@@ -1,6 +1,7 @@
 // Runs named sequences of actions in Chromium or Firefox, and prints what the page shows after each.
 // Standard input is {browser, executablePath, screenshotDirectory, probeUrl?, steps}, where `steps`
-// maps a name to an array of [action, ...arguments].
+// maps a name to an array of [action, ...arguments]. The action `read` adds the texts of the
+// elements that match each of its selectors to the step's view.
 
 import { readFileSync, writeFileSync } from "node:fs";
 import { json } from "node:stream/consumers";
@@ -26,6 +27,7 @@ const browser = await puppeteer.launch({
 const page = await browser.newPage();
 const requestUrls = [];
 const errors = [];
+let texts = {};
 page.setDefaultTimeout(TIMEOUT_MS);
 page.on("request", (request) => requestUrls.push(request.url()));
 page.on("pageerror", (error) => errors.push(error.message));
@@ -59,7 +61,17 @@ async function dropFile(selector, path) {
   }
 }
 
+async function readTexts(...selectors) {
+  texts = await page.evaluate((selectors) => {
+    const listTexts = (selector) =>
+      Array.from(document.querySelectorAll(selector), (element) => element.innerText ?? "");
+    return Object.fromEntries(selectors.map((selector) => [selector, listTexts(selector)]));
+  }, selectors);
+}
+
 const ACTIONS = {
+  read: readTexts,
+  signal: (pid, name) => process.kill(pid, name),
   open: (url) => page.goto(url),
   choose: chooseFiles,
   drop: dropFile,
@@ -118,7 +130,8 @@ try {
   const views = {};
   for (const [name, actions] of Object.entries(plan.steps)) {
     for (const [action, ...values] of actions) await ACTIONS[action](...values);
-    views[name] = await page.evaluate(describePage);
+    views[name] = { ...(await page.evaluate(describePage)), ...texts };
+    texts = {};
     if (plan.screenshotDirectory) {
       await page.screenshot({
         path: `${plan.screenshotDirectory}/${plan.browser} ${name}.png`,

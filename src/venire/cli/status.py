@@ -61,4 +61,5 @@ def _format_gateway(url: str, status: GatewayStatus) -> str:
         parts.append(f"{request_count} requests at a mean of {mean_ms:.0f} ms")
     if status.unreachable_peers:
         parts.append(f"cannot reach {' '.join(status.unreachable_peers)}")
-    return f"{status.name}  {url}  {', '.join(parts)}"
+    causes = status.diagnosis.causes if status.diagnosis else []
+    return "\n  ".join([f"{status.name}  {url}  {', '.join(parts)}", *causes])

@@ -112,6 +112,7 @@ class Gateway(ABC):
             shipped_model_id=shipped_model_id,
             secret_file=secret_file,
         )
+        self._history = reporter.history
         self._registry = CollectorRegistry()
         self._operations = OperationService(
             store_operations,
@@ -154,6 +155,7 @@ class Gateway(ABC):
             self.driver.run(),
             self.accounts.run(),
             self._usage.run(),
+            self._history.run(),
             self._requests.run(),
             self._follow_rounds(),
             self._monitor_health(),
@@ -200,6 +202,7 @@ class Gateway(ABC):
                 helpers=[self._pools.beacon, self._pools.general, *self._relays],
                 frontends=self._frontends,
             )
+            self._history.check_catch_up()
             settings = Settings(
                 self.accounts.tenants, self._store.get_epoch().policy, self.accounts.is_current
             )

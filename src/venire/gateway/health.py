@@ -5,6 +5,7 @@ from typing import Protocol
 
 from venire.gateway.driver import Driver
 from venire.gateway.store.interface import Store
+from venire.protocol.eligibility import compute_eligible_floor
 
 
 class Child(Protocol):
@@ -64,6 +65,9 @@ class Health:
             return "the gateway is catching up, or cannot reach the log or enough signers"
         if self._has_stalled_helper:
             return "a child process of the gateway is not responding"
+        epoch = self._store.get_epoch()
+        if len(epoch.roster) < compute_eligible_floor(epoch.reference_size):
+            return "too few nodes have joined: the roster is below half of the reference size"
         if not self._driver.can_serve(model_id):
             return "too few nodes that run the model respond to the gateway"
         return None

@@ -68,6 +68,14 @@ class GetMetrics(Message, frozen=True):
     pass
 
 
+class GetOverview(Message, frozen=True):
+    pass
+
+
+class GetHistory(Message, frozen=True):
+    pass
+
+
 class GetUsage(Message, frozen=True):
     tenant_id: bytes | None  # None for all tenants.
 
@@ -119,7 +127,9 @@ StoreOperation: TypeAlias = (
     | GetRevocations
     | MergeRevocations
 )
-Operation: TypeAlias = CheckReadiness | GetStatus | GetMetrics | GetUsage | StoreOperation
+Operation: TypeAlias = (
+    CheckReadiness | GetStatus | GetMetrics | GetOverview | GetHistory | GetUsage | StoreOperation
+)
 
 
 class Perform(Message, frozen=True):

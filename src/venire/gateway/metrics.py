@@ -11,7 +11,44 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
+from venire.gateway.overview import Overview
 from venire.protocol.api import GatewayStatus
+
+
+class OverviewCollector(Collector):
+    """The metrics of the alert rules. They need no ledger."""
+
+    def __init__(self, overview: Overview) -> None:
+        self._overview = overview
+
+    def collect(self) -> Iterator[Metric]:
+        overview = self._overview
+        yield GaugeMetricFamily(
+            "venire_answers_available",
+            "1 if this gateway or one that it reaches can certify requests",
+            overview.diagnosis.severity != "critical",
+        )
+        healthy, required = (
+            GaugeMetricFamily(f"venire_role_{name}_members", description, labels=["role"])
+            for name, description in (
+                ("healthy", "Members of a role that work"),
+                ("required", "Members of a role that answers need"),
+            )
+        )
+        members = GaugeMetricFamily(
+            "venire_member_healthy", "1 if this gateway sees no fault", labels=["role", "member"]
+        )
+        for role, status in overview.roles.items():
+            healthy.add_metric([role], status.healthy_count)
+            required.add_metric([role], status.required_count)
+            for name, error in status.errors.items():
+                members.add_metric([role, name], error is None)
+        rejections = CounterMetricFamily(
+            "venire_gateway_rejections", "Rejected tenant calls and bulk items", labels=["status"]
+        )
+        for http_status, count in overview.rejection_counts.items():
+            rejections.add_metric([str(http_status)], count)
+        yield from (healthy, required, members, rejections)
 
 
 class StatusCollector(Collector):

@@ -1,14 +1,17 @@
 """Serves the calls other than submissions and reads. The store performs those on the ledger."""
 
+from contextlib import suppress
+
 import msgspec
 from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.registry import Collector
 
 from venire.errors import VenireError
 from venire.gateway import messages
 from venire.gateway.budgets import CpuBudget
 from venire.gateway.errors import UnavailableError
 from venire.gateway.health import Health
-from venire.gateway.metrics import StatusCollector
+from venire.gateway.metrics import OverviewCollector, StatusCollector
 from venire.gateway.status import StatusReporter
 from venire.gateway.store.interface import Operations
 from venire.gateway.usage import UsageMeter
@@ -58,15 +61,25 @@ class OperationService:
                     return (
                         msgspec.json.encode(self._usage.build_report(operation.tenant_id)) + b"\n"
                     )
-            case messages.GetStatus() | messages.GetMetrics():
-                network = await self._fetch_network_status(is_authenticated)
+            case messages.GetStatus():
+                status = await self._fetch_network_status(is_authenticated)
                 async with self._budget.acquire_slice(is_busy=True):
-                    status = self._reporter.build_status(network)
-                    if isinstance(operation, messages.GetStatus):
-                        return msgspec.json.encode(status) + b"\n"
-                    return generate_latest(StatusCollector(status)) + generate_latest(
-                        self._registry
-                    )
+                    return msgspec.json.encode(self._reporter.build_status(status)) + b"\n"
+            case messages.GetOverview() | messages.GetMetrics():
+                network = None
+                # A light gateway has no source during most outages, and must still report them.
+                with suppress(UnavailableError):
+                    network = await self._fetch_network_status(is_authenticated)
+                async with self._budget.acquire_slice(is_busy=True):
+                    overview = self._reporter.build_overview(network)
+                    if isinstance(operation, messages.GetOverview):
+                        return msgspec.json.encode(overview) + b"\n"
+                    collectors: list[Collector] = [OverviewCollector(overview), self._registry]
+                    if network:
+                        collectors.append(StatusCollector(self._reporter.build_status(network)))
+                    return b"".join(map(generate_latest, collectors))
+            case messages.GetHistory():
+                return self._reporter.history.encode_samples()
             case _:
                 return await self._store_operations.perform_operation(
                     operation, is_authenticated=is_authenticated

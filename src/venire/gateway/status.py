@@ -1,15 +1,26 @@
 """Assembles a gateway's status."""
 
+from collections.abc import Mapping
+from typing import Final
+
 from msgspec.structs import asdict
 
 from venire.gateway.config import GatewayConfig
+from venire.gateway.diagnosis import diagnose_service
 from venire.gateway.driver import Driver
 from venire.gateway.health import Health
+from venire.gateway.overview import Overview
 from venire.gateway.registrar import Registrar
 from venire.gateway.response_counts import ResponseCounts
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.interface import Store
-from venire.protocol.api import GatewayStatus, NetworkStatus
+from venire.gateway.traffic import MAX_WINDOW_S, TrafficHistory
+from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
+from venire.protocol.eligibility import compute_eligible_floor
+from venire.protocol.threshold import compute_threshold
+
+# A failed request affects the diagnosis for this long.
+_FAILURE_WINDOW_S: Final = 10
 
 
 class StatusReporter:
@@ -33,6 +44,21 @@ class StatusReporter:
         self._health = health
         self._response_counts = response_counts
         self._shipped_model_id = shipped_model_id
+        self.history = TrafficHistory(store, driver.statistics, response_counts)
+
+    def build_overview(self, network: NetworkStatus | None) -> Overview:
+        roles, traffic = self._describe_roles(), self.history.compute_recent_traffic(MAX_WINDOW_S)
+        return Overview(
+            name=self._config.name,
+            time_ms=traffic.time_ms,
+            diagnosis=self._diagnose_service(roles),
+            roles=roles,
+            node_state_counts=self._driver.count_members_by_state(),
+            is_current=self._store.is_current(),
+            network=network,
+            last_minute=traffic,
+            rejection_counts=self._response_counts.get_rejection_totals(),
+        )
 
     def build_status(self, network: NetworkStatus) -> GatewayStatus:
         name, epoch = self._config.name, self._store.get_epoch()
@@ -43,9 +69,12 @@ class StatusReporter:
         names = {spec.name for spec in epoch.policy.signers} | {
             spec.name for spec in epoch.policy.gateways
         }
+        roles = self._describe_roles()
         return GatewayStatus(
             **asdict(network),
             name=name,
+            roles=roles,
+            diagnosis=self._diagnose_service(roles),
             is_ready=readiness_error is None,
             readiness_error=readiness_error,
             secret_count=self._secret_file.generation_count,
@@ -53,6 +82,7 @@ class StatusReporter:
             unreachable_peers=sorted(names - {name, *network.replica_rules_versions}),
             serving_node_count=next(iter(node_counts.values())),
             model_node_counts=node_counts,
+            node_state_counts=self._driver.count_members_by_state(),
             installed_model_ids=self._list_installed_models(),
             counters=self._driver.statistics.counters,
             delivery_counts=self._driver.sender.get_counts(),
@@ -66,7 +96,73 @@ class StatusReporter:
             },
         )
 
+    def _describe_roles(self) -> dict[RoleName, RoleStatus]:
+        """A role whose state this gateway cannot observe is omitted."""
+        epoch, peer_errors = self._store.get_epoch(), self._store.find_peer_errors()
+        policy, model_id = epoch.policy, next(iter(epoch.manifests))
+        log_errors = self._store.log.find_member_errors()
+        roles: dict[RoleName, RoleStatus] = {
+            "log_members": _count_members(log_errors, required_count=len(log_errors) // 2 + 1)
+        }
+        if all(spec.name in peer_errors for spec in policy.signers):
+            roles["signers"] = _count_members(
+                {spec.name: peer_errors[spec.name] for spec in policy.signers},
+                required_count=compute_threshold(len(policy.signers)),
+            )
+        # By `has_ledger`.
+        errors: dict[bool, dict[str, str | None]] = {True: {}, False: {}}
+        for spec in policy.gateways:
+            errors[spec.has_ledger][spec.name] = peer_errors.get(spec.name, "state unknown")
+        errors[self._config.has_ledger][self._config.name] = self._find_own_error(model_id)
+        roles["gateways"] = _count_members(errors[True], required_count=1)
+        roles["light_gateways"] = _count_members(errors[False], required_count=0)
+        roles["nodes"] = RoleStatus(
+            total_count=len(epoch.roster),
+            healthy_count=self._driver.count_eligible_nodes(model_id),
+            required_count=self._driver.executor.detector.count_required_nodes(),
+        )
+        if epoch.reference_size:
+            roles["roster"] = RoleStatus(
+                total_count=epoch.reference_size,
+                healthy_count=len(epoch.roster),
+                required_count=compute_eligible_floor(epoch.reference_size),
+            )
+        return roles
+
+    def _find_own_error(self, model_id: bytes) -> str | None:
+        if error := self._health.find_model_error(model_id):
+            return error
+        return None if model_id in self._health.served_model_ids else "batches are not settling"
+
+    def _diagnose_service(self, roles: Mapping[RoleName, RoleStatus]) -> Diagnosis:
+        health, policy = self._health, self._store.get_epoch().policy
+        (default_id, default_error), *others = health.serving_errors.items()
+        errors = [
+            f"model {policy.get_model_name(model_id) or model_id.hex()}: {error}"
+            for model_id, error in others
+            if error and error != default_error
+        ]
+        if (error := health.find_readiness_error()) and not health.find_model_error(default_id):
+            errors.append(error)
+        return diagnose_service(
+            roles,
+            self.history.compute_recent_traffic(_FAILURE_WINDOW_S),
+            name=self._config.name,
+            is_current=self._store.is_current(),
+            log_error=self._store.log.latest_error,
+            other_errors=errors,
+        )
+
     def _list_installed_models(self) -> list[str]:
         directory = self._config.model_directory
         paths = directory.glob("*.model") if directory else ()
         return sorted({self._shipped_model_id.hex(), *(path.stem for path in paths)})
+
+
+def _count_members(errors: dict[str, str | None], *, required_count: int) -> RoleStatus:
+    return RoleStatus(
+        total_count=len(errors),
+        healthy_count=sum(error is None for error in errors.values()),
+        required_count=required_count,
+        errors=errors,
+    )

@@ -31,6 +31,8 @@ class LogClient(OrderedLog):
     def __init__(self, config: LogClientConfig, tls: TlsFiles) -> None:
         self._config = config
         self._members = MemberPool(config, tls)
+        # Why the latest operation failed, or None if it succeeded.
+        self.latest_error: str | None = None
         self._call_ids = itertools.count()
         self._queued_appends: OrderedDict[asyncio.Event, bytes] = OrderedDict()
         self._queued_event = asyncio.Event()
@@ -64,6 +66,10 @@ class LogClient(OrderedLog):
         self._members.send_to_unselected(messages.Trim(next(self._call_ids), through_position))
         request = messages.Trim(next(self._call_ids), through_position)
         await self._run_operation("trim", self._members.send_request(request))
+
+    def find_member_errors(self) -> dict[str, str | None]:
+        """Return each member's fault or None, by name, or by address until it first connects."""
+        return self._members.find_member_errors()
 
     async def close(self) -> None:
         await cancel_tasks(*self._tasks)
@@ -106,9 +112,10 @@ class LogClient(OrderedLog):
         timeout_s = self._config.operation_timeout_s
         try:
             async with asyncio.timeout(timeout_s):
-                return await operation
+                result = await operation
         except TimeoutError:
             cause = self._members.describe_failure()
-            raise LogUnavailableError(
-                f"log {name} was not confirmed within {timeout_s} s: {cause}"
-            ) from None
+            self.latest_error = f"log {name} was not confirmed within {timeout_s} s: {cause}"
+            raise LogUnavailableError(self.latest_error) from None
+        self.latest_error = None
+        return result

@@ -12,6 +12,7 @@ from venire.log.interface import LogTrimmedError
 from venire.log.messages import LogConnection, MemberMessage
 from venire.transport.dialing import read_round_trip_ms
 from venire.transport.revocation import RevocationSet
+from venire.transport.tls import get_peer_identity
 
 _DECODER: Final = msgspec.msgpack.Decoder(MemberMessage)
 _REVOCATION_INTERVAL_S: Final = 1.0
@@ -39,6 +40,8 @@ class CallConnection(LogConnection[MemberMessage]):
         self._silent_check_count = 0
         self.heartbeat = messages.Heartbeat(0, b"", "no reply")
         self.round_trip_ms = 0.0
+        self.member_name = ""
+        self.has_heartbeat = False
 
     @property
     def is_silent(self) -> bool:
@@ -51,6 +54,7 @@ class CallConnection(LogConnection[MemberMessage]):
 
     def handle_open(self) -> None:
         super().handle_open()
+        _, self.member_name = get_peer_identity(self.transport)
         self.round_trip_ms = read_round_trip_ms(self.transport)
         self._handle_state_change()
 
@@ -63,6 +67,7 @@ class CallConnection(LogConnection[MemberMessage]):
                 self._handle_reply(message)
             case messages.Heartbeat():
                 self.heartbeat, self._silent_check_count = message, 0
+                self.has_heartbeat = True
                 if message.requests_progress:
                     self._report_progress()
                 is_different = message.revocations_digest != self._revocations.digest

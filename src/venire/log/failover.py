@@ -34,6 +34,8 @@ _LAG_CHECK_COUNT: Final = 3
 _ROUND_TRIP_RESOLUTION_MS: Final = 5
 _MAX_RESEND_TIMEOUT_S: Final = 4.0
 _PENALTY_S: Final = 10.0
+# Longer than an election.
+_REPORTED_FAULT_DURATION_S: Final = 1.0
 # In seconds per second: the default grace time of a single failover decays in 4 s.
 _GRACE_DECAY_RATE: Final = 0.025
 
@@ -46,6 +48,17 @@ class _Member:
     fault_duration_s: float = 0.0
     # After a fault or a timeout, it is a last resort until this time.
     penalty_end_s: float = -math.inf
+    previous_name: str = ""
+
+    def get_name(self) -> str:
+        return self.connection.member_name or self.previous_name or self.address
+
+    def find_error(self) -> str | None:
+        if not (self.connection.is_open and self.connection.has_heartbeat):
+            return "no response"
+        if self.fault_duration_s < _REPORTED_FAULT_DURATION_S:
+            return None
+        return "no response" if self.connection.is_silent else "behind the other members"
 
 
 class MemberPool:
@@ -117,6 +130,10 @@ class MemberPool:
                 await asyncio.wait((self._route_change,))
                 dialer.cancel()
 
+    def find_member_errors(self) -> dict[str, str | None]:
+        errors = {member.get_name(): member.find_error() for member in self._members}
+        return dict(sorted(errors.items()))
+
     def describe_failure(self) -> str:
         return "; ".join(
             f"{member.address}: {member.connection.heartbeat.failure}"
@@ -134,6 +151,7 @@ class MemberPool:
         return self._latest_buffer.consumed_position if self._latest_buffer else None
 
     def _replace_connection(self, member: _Member) -> CallConnection:
+        member.previous_name = member.get_name()
         member.connection = self._create_connection()
         return member.connection
 

@@ -2,7 +2,7 @@
 
 import ipaddress
 import re
-from typing import Annotated, Final
+from typing import Annotated, Final, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
@@ -131,6 +131,8 @@ class EvictionProof(Struct, frozen=True, kw_only=True):
     index: Uint
     eviction: LoggedEntry
     settlement: PublicEntry
+    time_ms: int | None = None  # The log time of the eviction's round.
+    invite_key: Hash | None = None
 
 
 class DurationHistogram(Struct, kw_only=True):
@@ -181,6 +183,32 @@ class NetworkStatus(Struct, frozen=True, kw_only=True):
     replica_rules_versions: dict[str, int] = {}
 
 
+RoleName: TypeAlias = Literal[
+    "signers", "log_members", "gateways", "light_gateways", "nodes", "roster"
+]
+
+
+class RoleStatus(Struct, frozen=True, kw_only=True):
+    """The members of a role as one gateway observes them. Answers need `required_count`."""
+
+    total_count: int
+    healthy_count: int
+    required_count: int
+    errors: dict[str, str | None] = {}  # By name, for each of the operator's processes.
+
+    @property
+    def margin(self) -> int:
+        return self.healthy_count - self.required_count
+
+
+class Diagnosis(Struct, frozen=True):
+    """Whether clients get answers, and each reason why not."""
+
+    severity: Literal["ok", "warning", "critical"]
+    summary: str
+    causes: list[str]
+
+
 class GatewayStatus(NetworkStatus, frozen=True, kw_only=True):
     name: str
     is_ready: bool
@@ -204,6 +232,9 @@ class GatewayStatus(NetworkStatus, frozen=True, kw_only=True):
     # Totals of this process: sent_bytes, direct_tasks, cached_tasks, cache_misses, fallback_tasks.
     delivery_counts: dict[str, int] = {}
     usable_cache_count: int = 0
+    roles: dict[RoleName, RoleStatus] = {}
+    diagnosis: Diagnosis | None = None
+    node_state_counts: dict[str, int] = {}  # Roster members by their state at this gateway.
 
 
 def check_request_id(request_id: str) -> None:

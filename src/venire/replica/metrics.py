@@ -20,7 +20,7 @@ class _LedgerCollector(Collector):
             ("log_time_seconds", "Log time of that round", header.time_ms / 1000),
             ("epoch", "Current epoch", header.epoch),
             ("roster_size", "Nodes from which committees are drawn", header.roster_size),
-            ("members", "Nodes, including suspended ones", len(ledger.membership.members)),
+            ("members", "Nodes that have joined and not departed", len(ledger.membership.members)),
             ("pending_requests", "Requests without an outcome", len(ledger.requests.pending)),
             ("live_peers", "Replicas that answer polls", len(self._replica.peers.get_live_peers())),
         ):

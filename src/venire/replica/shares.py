@@ -35,6 +35,9 @@ class ShareCollector:
             self._shares.get(self._signed_round + 1, {}).pop(name, None)
             self._excluded_until_s[name] = now_s + _EXCLUSION_S
 
+    def list_excluded_signers(self, *, now_s: float) -> list[str]:
+        return [name for name, end_s in self._excluded_until_s.items() if end_s > now_s]
+
     def find_agreement(
         self, round_number: int, signers: Sequence[SignerSpec], *, now_s: float
     ) -> tuple[Proposal, dict[int, bytes]] | None:

@@ -4,9 +4,11 @@ No choice here affects what a certificate proves. Nothing is shared with other g
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Collection
 from dataclasses import dataclass, replace
 from enum import Enum
+from functools import lru_cache
 from random import Random
 from typing import Final
 
@@ -79,6 +81,24 @@ class NodeRecord:
         return self.state is not NodeState.QUARANTINED and model_id in self.connection.model_ids
 
 
+def _is_average_quorum(eligible_count: int, min_set_size: int, dishonest_count: int) -> bool:
+    if not eligible_count:
+        return False
+    set_size = max(eligible_count, min_set_size)
+    rule = get_quorum_rule(roster_size=set_size, dishonest_count=dishonest_count)
+    signer_count = rule.committee_size * eligible_count // set_size
+    return signer_count >= rule.compute_quorum_size(rule.committee_size - signer_count)
+
+
+@lru_cache(1)
+def _count_required_nodes(min_set_size: int, dishonest_count: int) -> int:
+    return bisect_left(
+        range(max(min_set_size, dishonest_count) + 1),
+        True,
+        key=lambda count: _is_average_quorum(count, min_set_size, dishonest_count),
+    )
+
+
 class FailureDetector:
     def __init__(self, epoch: Epoch, random: Random, now_ms: float) -> None:
         self._records: dict[bytes, NodeRecord] = {}
@@ -133,12 +153,11 @@ class FailureDetector:
     def can_reach_quorum(self, model_id: bytes) -> bool:
         """Return whether the eligible nodes are a quorum of an average committee."""
         eligible_count = self.count_eligible_nodes(model_id)
-        if not eligible_count:
-            return False
-        set_size = max(eligible_count, self._min_set_size)
-        rule = get_quorum_rule(roster_size=set_size, dishonest_count=self._dishonest_count)
-        signer_count = rule.committee_size * eligible_count // set_size
-        return signer_count >= rule.compute_quorum_size(rule.committee_size - signer_count)
+        return _is_average_quorum(eligible_count, self._min_set_size, self._dishonest_count)
+
+    def count_required_nodes(self) -> int:
+        """Return the fewest eligible nodes for which `can_reach_quorum` is true."""
+        return _count_required_nodes(self._min_set_size, self._dishonest_count)
 
     def set_epoch(self, epoch: Epoch, *, dishonest_count: int) -> None:
         self._dishonest_count = dishonest_count

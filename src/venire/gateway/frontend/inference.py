@@ -13,6 +13,7 @@ from venire.gateway.frontend import calls
 from venire.gateway.frontend.calls import Call, Route
 from venire.gateway.frontend.problems import build_problem, get_error_status
 from venire.gateway.frontend.requests import RequestClient
+from venire.gateway.response_counts import ResponseCounter
 from venire.protocol import api
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
 from venire.protocol.certificate import Reply
@@ -27,9 +28,9 @@ _BULK_DECODER: Final = msgspec.json.Decoder(BulkSubmission)
 
 
 class InferenceRoutes:
-    def __init__(self, requests: RequestClient, response_counts: memoryview) -> None:
+    def __init__(self, requests: RequestClient, response_counter: ResponseCounter) -> None:
         self._requests = requests
-        self._response_counts = response_counts
+        self._response_counter = response_counter
 
     def list_routes(self) -> list[Route]:
         return [
@@ -103,7 +104,7 @@ class InferenceRoutes:
             if isinstance(result, Reply):
                 return calls.encode_line(result)
             problem = build_problem(get_error_status(result), str(result))
-            self._response_counts[problem.status] += 1
+            self._response_counter.add_response(problem.status, is_tenant_call=True)
             request_id = submissions[index].request_id
             return calls.encode_line(
                 msgspec.structs.replace(problem, index=index, request_id=request_id)

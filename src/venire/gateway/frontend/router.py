@@ -18,6 +18,7 @@ from venire.gateway.frontend.problems import (
     HttpError,
     build_error_response,
 )
+from venire.gateway.response_counts import ResponseCounter
 
 # Per frontend. One tenant can reserve half: about 8,000 waiting requests or 100,000 bulk items.
 _TENANT_MEMORY_BYTES: Final = 1024 * 1024 * 1024
@@ -29,10 +30,10 @@ _BODY_TIMEOUT_S: Final = 30.0
 
 class Router:
     def __init__(
-        self, routes: Iterable[Route], backend: Backend, response_counts: memoryview
+        self, routes: Iterable[Route], backend: Backend, response_counter: ResponseCounter
     ) -> None:
         self._backend = backend
-        self._response_counts = response_counts
+        self._response_counter = response_counter
         self._cpu_budgets: defaultdict[bytes, CpuBudget] = defaultdict(CpuBudget)
         self._tenant_budget = MemoryBudget(_TENANT_MEMORY_BYTES)
         # By path, so that anonymous callers of one route cannot exclude those of another.
@@ -53,13 +54,16 @@ class Router:
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         # The raw path is never normalized, so "%2F" and ".." stay part of a request ID.
         path = request.rel_url.raw_path
+        is_tenant_call = False
         try:
-            response = await self._call_route(request, *self._match_route(request.method, path))
+            route, arguments = self._match_route(request.method, path)
+            is_tenant_call = not route.is_public
+            response = await self._call_route(request, route, arguments)
         except VenireError as error:
             if request.writer.output_size:
                 raise
             response = build_error_response(error, path)
-        self._response_counts[response.status] += 1
+        self._response_counter.add_response(response.status, is_tenant_call=is_tenant_call)
         return response
 
     def _match_route(self, method: str, path: str) -> tuple[Route, tuple[str, ...]]:

@@ -9,7 +9,7 @@ from venire.config import ConfigError
 from venire.gateway.config import GatewayConfig
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.connections import HttpServer
-from venire.gateway.frontend.dashboard import create_dashboard_route
+from venire.gateway.frontend.dashboard import create_dashboard_routes
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.inference import InferenceRoutes
 from venire.gateway.frontend.open_inference import OpenInferenceRoutes
@@ -18,7 +18,7 @@ from venire.gateway.frontend.openapi import create_openapi_route
 from venire.gateway.frontend.operations import OperationRoutes
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
-from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.response_counts import ResponseCounter, ResponseCounts
 from venire.protocol.api import is_loopback_host
 from venire.replica.processes import fork_child
 from venire.runtime import run_together
@@ -35,7 +35,7 @@ def fork_frontends(config: GatewayConfig, response_counts: ResponseCounts) -> li
         await asyncio.get_running_loop().create_unix_connection(lambda: backend, sock=parent_socket)
         async with asyncio.TaskGroup() as group:
             server = group.create_task(
-                serve_api(backend, server_sockets, https, response_counts.get_row(index))
+                serve_api(backend, server_sockets, https, response_counts.get_counter(index))
             )
             await backend.wait_closed()
             server.cancel()
@@ -67,17 +67,17 @@ async def serve_api(
     backend: Backend,
     sockets: list[socket.socket],
     https: HttpsContext | None,
-    response_counts: memoryview,
+    response_counter: ResponseCounter,
 ) -> None:
     requests = RequestClient(backend)
     routes = [
-        *InferenceRoutes(requests, response_counts).list_routes(),
+        *InferenceRoutes(requests, response_counter).list_routes(),
         *OpenInferenceRoutes(backend, requests).list_routes(),
         *OpenAiRoutes(backend, requests).list_routes(),
         *OperationRoutes(backend).list_routes(),
-        create_dashboard_route(),
+        *create_dashboard_routes(backend),
     ]
-    server = HttpServer(Router([*routes, create_openapi_route(routes)], backend, response_counts))
+    server = HttpServer(Router([*routes, create_openapi_route(routes)], backend, response_counter))
     await backend.settings_event.wait()
     if https:
         await run_together(server.run(sockets, https.context), https.follow_files())

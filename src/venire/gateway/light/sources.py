@@ -31,9 +31,11 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         self.heartbeat = feed.LedgerHeartbeat(False, [])
         self.silent_interval_count = 0
 
+    def is_live(self) -> bool:
+        return self.is_open and self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
+
     def is_usable(self) -> bool:
-        is_live = self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
-        return self.is_open and is_live and self.heartbeat.is_current
+        return self.is_live() and self.heartbeat.is_current
 
     def handle_open(self) -> None:
         self._sources.revocations.admit_connection(self)
@@ -74,6 +76,9 @@ class Sources:
         finally:
             for dialer in self._dialers.values():
                 dialer.cancel()
+
+    def list_live_connections(self) -> list[SourceConnection]:
+        return list(filter(SourceConnection.is_live, self._connections.values()))
 
     def send_heartbeat(self, heartbeat: feed.LightHeartbeat) -> None:
         for connection in self._connections.values():

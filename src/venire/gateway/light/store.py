@@ -13,7 +13,8 @@ from venire.errors import VenireError
 from venire.gateway.config import GatewayConfig
 from venire.gateway.light.sources import Sources
 from venire.gateway.store import feed_messages as feed
-from venire.gateway.store.interface import RoundUpdate
+from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
+from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
 from venire.log.client import LogClient
@@ -48,7 +49,7 @@ class RemoteStore:
         self._genesis = genesis
         self._sources = sources
         self._pools = pools
-        self._log = LogClient(config.log, config.tls)
+        self.log = LogClient(config.log, config.tls)
         self._loop = asyncio.get_running_loop()
         self._epoch = build_genesis_epoch(genesis.policy)
         self._records: dict[bytes, SharedRecord] = {}
@@ -71,12 +72,22 @@ class RemoteStore:
         source = self._sources.selected
         return set(source.heartbeat.serving_names if source else ()) - {self.name}
 
+    def find_peer_errors(self) -> dict[str, str | None]:
+        """While the beacon is stalled there is no source, but ledger gateways still report why."""
+        if connections := self._sources.list_live_connections():
+            return (self._sources.selected or connections[0]).heartbeat.peer_errors
+        return {spec.name: NO_RESPONSE for spec in self._epoch.policy.list_ledger_gateways()}
+
+    def get_outcome_counts(self) -> OutcomeCounts | None:
+        source = self._sources.selected
+        return source.heartbeat.outcome_counts if source and self.is_current() else None
+
     def estimate_log_time_ms(self) -> int:
         return int(self._log_clock.estimate_time_ms())
 
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         try:
-            await self._log.append(encode_record(entry, payload))
+            await self.log.append(encode_record(entry, payload))
         except LogUnavailableError:
             self._can_append = False
             return False
@@ -113,7 +124,7 @@ class RemoteStore:
                 *coroutines,
             )
         finally:
-            await self._log.close()
+            await self.log.close()
 
     async def _maintain_sources(self) -> None:
         sources, selection_time_s = self._sources, 0.0

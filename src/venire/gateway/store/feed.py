@@ -80,9 +80,17 @@ class FeedServer:
         follower = self.follower
         while True:
             await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
+            if not self._connections:
+                continue
             names = [*follower.list_serving_peers(), *[follower.name] * follower.is_serving]
+            heartbeat = feed.LedgerHeartbeat(
+                follower.is_current(),
+                names,
+                follower.find_peer_errors(),
+                follower.get_outcome_counts(),
+            )
             for name, connection in self._connections.items():
-                connection.send_message(feed.LedgerHeartbeat(follower.is_current(), names))
+                connection.send_message(heartbeat)
                 connection.silent_interval_count += 1
                 if connection.silent_interval_count > feed.MAX_SILENT_INTERVAL_COUNT:
                     follower.light_statuses.pop(name, None)

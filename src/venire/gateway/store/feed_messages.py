@@ -2,9 +2,10 @@
 
 from typing import Annotated, Final, TypeAlias
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from venire.gateway.messages import Cancel, Perform, Read, Results
+from venire.gateway.store.interface import OutcomeCounts
 from venire.ledger.schema import SharedRecord
 from venire.protocol.encoding import Uint
 from venire.protocol.entries import LoggedEntry
@@ -42,6 +43,9 @@ class Calls(Message, frozen=True):
 class LedgerHeartbeat(Message, frozen=True):
     is_current: bool
     serving_names: list[str]
+    # For monitoring only.
+    peer_errors: dict[str, str | None] = field(default_factory=dict)
+    outcome_counts: OutcomeCounts | None = None
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
 from venire.gateway.store.feed_messages import LightHeartbeat
-from venire.gateway.store.interface import RoundUpdate
+from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
+from venire.gateway.store.peer_errors import SignerMonitor, find_gateway_errors
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
 from venire.ledger.schema import SharedRecord
@@ -22,7 +23,7 @@ from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
 from venire.replica.config import ReplicaConfig
-from venire.replica.messages import OpenFeed, Proposal, Query, Status
+from venire.replica.messages import OpenFeed, Proposal, Query, Share, Status
 from venire.replica.peers import InboundPeer
 from venire.replica.replica import Replica, VerifierPools
 
@@ -49,6 +50,7 @@ class Follower(Replica):
         self._barrier_waiters: list[asyncio.Future[None]] = []
         self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
         self._log_clock = RemoteClock()
+        self._signer_monitor = SignerMonitor(self.ledger)
 
     def get_status(self) -> Status:
         return replace(super().get_status(), is_serving=self.is_serving)
@@ -79,6 +81,20 @@ class Follower(Replica):
 
     def list_serving_peers(self) -> list[str]:
         return [name for name, is_serving in self.get_serving_reports().items() if is_serving]
+
+    def find_peer_errors(self) -> dict[str, str | None]:
+        signer_errors = self._signer_monitor.find_errors(
+            live_names=self.peers.get_live_peers(),
+            excluded_names=self._shares.list_excluded_signers(now_s=self._loop.time()),
+            is_current=self.is_current(),
+        )
+        serving_reports = self.get_serving_reports() | {self.name: self.is_serving}
+        return signer_errors | find_gateway_errors(self.get_epoch().policy, serving_reports)
+
+    def get_outcome_counts(self) -> OutcomeCounts | None:
+        counters = self.ledger.counters
+        counts = OutcomeCounts(counters.certified_count, counters.refused_count)
+        return counts if self.is_current() else None
 
     def estimate_log_time_ms(self) -> int:
         """Extrapolate from the freshest header seen. Meaningful only if `is_current`."""
@@ -131,6 +147,10 @@ class Follower(Replica):
                 await self.wait_until(lambda: not self.is_current())
                 self._has_caught_up = False
                 logger.warning("lost the log or the beacon")
+
+    def _handle_share(self, signer_name: str, share: Share) -> None:
+        self._signer_monitor.record_share(signer_name, self._loop.time())
+        super()._handle_share(signer_name, share)
 
     def _handle_query(self, peer: InboundPeer, query: Query) -> None:
         if isinstance(query, OpenFeed):

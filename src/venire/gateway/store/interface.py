@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 from venire.gateway.messages import Caller, Cancel, Read, StoreOperation
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
+from venire.log.client import LogClient
 from venire.protocol.entries import Entry
 from venire.protocol.epochs import Epoch
 
@@ -19,8 +20,14 @@ class RoundUpdate(NamedTuple):
     is_single_round: bool  # False for the summary of the rounds that catch-up installed.
 
 
+class OutcomeCounts(NamedTuple):
+    certified_count: int
+    refused_count: int
+
+
 class Store(Protocol):
     name: str
+    log: LogClient
     # Reported to the other gateways, which take over this one's requests while it is false.
     is_serving: bool
 
@@ -31,6 +38,12 @@ class Store(Protocol):
     def get_records(self) -> Mapping[bytes, SharedRecord]: ...
 
     def list_serving_peers(self) -> Collection[str]: ...
+
+    def find_peer_errors(self) -> dict[str, str | None]:
+        """Return by name the fault of each signer and gateway whose state is known, or None."""
+
+    def get_outcome_counts(self) -> OutcomeCounts | None:
+        """Return the network's totals, or None if they are stale."""
 
     def estimate_log_time_ms(self) -> int: ...
 

@@ -1,6 +1,5 @@
 """Performs the operations that need the ledger, within a share of the loop."""
 
-from bisect import bisect_left
 from typing import Final
 
 import msgspec
@@ -100,11 +99,7 @@ class LedgerOperations:
         pending_position = ledger.requests.get_oldest_pending_position()
         if pending_position is None:
             return header.round
-        return bisect_left(
-            range(1, header.round + 1),
-            pending_position,
-            key=lambda number: ledger.tables.rounds[number].header.log_position,
-        )
+        return self._public_log.find_round(pending_position) - 1
 
     def _merge_revocations(self, pem: str) -> StoredRevocations:
         revocations = self._follower.peers.revocations

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from bisect import bisect_left
 from typing import Final
 
 import msgspec
@@ -21,6 +22,9 @@ class PublicLog:
         self._follower = follower
         self._ledger = follower.ledger
         self._barrier_time_s = 0.0
+        # By public key, as of the log position `_scanned_position`.
+        self._version_1_invites: dict[bytes, bytes] = {}
+        self._scanned_position = 0
 
     async def fetch_head(self) -> LogHead:
         if self._barrier_time_s <= (now_s := time.monotonic()):
@@ -69,4 +73,29 @@ class PublicLog:
         eviction = tables.entries[tables.evictions[number]]
         assert isinstance(eviction.entry, Evict)
         settlement = redact_entry(tables.entries[eviction.entry.settle_position])
-        return EvictionProof(index=number, eviction=eviction, settlement=settlement)
+        round_number = self.find_round(eviction.position)
+        return EvictionProof(
+            index=number,
+            eviction=eviction,
+            settlement=settlement,
+            time_ms=tables.rounds[round_number].header.time_ms,
+            invite_key=self._find_invite_key(eviction.entry.public_key, eviction.position),
+        )
+
+    def find_round(self, position: int) -> int:
+        """Return the number of the signed round that holds the entry at `position`."""
+        return 1 + bisect_left(
+            range(1, self._follower.signed_header.round + 1),
+            position,
+            key=lambda number: self._ledger.tables.rounds[number].header.log_position,
+        )
+
+    def _find_invite_key(self, public_key: bytes, position: int) -> bytes | None:
+        if invite_key := self._ledger.membership.get_invite_key(public_key):
+            return invite_key
+        # Version 1 stores only the holder of each invite, and forgets it on revocation.
+        if position > self._scanned_position:
+            self._scanned_position = self._ledger.position
+            rows = self._ledger.tables.spent_invites.scan()
+            self._version_1_invites = {holder: invite_key for invite_key, holder in rows}
+        return self._version_1_invites.get(public_key)

@@ -1,205 +1,154 @@
-// Polls the gateway's cumulative counters and displays their differences.
+// Polls the gateway's overview and history, and displays them.
 
-const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 3000;
-const CHART_WINDOW_MS = 120_000;
-const LATENCY_WINDOW_MS = 60_000;
-const RATE_WINDOW_MS = 5000;
-const LISTED_EVICTION_COUNT = 7;
+const OVERVIEW_INTERVAL_MS = 1000;
+const HISTORY_INTERVAL_MS = 5000;
+const HISTORY_TIMEOUT_MS = 15_000;
+const ROLE_TITLES = {
+  signers: "Signers",
+  log_members: "Log members",
+  gateways: "Gateways",
+  light_gateways: "Light gateways",
+  nodes: "Nodes",
+  roster: "Invites in use",
+};
+const NODE_STATES = {
+  offline: "offline or paused",
+  suspected: "not replying",
+  backed_off: "often late",
+  quarantined: "quarantined for a wrong output or signature",
+};
 
-let samples = [];
-let displayedEvictionCount = null;
+let latestOverview = null;
+let trafficHistory = [];
 
-const formatNumber = (value, maximumFractionDigits = 0) =>
-  Number.isFinite(value) ? value.toLocaleString("en", { maximumFractionDigits }) : "–";
-
-const formatHash = (base64) =>
-  [...atob(base64).slice(0, 4)]
-    .map((character) => character.charCodeAt(0).toString(16).padStart(2, "0"))
-    .join("") + "…";
-
-const createElement = (tag, properties) => Object.assign(document.createElement(tag), properties);
-
-const updateElement = (id, properties) => Object.assign(document.getElementById(id), properties);
-
-function createShape(tag, attributes, textContent = "") {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
-  return Object.assign(shape, { textContent });
+function renderDiagnosis({ severity, summary, causes }) {
+  document.title = `${summary} · venire ${latestOverview?.name ?? ""}`;
+  updateElement("diagnosis", { className: severity });
+  updateChildren("summary", [summary]);
+  updateChildren("causes", causes.map((textContent) => createElement("li", { textContent })));
 }
 
-function fillTable(id, rows, emptyMessage) {
-  const body = updateElement(id, { textContent: "" });
-  for (const cells of rows.length ? rows : [[emptyMessage]]) {
-    const row = body.insertRow();
-    for (const cell of cells) row.insertCell().append(cell);
+function renderTiles({ last_minute: traffic, network, rejection_counts: rejectionCounts }) {
+  for (const [id, totalCount, period, className] of [
+    ["certified", network?.certified_count, "in total", ""],
+    ["refused", network?.refused_count, "in total", "critical"],
+    ["unavailable", rejectionCounts[503], "since start-up", "critical"],
+    ["overloaded", rejectionCounts[429], "since start-up", "warning"],
+  ]) {
+    const rate = traffic[id];
+    updateElement(id, { textContent: formatNumber(rate), className: rate ? className : "" });
+    const note = rate === null ? "no current data" : `${formatNumber(totalCount)} ${period}`;
+    updateChildren(`${id}-note`, [note]);
   }
 }
 
-function fillTile(id, value, note) {
-  updateElement(id, { textContent: value });
-  updateElement(`${id}-note`, { textContent: note });
+function createRoleRow(role, { roles, node_state_counts: nodeCounts, is_current: isCurrent }) {
+  const status = roles[role];
+  if (!status) return createRow([ROLE_TITLES[role], "unknown", "–", "–", ""], "stale");
+  const margin = status.healthy_count - status.required_count;
+  const errors = Object.entries(status.errors).filter(([, error]) => error);
+  const nodeFaults = Object.entries(NODE_STATES)
+    .filter(([state]) => role === "nodes" && nodeCounts[state])
+    .map(([state, text]) => `${formatNumber(nodeCounts[state])} ${text}`);
+  const cells = [
+    ROLE_TITLES[role],
+    `${formatNumber(status.healthy_count)} of ${formatNumber(status.total_count)}`,
+    formatNumber(status.required_count),
+    createElement("span", {
+      textContent: margin < 0 ? `${formatNumber(-margin)} short` : formatNumber(margin),
+      className: margin < 0 ? "critical" : errors.length || !margin ? "warning" : "ok",
+    }),
+  ];
+  const faults = errors.map(([name, error]) => `${name}: ${error}`).join("\n");
+  const isStale = !isCurrent && ["nodes", "roster"].includes(role);
+  return createRow([...cells, faults || nodeFaults.join(", ")], isStale ? "stale" : "");
 }
 
-async function fetchText(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP ${response.status}`);
-  return response.text();
-}
-
-/** Return the growth of a counter over the `windowMs` that end at `sample`. */
-function computeIncrease(sample, readCounter, windowMs = RATE_WINDOW_MS) {
-  const first = samples.find((other) => other.receivedMs >= sample.receivedMs - windowMs);
-  return readCounter(sample) - readCounter(first);
-}
-
-const computeRatio = (sample, readNumerator, readDenominator) =>
-  computeIncrease(sample, readNumerator) / computeIncrease(sample, readDenominator);
-
-const computeRatePerMinute = (sample, name) =>
-  60_000 * computeRatio(sample, (status) => status[name], (status) => status.receivedMs);
-
-const computeSegmentMean = (sample, name) =>
-  computeRatio(sample, (status) => status.counters[name], (status) => status.counters.segments);
-
-/** `series` maps each of two labels to a function of a sample. */
-function drawChart(id, series) {
-  const chart = document.getElementById(id);
-  const [left, right, top, bottom] = [56, chart.getBoundingClientRect().width - 8, 26, 168];
-  const lines = Object.values(series).map((readValue) => samples.map(readValue));
-  const peak = Math.max(4, ...lines.flat().filter(Number.isFinite));
-  const magnitude = 10 ** Math.floor(Math.log10(peak / 4));
-  const step = magnitude * [1, 2, 5, 10].find((factor) => 4 * factor * magnitude >= peak);
-  const scaleY = (value) => bottom - ((bottom - top) * value) / (4 * step);
-  const scaleX = (sample) =>
-    right - ((right - left) * (samples.at(-1).receivedMs - sample.receivedMs)) / CHART_WINDOW_MS;
-  const shapes = [0, 1, 2, 3, 4].flatMap((index) => {
-    const [y, label] = [scaleY(index * step), formatNumber(index * step)];
-    return [
-      createShape("line", { x1: left, x2: right, y1: y, y2: y }),
-      createShape("text", { x: left - 6, y: y + 4, "text-anchor": "end" }, label),
-    ];
-  });
-  shapes.push(
-    createShape("text", { x: left, y: bottom + 18 }, "2 minutes ago"),
-    createShape("text", { x: right, y: bottom + 18, "text-anchor": "end" }, "now"),
-  );
-  Object.keys(series).forEach((label, seriesIndex) => {
-    const [values, className] = [lines[seriesIndex], ["primary", "secondary"][seriesIndex]];
-    const commands = values.map((value, index) => {
-      const command = Number.isFinite(values[index - 1]) ? "L" : "M";
-      return Number.isFinite(value) ? `${command}${scaleX(samples[index])},${scaleY(value)}` : "";
-    });
-    shapes.push(
-      createShape("path", { d: commands.join(""), class: className }),
-      createShape("text", { x: left + 130 * seriesIndex, y: 12, class: className }, `— ${label}`),
-    );
-  });
-  chart.replaceChildren(...shapes);
-}
-
-function renderTiles(status) {
-  const [certified, pending, rejected, unavailable, members, connected, dishonest, draws] = [
-    status.certified_count,
-    status.pending_count,
-    status.response_counts[429] ?? 0,
-    status.response_counts[503] ?? 0,
-    status.member_count,
-    status.serving_node_count,
-    status.dishonest_count,
-    6 * status.commit_count,
-  ].map((count) => formatNumber(count));
-  const rate = formatNumber(computeRatePerMinute(status, "certified_count"));
-  const roundRate = formatNumber(computeRatePerMinute(status, "round") / 60, 1);
-  const riskPercent = (100 * status.risk_budget_share).toExponential(1);
-  fillTile("rate", rate, `${certified} in total, ${pending} pending`);
-  const rejections = `${rejected} rejected here with HTTP 429, ${unavailable} with 503`;
-  fillTile("refused", formatNumber(status.refused_count), rejections);
-  fillTile("roster", formatNumber(status.roster_size), `${members} members, ${connected} serving`);
-  fillTile("quorum", formatNumber(status.quorum_size), `if ${dishonest} nodes are dishonest`);
-  fillTile("round", formatNumber(status.round), `${roundRate} a second, epoch ${status.epoch}`);
-  fillTile("risk", `${riskPercent}%`, `${draws} committees drawn since genesis`);
-}
-
-function renderStages(status) {
-  const computeGrowth = (readCounter) => computeIncrease(status, readCounter, LATENCY_WINDOW_MS);
-  const requestCount = computeGrowth((sample) => sample.counters.requests);
-  const computeMeanMs = (stage) =>
-    computeGrowth((sample) => sample.stage_durations[stage].sum_ms) / requestCount;
-  const stages = requestCount ? Object.entries(status.stage_durations) : [];
-  const rows = stages.map(([stage, { bounds_ms: boundsMs }]) => {
-    let cumulativeCount = 0;
-    const p99Ms = boundsMs.find((_, index) => {
-      cumulativeCount += computeGrowth((sample) => sample.stage_durations[stage].counts[index]);
-      return cumulativeCount >= 0.99 * requestCount;
-    });
-    return [
+function renderStages(latencies) {
+  const rows = Object.entries(latencies).map(([stage, { mean_ms: meanMs, p99_ms: p99Ms }]) =>
+    createRow([
       stage,
-      `${formatNumber(computeMeanMs(stage), 1)} ms`,
-      p99Ms ? `≤ ${formatNumber(p99Ms)} ms` : `> ${formatNumber(boundsMs.at(-1))} ms`,
-      createElement("progress", { value: computeMeanMs(stage) / computeMeanMs("total") }),
-    ];
-  });
-  fillTable("stages", rows, "No requests");
+      `${formatNumber(meanMs, 1)} ms`,
+      p99Ms ? `≤ ${formatNumber(p99Ms)} ms` : `> ${formatNumber(MAX_LATENCY_BOUND_MS)} ms`,
+      createElement("progress", { value: meanMs / latencies.total.mean_ms || 0 }),
+    ]),
+  );
+  updateChildren("stages", rows.length ? rows : [createRow(["No answers"])]);
 }
 
-async function renderEvictions(evictionCount) {
-  const first = Math.max(0, evictionCount - LISTED_EVICTION_COUNT);
-  const text = await fetchText(`v1/log/evictions?first=${first}&count=${LISTED_EVICTION_COUNT}`);
-  const proofs = text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
-  const rows = proofs.reverse().map(({ index, eviction: { entry }, settlement }) => [
-    formatHash(entry.public_key),
-    `${entry.draw ? "checker" : "worker"}, segment ${entry.execution.segment_index}`,
-    formatHash(entry.execution.output_root),
-    formatHash(settlement.entry.evidence.roots[entry.execution.segment_index + 1]),
-    createElement("a", { href: `v1/log/evictions?first=${index}&count=1`, textContent: "Proof" }),
-  ]);
-  fillTable("evictions", rows, "None");
-  updateElement("eviction-count", { textContent: `(${formatNumber(evictionCount)} in total)` });
-  displayedEvictionCount = evictionCount;
+function renderLedger(network) {
+  const format = (name) => formatNumber(network[name]);
+  const quorum = `${format("quorum_size")} checkers, if ${format("dishonest_count")} are dishonest`;
+  const riskPercent = (100 * network.risk_budget_share).toExponential(1);
+  const rows = [
+    ["Log time", `${formatDateTime(network.time_ms)} UTC`],
+    ["Beacon", `round ${format("round")}, epoch ${format("epoch")}`],
+    ["Pending requests", format("pending_count")],
+    ["Smallest quorum", network.quorum_size ? quorum : "none: the roster is too small"],
+    ["Risk", `${riskPercent}% of one year's budget, in ${format("commit_count")} commits`],
+  ];
+  updateChildren("ledger", rows.map((cells) => createRow(cells)));
 }
 
-function renderStatus(status) {
-  const peers = status.unreachable_peers.join(", ");
-  updateElement("name", { textContent: status.name });
-  updateElement("peers", { textContent: peers && `Cannot reach ${peers}` });
-  updateElement("readiness", {
-    textContent: status.is_ready ? "Ready" : `Not ready: ${status.readiness_error}`,
-    className: status.is_ready ? "success" : "failure",
-  });
-  renderTiles(status);
-  renderStages(status);
-  drawChart("rate-chart", {
-    certified: (sample) => computeRatePerMinute(sample, "certified_count"),
-    refused: (sample) => computeRatePerMinute(sample, "refused_count"),
-  });
-  drawChart("quorum-chart", {
-    "in the quorum": (sample) => computeSegmentMean(sample, "signers"),
-    asked: (sample) => computeSegmentMean(sample, "asked"),
-  });
+function renderStaleness(textContent, { isPageStale }) {
+  updateElement("staleness", { textContent, hidden: !textContent });
+  updateElement("ledger-section", { className: textContent && !isPageStale ? "stale" : "" });
+  document.querySelector("main").className = isPageStale ? "stale" : "";
 }
 
-async function pollStatus() {
-  try {
-    const status = JSON.parse(await fetchText("v1/status"));
-    status.receivedMs = performance.now();
-    // A gateway's own counters start from zero when it restarts.
-    samples = [...samples, status].filter(
-      (sample) =>
-        sample.receivedMs >= status.receivedMs - CHART_WINDOW_MS &&
-        sample.counters.requests <= status.counters.requests,
-    );
-    renderStatus(status);
-    if (status.eviction_count !== displayedEvictionCount) {
-      await renderEvictions(status.eviction_count);
-    }
-    document.querySelector("main").className = "";
-  } catch (error) {
-    const textContent = `No response from the gateway: ${error.message}`;
-    updateElement("readiness", { textContent, className: "failure" });
-    document.querySelector("main").className = "stale";
+function renderOverview(overview) {
+  const { network, roles } = overview;
+  document.querySelector("main").hidden = false;
+  updateChildren("name", [overview.name]);
+  updateChildren("updated", [`Updated ${formatTime(overview.time_ms)}`]);
+  renderDiagnosis(overview.diagnosis);
+  const warning =
+    "Stale: this gateway is not following the log. Its ledger, roster and evictions may be old.";
+  renderStaleness(overview.is_current && network ? "" : warning, { isPageStale: false });
+  renderTiles(overview);
+  const shownRoles = Object.keys(ROLE_TITLES).filter(
+    (role) => role !== "light_gateways" || roles[role].total_count,
+  );
+  updateChildren("roles", shownRoles.map((role) => createRoleRow(role, overview)));
+  renderStages(overview.last_minute.latencies);
+  if (network) renderLedger(network);
+  if (network) renderEvictions(network.eviction_count);
+  redrawCharts();
+}
+
+function renderFailure(error) {
+  const causes = [error.message, "Open another gateway's dashboard, or run venire status."];
+  renderDiagnosis({ severity: "critical", summary: "This gateway does not respond", causes });
+  if (latestOverview) {
+    const time = formatDateTime(latestOverview.time_ms);
+    renderStaleness(`Stale: everything below is from ${time} UTC.`, { isPageStale: true });
   }
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-pollStatus();
+function redrawCharts() {
+  if (latestOverview) renderCharts(trafficHistory, latestOverview.time_ms);
+}
+
+async function pollOverview() {
+  try {
+    latestOverview = JSON.parse(await fetchText("v1/overview"));
+  } catch (error) {
+    return renderFailure(error);
+  } finally {
+    setTimeout(pollOverview, OVERVIEW_INTERVAL_MS);
+  }
+  renderOverview(latestOverview);
+}
+
+async function pollHistory() {
+  const samples = await fetchText("v1/history", HISTORY_TIMEOUT_MS).then(JSON.parse).catch(() => null);
+  setTimeout(pollHistory, HISTORY_INTERVAL_MS);
+  trafficHistory = samples ?? trafficHistory;
+  for (const chart of document.querySelectorAll("svg")) chart.classList.toggle("stale", !samples);
+  redrawCharts();
+}
+
+addEventListener("resize", redrawCharts);
+updateElement("window", { onchange: redrawCharts });
+pollOverview();
+pollHistory();

@@ -1,0 +1,66 @@
+// Lists the evictions, newest first.
+
+const EVICTION_PAGE_SIZE = 100;
+const EVICTION_TIMEOUT_MS = 30_000;
+
+// The table holds the evictions with an index from `first` up to, but excluding, `stop`.
+const evictionRange = { first: 0, stop: 0 };
+let isLoadingEvictions = false;
+let showsAllEvictions = false;
+
+function createEvictionRow({ index, time_ms: timeMs, invite_key: inviteKey, eviction: { entry } }) {
+  const action = entry.draw ? "As a checker, it voted for" : "As a worker, it signed";
+  return createRow([
+    timeMs ? formatDateTime(timeMs) : "unknown",
+    createElement("code", { textContent: formatKey(entry.public_key) }),
+    inviteKey ? createElement("code", { textContent: formatKey(inviteKey) }) : "unknown",
+    `${action} an output that a quorum contradicted (segment ${entry.execution.segment_index}).`,
+    createElement("a", { href: `v1/log/evictions?first=${index}&count=1`, textContent: "Proof" }),
+  ]);
+}
+
+async function fetchEvictionRows(first, stop) {
+  const path = `v1/log/evictions?first=${first}&count=${stop - first}`;
+  const lines = (await fetchText(path, EVICTION_TIMEOUT_MS)).split("\n").filter(Boolean);
+  if (lines.length < stop - first) throw new Error("the response is incomplete");
+  return lines.reverse().map((line) => createEvictionRow(JSON.parse(line)));
+}
+
+async function loadEvictions(totalCount) {
+  const [body, range] = [document.getElementById("evictions"), evictionRange];
+  if (totalCount - range.stop > EVICTION_PAGE_SIZE) {
+    body.replaceChildren();
+    range.first = range.stop = totalCount - EVICTION_PAGE_SIZE;
+  }
+  if (totalCount > range.stop) {
+    body.prepend(...(await fetchEvictionRows(range.stop, totalCount)));
+    range.stop = totalCount;
+  }
+  while (showsAllEvictions && range.first) {
+    const first = Math.max(range.first - EVICTION_PAGE_SIZE, 0);
+    body.append(...(await fetchEvictionRows(first, range.first)));
+    range.first = first;
+  }
+}
+
+async function renderEvictions(totalCount) {
+  if (!isLoadingEvictions) {
+    isLoadingEvictions = true;
+    const textContent = await loadEvictions(totalCount).then(
+      () => `${formatNumber(totalCount)} in total`,
+      (error) => `${formatNumber(totalCount)} in total; the list is incomplete (${error.message})`,
+    );
+    updateElement("eviction-count", { textContent });
+    isLoadingEvictions = false;
+  }
+  const olderCount = evictionRange.first;
+  updateElement("eviction-list", { hidden: !evictionRange.stop });
+  updateElement("older", {
+    hidden: !olderCount,
+    textContent: `${showsAllEvictions ? "Loading" : "Show"} ${formatNumber(olderCount)} older`,
+    onclick: () => {
+      showsAllEvictions = true;
+      renderEvictions(totalCount);
+    },
+  });
+}

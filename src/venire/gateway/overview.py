@@ -1,0 +1,41 @@
+"""The documents that the dashboard displays."""
+
+from typing import Final
+
+from msgspec import Struct
+
+from venire.protocol.api import Diagnosis, NetworkStatus, RoleName, RoleStatus
+
+SAMPLE_INTERVAL_S: Final = 5
+HISTORY_SAMPLE_COUNT: Final = 3600 // SAMPLE_INTERVAL_S
+
+
+class Latency(Struct, frozen=True):
+    mean_ms: float
+    p99_ms: float | None  # The upper bound of its histogram bucket, or None above the last bound.
+
+
+class Traffic(Struct, frozen=True, kw_only=True):
+    """Requests per minute during the `duration_ms` that end at the wall-clock `time_ms`."""
+
+    time_ms: int
+    duration_ms: int
+    # The whole network's outcomes, or None if the gateway was not following the log.
+    certified: int | None
+    refused: int | None
+    # This gateway's rejections with HTTP 429 and 503.
+    overloaded: int
+    unavailable: int
+    latencies: dict[str, Latency]  # By stage. Empty if this gateway settled no request.
+
+
+class Overview(Struct, frozen=True, kw_only=True):
+    name: str
+    time_ms: int  # The gateway's wall clock.
+    diagnosis: Diagnosis
+    roles: dict[RoleName, RoleStatus]
+    node_state_counts: dict[str, int]  # Roster members by their state at this gateway.
+    is_current: bool  # False if `network` is stale.
+    network: NetworkStatus | None  # None at a light gateway without a source.
+    last_minute: Traffic
+    rejection_counts: dict[int, int]  # Since the gateway started, by HTTP status.

@@ -1,0 +1,117 @@
+"""Keeps the history of request rates and latency, by sampling cumulative counters."""
+
+import asyncio
+import math
+import time
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
+from operator import sub
+from typing import Final, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from venire.gateway.executor.statistics import BatchStatistics
+from venire.gateway.overview import HISTORY_SAMPLE_COUNT, SAMPLE_INTERVAL_S, Latency, Traffic
+from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.store.interface import OutcomeCounts, Store
+from venire.protocol.api import DurationHistogram
+
+MAX_WINDOW_S: Final = 60
+
+
+class _Snapshot(NamedTuple):
+    time_s: float
+    outcome_counts: OutcomeCounts | None
+    rejection_counts: dict[int, int]
+    stage_durations: dict[str, DurationHistogram]
+
+
+class TrafficHistory:
+    def __init__(
+        self, store: Store, statistics: BatchStatistics, response_counts: ResponseCounts
+    ) -> None:
+        self._store = store
+        self._statistics = statistics
+        self._response_counts = response_counts
+        self._snapshots = deque([self._take_snapshot()], MAX_WINDOW_S // SAMPLE_INTERVAL_S + 1)
+        self._encoded_samples: deque[bytes] = deque(maxlen=HISTORY_SAMPLE_COUNT)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            self.record_sample()
+
+    def record_sample(self) -> None:
+        previous, latest = self._snapshots[-1], self._take_snapshot()
+        self._snapshots.append(latest)
+        sample = _compute_traffic([previous, latest], stages=["total"])
+        self._encoded_samples.append(msgspec.json.encode(sample))
+
+    def check_catch_up(self) -> None:
+        """End an interval of catch-up at once, so that the outcomes after it are all counted."""
+        if self._snapshots[-1].outcome_counts is None and self._store.get_outcome_counts():
+            self.record_sample()
+
+    def encode_samples(self) -> bytes:
+        return b"[%s]\n" % b",".join(self._encoded_samples)
+
+    def compute_recent_traffic(self, window_s: int) -> Traffic:
+        """The window ends now and starts at a sample, so it can be one interval longer."""
+        snapshots = [*self._snapshots, self._take_snapshot()][-window_s // SAMPLE_INTERVAL_S - 2 :]
+        return _compute_traffic(snapshots, stages=self._statistics.stage_durations)
+
+    def _take_snapshot(self) -> _Snapshot:
+        return _Snapshot(
+            time.monotonic(),
+            self._store.get_outcome_counts(),
+            self._response_counts.get_rejection_totals(),
+            {
+                stage: replace(histogram, counts=histogram.counts.copy())
+                for stage, histogram in self._statistics.stage_durations.items()
+            },
+        )
+
+
+def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -> Traffic:
+    first, last = snapshots[0], snapshots[-1]
+    duration_s = last.time_s - first.time_s
+    # Between two readings of a current ledger, every new outcome belongs to that time.
+    readings = [(item.time_s, *item.outcome_counts) for item in snapshots if item.outcome_counts]
+    certified = refused = None
+    if len(readings) > 1 and last.outcome_counts:
+        elapsed_s, *increases = map(sub, readings[-1], readings[0])
+        certified, refused = (_compute_rate(increase, elapsed_s) for increase in increases)
+    overloaded, unavailable = (
+        _compute_rate(last.rejection_counts[status] - first.rejection_counts[status], duration_s)
+        for status in (429, 503)
+    )
+    old, new = first.stage_durations, last.stage_durations
+    return Traffic(
+        time_ms=int(time.time() * 1000),
+        duration_ms=int(duration_s * 1000),
+        certified=certified,
+        refused=refused,
+        overloaded=overloaded,
+        unavailable=unavailable,
+        latencies={
+            stage: latency
+            for stage in stages
+            if (latency := _compute_latency(old=old[stage], new=new[stage]))
+        },
+    )
+
+
+def _compute_rate(increase: int, duration_s: float) -> int:
+    """Round up, so that one request shows. A count can fall when a light gateway changes source."""
+    return math.ceil(60 * max(increase, 0) / max(duration_s, 1))
+
+
+def _compute_latency(*, old: DurationHistogram, new: DurationHistogram) -> Latency | None:
+    cumulative_counts = list(accumulate(map(sub, new.counts, old.counts)))
+    if not (request_count := cumulative_counts[-1]):
+        return None
+    p99_ms = (*new.bounds_ms, None)[bisect_left(cumulative_counts, 0.99 * request_count)]
+    return Latency(round((new.sum_ms - old.sum_ms) / request_count, 1), p99_ms)

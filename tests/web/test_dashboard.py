@@ -1,0 +1,137 @@
+"""The dashboard of a running cluster in a browser. The last gateway of each cluster is light."""
+
+import signal
+
+import pytest
+
+from tests.api.harness import create_callers, generate_id
+from tests.support.waiting import wait_until
+from tests.web.browsers import EXECUTABLE_NAMES, run_steps
+
+PHONE_WIDTH = 360
+ROLES, CAUSES = "#roles tr", "#causes li"
+READ = ["read", "#summary", "#certified", "#unavailable-note", "#staleness", CAUSES, ROLES]
+
+
+def view_dashboard(name, url, *selectors, browser="chrome", actions=(READ,)):
+    """Open the dashboard, and read it once each of `selectors` has matched."""
+    steps = {
+        name: [["open", url], *(["wait", selector] for selector in selectors), *actions],
+        f"{name} on a phone": [["resize", PHONE_WIDTH]],
+    }
+    observations = run_steps(browser, steps)
+    assert observations["errors"] == []
+    assert not any(view["overflows"] for view in observations["views"].values())
+    return observations["views"][name]
+
+
+def kill_processes(cluster, *names):
+    cluster.stop(*names, signal_number=signal.SIGKILL)
+
+
+def wait_for_diagnosis(callers, severity, *causes):
+    def has_diagnosis(caller):
+        diagnosis = caller.send_request("GET", "/v1/overview").decode_json()["diagnosis"]
+        print(diagnosis)
+        return (diagnosis["severity"], *diagnosis["causes"]) == (severity, *causes)
+
+    wait_until(lambda: all(map(has_diagnosis, callers)))
+
+
+def test_each_outage_is_red_and_names_its_cause(start_cluster):
+    cluster = start_cluster(5, gateway_count=2, light_gateway_count=1, log_backend="etcd")
+    callers, (url, light_url) = create_callers(cluster), cluster.gateway_urls
+    wait_for_diagnosis(callers, "ok")
+
+    kill_processes(cluster, "signer-1", "log-2")
+    wait_for_diagnosis(callers, "warning", "log-2: no response", "signer-1: no response")
+    view = view_dashboard("faults", light_url, "#diagnosis.warning")
+    assert view[ROLES][:2] == [
+        "Signers\t4 of 5\t3\t1\tsigner-1: no response",
+        "Log members\t2 of 3\t2\t0\tlog-2: no response",
+    ]
+
+    kill_processes(cluster, *(node.name for node in cluster.list_processes("node")))
+    wait_for_diagnosis(callers, "critical", cause := "0 of 5 nodes respond, and answers need 2")
+    view = view_dashboard("no nodes", url, "#diagnosis.critical")
+    assert (view["#summary"], view[CAUSES]) == (["Clients get no answers"], [cause])
+
+    cluster.processes.send_signal("log-1", signal.SIGSTOP)
+    causes = "1 of 3 log members work, and answers need 2", "log-1, log-2: no response"
+    try:
+        wait_for_diagnosis(callers, "critical", *causes)
+    finally:
+        cluster.processes.send_signal("log-1", signal.SIGCONT)
+
+    kill_processes(cluster, "signer-3", "signer-4")
+    causes = "2 of 5 signers work, and answers need 3", "signer-1, signer-3, signer-4: no response"
+    wait_for_diagnosis(callers, "critical", *causes)
+    for index, caller in enumerate(callers):
+        assert caller.send_request("GET", "/readyz").status == 503
+        assert [caller.submit_text(generate_id()).status for _ in range(3)] == [503] * 3
+        view = view_dashboard(
+            f"no beacon {index}",
+            cluster.gateway_urls[index],
+            "#diagnosis.critical",
+            "#unavailable-note::-p-text(3 since)",
+            "#ledger-section.stale",
+        )
+        assert tuple(view[CAUSES]) == causes
+        assert (view["#certified"], view["#unavailable-note"]) == (
+            ["\N{EN DASH}"],
+            ["3 since start-up"],
+        )
+        metrics = caller.send_request("GET", "/metrics").body.decode()
+        assert "venire_answers_available 0.0" in metrics
+        assert 'venire_member_healthy{member="signer-3",role="signers"} 0.0' in metrics
+        assert 'venire_gateway_rejections_total{status="503"} 3.0' in metrics
+
+
+@pytest.mark.parametrize("browser", EXECUTABLE_NAMES)
+def test_new_page_shows_earlier_traffic_and_becomes_stale_without_its_gateway(
+    start_cluster, browser
+):
+    cluster = start_cluster(3, gateway_count=2, light_gateway_count=1, signer_count=1)
+    caller, pid = create_callers(cluster)[1], cluster.processes.get_pid("gateway-1")
+    assert caller.submit_text(generate_id()).decode_json()["status"] == "certified"
+    steps = {
+        "traffic": [
+            ["open", cluster.gateway_urls[1]],
+            ["wait", "#latency-chart path.primary[d^=M]"],
+            ["wait", "#stages progress"],
+            ["wait", "#diagnosis.ok"],
+            READ,
+        ],
+        "paused": [["signal", pid, "SIGSTOP"], ["wait", "#diagnosis.critical ~ main.stale"], READ],
+        "resumed": [["signal", pid, "SIGCONT"], ["wait", "#diagnosis.ok ~ main:not(.stale)"], READ],
+    }
+    views = run_steps(browser, steps)["views"]
+    assert int(views["traffic"]["#certified"][0]) > 0
+    assert views["paused"]["#summary"] == ["This gateway does not respond"]
+    assert views["paused"]["#staleness"][0].startswith("Stale: everything below is from 20")
+    assert views["resumed"]["#staleness"] == [""]
+
+
+def test_catch_up_is_not_traffic(start_cluster):
+    cluster = start_cluster(3, gateway_count=2, signer_count=1)
+    caller, restarted = create_callers(cluster)
+    kill_processes(cluster, "gateway-1")
+    wait_for_diagnosis([caller], "warning", "gateway-1: no response")
+    assert caller.submit_text(generate_id()).decode_json()["status"] == "certified"
+    cluster.up()
+
+    def list_rates():
+        samples = restarted.send_request("GET", "/v1/history").decode_json()
+        return [sample["certified"] for sample in samples]
+
+    wait_until(lambda: 0 in list_rates())
+    assert set(list_rates()) == {None, 0}
+    overview = restarted.send_request("GET", "/v1/overview").decode_json()
+    assert (overview["network"]["certified_count"], overview["last_minute"]["certified"]) == (1, 0)
+
+
+def test_roster_below_half_of_the_invites_is_an_outage(start_cluster):
+    cluster = start_cluster(5, gateway_count=1, signer_count=1)
+    cluster.remove(*(node.name for node in cluster.list_processes("node")[:3]))
+    cause = "2 of 5 invites have a member, and answers need 3"
+    wait_for_diagnosis(create_callers(cluster), "critical", cause)
