@@ -122,7 +122,8 @@ the limit that longer runs would need.
 ## What is left with VNNI
 
 On Zen 4 the dot products alone take 23 µs. The int16 state lowered the median from 30.7 to 30.2 µs and
-the fastest call from 27.8 to 27.0; a tile of 24 is within the noise of 16. With every cache evicted,
-a call now costs about 28 µs more (105 against 76 at batch 1, and 37.7 against 35.3 per request at batch
-8). It now also checks the sizes and splits the result, which its caller did before. That part was not
-tuned.
+the fastest call from 27.8 to 27.0; a tile of 24 is within the noise of 16.
+
+With every cache evicted, the interpreter dominates a call at batch 1. The kernel alone takes 50 µs, and
+747e526 took 59, or 72 with the splitting of the result that its caller did. The list interface first
+took 92. Remembering the valid sizes, in one plain loop, lowered that to 80.

@@ -3,7 +3,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.model.checkpoints import MAX_TOKEN_COUNT, write_checkpoint
-from tests.system.helpers import CLAUSE, certify_clause, export_verifier, run_command
+from tests.system.helpers import (
+    CLAUSE,
+    DEADLINE_MS,
+    certify_clause,
+    export_verifier,
+    open_client,
+    run_command,
+)
 from venire.model.reference import ReferenceEngine
 from venire.model.weights import load_model
 from venire.protocol.errors import VerificationError
@@ -15,7 +22,7 @@ def test_imported_model_gives_answers_that_verify_offline(start_cluster, tmp_pat
         write_checkpoint(tmp_path / "source", labels=labels),
         tmp_path / "Tiny.model",
     )
-    run_command(f"model import {source} --output {model_path}")
+    model_id = run_command(f"model import {source} --output {model_path}")
     cluster = start_cluster(
         5,
         gateway_count=1,
@@ -26,6 +33,12 @@ def test_imported_model_gives_answers_that_verify_offline(start_cluster, tmp_pat
     )
     texts = [CLAUSE, "", "law " * MAX_TOKEN_COUNT]
     replies = [certify_clause(cluster.config_path, text) for text in texts]
+    options = f"--operator {cluster.layout.operator_directory} --config {cluster.config_path}"
+    run_command(f"admin model set-name {model_id} Tiny {options}", expected_error="name")
+    run_command(f"admin model set-name {model_id} renamed {options}")
+    with open_client(cluster.config_path) as client:
+        named_reply = client.infer(CLAUSE, model="renamed", deadline_ms=DEADLINE_MS)
+    assert named_reply.output == replies[0].output
     verifier = export_verifier(cluster.config_path, tmp_path / "log")
     cluster.down()
 

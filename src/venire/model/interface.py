@@ -1,5 +1,6 @@
 """The interface that the reference engine and the tuned engine implement."""
 
+import struct
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
@@ -18,6 +19,8 @@ class BaseEngine(ABC):
 
     def __init__(self, model: Model) -> None:
         self.model = model
+        # With cold CPU caches, asking the manifest again would cost more than the lookup.
+        self._valid_sizes: set[int] = set()
 
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         """Return one output per input: a text for segment 0, and otherwise an activation.
@@ -26,14 +29,16 @@ class BaseEngine(ABC):
         """
         if not 0 <= segment_index < SEGMENT_COUNT:
             raise InvalidInputError(f"{segment_index=} must be between 0 and {SEGMENT_COUNT - 1}")
-        # The kernels check no bounds, and the length of another buffer type may not count bytes.
-        inputs = list(map(bytes, inputs))
-        if segment_index > 0:
-            for size in set(map(len, inputs)):
+        for data in inputs:
+            # The kernels check no bounds, and another buffer type's length may not count bytes.
+            if type(data) is not bytes:
+                return self.run_segment(segment_index, list(map(bytes, inputs)))
+            if segment_index and (size := len(data)) not in self._valid_sizes:
                 if not self.model.manifest.is_valid_output_size(segment_index - 1, size):
                     raise InvalidInputError(
                         f"an activation of {size} bytes is not valid for {segment_index=}"
                     )
+                self._valid_sizes.add(size)
         return self._run_segment(segment_index, inputs) if inputs else []
 
     def compute_outputs(self, texts: Sequence[str]) -> list[Output]:
@@ -61,5 +66,4 @@ class BaseEngine(ABC):
 
 def split_buffer(buffer: bytes | bytearray, part_count: int) -> list[bytes]:
     """Return `part_count` consecutive parts of equal size."""
-    data, size = bytes(buffer), len(buffer) // part_count
-    return [data[start : start + size] for start in range(0, len(data), size)]
+    return list(struct.unpack(f"{len(buffer) // part_count}s" * part_count, buffer))
