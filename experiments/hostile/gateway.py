@@ -21,7 +21,7 @@ from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Read
-from venire.gateway.registrar import Registrar
+from venire.gateway.registrar import LedgerRegistrar
 from venire.gateway.store.answers import AnswerReader, commit_input
 from venire.gateway.store.follower import Follower
 from venire.node.config import Identity
@@ -89,7 +89,7 @@ class HostileGateway:
         self.follower = Follower(config, pools)
         self.ledger = self.follower.ledger
         self.tasks = BackgroundTasks()
-        self.registrar = Registrar(self.follower, self.tasks)
+        self.registrar = LedgerRegistrar(self.follower, self.tasks)
         self.sender = TaskSender(config, self.registrar.links, self.ledger.membership.epoch)
         self.dishonest_keys = set()
         self._excluded = b""
