@@ -82,6 +82,7 @@ def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
     cluster.up()
     click.echo(f"{options['node_count']} nodes serve {' '.join(cluster.gateway_urls)}")
     click.echo(f"Client configuration: {cluster.config_path}")
+    click.echo(f"Dashboard: {cluster.gateway_urls[0]}/")
     if not detach:
         try:
             signal.pause()

@@ -17,6 +17,7 @@ from venire.node.config import NodeConfig, load_identity
 from venire.node.signals import CONTROL_SIGNALS, LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import read_status
 from venire.pidfile import acquire_pid_file, read_live_pid
+from venire.protocol.encoding import format_key
 from venire.protocol.messages import FINAL_STATUSES
 
 # A running node rewrites its status file within this time of being signaled.
@@ -141,7 +142,6 @@ def print_status(**location: Any) -> None:
     rows = {
         "Process": f"running, PID {pid}" if pid else "stopped",
         "Membership" if pid else "Last membership": membership,
-        "Last suspension": report.last_suspension_reason or "none",
         "Gateways": ", ".join(report.connected_gateways if pid else ()) or "none connected",
         "Contribution": f"{report.vote_count:,} votes, {report.claim_count:,} worker claims, "
         f"{report.execution_count:,} segment runs, {report.cpu_time_s:,.1f} s of CPU",
@@ -151,7 +151,8 @@ def print_status(**location: Any) -> None:
         + (f"; now {report.pause_reason}" if pid and report.pause_reason else ""),
         "Declined tasks": f"{report.capped_task_count:,} while paused, "
         f"{report.expired_task_count:,} expired",
-        "Public key": f"{report.public_key.hex()[:16]}...",
+        "Public key": format_key(report.public_key),
+        "Invite key": format_key(report.invite_key) or "unknown",
     }
     for title, text in rows.items():
         click.echo(f"{title:<17}{text}")

@@ -41,9 +41,9 @@ def diagnose_service(
         causes += [log_error] if log_error and not is_current else []
         causes += other_errors
         causes += (
-            _describe_count(role, roles[role])
-            for role in node_roles
-            if roles[role].healthy_count < _LOW_NODE_RATIO * roles[role].required_count
+            _describe_count(role, status)
+            for role, status in roles.items()
+            if role in node_roles and status.healthy_count < _LOW_NODE_RATIO * status.required_count
         )
     if all(gateway_errors.values()):
         return Diagnosis("critical", "Clients get no answers", causes)

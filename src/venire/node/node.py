@@ -24,6 +24,7 @@ from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave, sign_rejoin
+from venire.protocol.encoding import format_key
 from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobConnection, BlobServer
 from venire.transport.blobs import CacheDescription, format_blob_path
@@ -57,6 +58,7 @@ class Node:
         self.report = replace(
             read_status(config.data_directory) or StatusReport(),
             public_key=self.identity.join.public_key,
+            invite_key=self.identity.join.invite.invite_key,
             pid=os.getpid(),
             status="joining",
             pause_reason="",
@@ -243,10 +245,14 @@ class Node:
             return
         report.status, report.reason = membership.status, membership.reason
         report.return_time_ms = membership.return_time_ms
-        if membership.status == "suspended":
-            report.last_suspension_reason = membership.reason
         logger.info(
-            "membership changed", extra={"status": membership.status, "reason": membership.reason}
+            "membership changed",
+            extra={
+                "status": membership.status,
+                "reason": membership.reason,
+                "node_key": format_key(report.public_key),
+                "invite_key": format_key(report.invite_key),
+            },
         )
         self._apply_limits()
         self._write_status()

@@ -107,3 +107,8 @@ def encode_tag(tag: str) -> bytes:
 
 def hash_fields(tag: str, *fields: Field) -> bytes:
     return sha256(encode_tag(tag) + _encode_tuple(fields)).digest()
+
+
+def format_key(public_key: bytes) -> str:
+    """Return a node's or an invite's key as commands, logs and the dashboard write it."""
+    return public_key[:8].hex()

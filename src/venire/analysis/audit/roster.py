@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from venire.ledger.store import Table, WriteBuffer
 from venire.protocol import entries
+from venire.protocol.encoding import format_key
 from venire.protocol.epochs import Epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
@@ -88,13 +89,13 @@ class RosterChecker:
         public_key, invite_key = entry.public_key, entry.invite.invite_key
         holder = self._invite_holders.get(invite_key)
         if self._key_invites.get(public_key) not in (None, entry.use_count and invite_key):
-            raise VerificationError(f"node {public_key.hex()} joins twice")
+            raise VerificationError(f"node {format_key(public_key)} joins twice")
         if (
             holder == b""
             or holder in self._members
             or entry.use_count != (self._use_counts.get(invite_key) or 0)
         ):
-            raise VerificationError(f"invite {invite_key.hex()} is used or revoked")
+            raise VerificationError(f"invite {format_key(invite_key)} is used or revoked")
         self._key_invites[public_key] = invite_key
         self._invite_holders[invite_key] = public_key
         self._use_counts[invite_key] = entry.use_count + 1
@@ -118,8 +119,8 @@ class RosterChecker:
         del self._authorized_policies[: self._authorized_policies.index(epoch.policy)]
         for public_key in self._members.symmetric_difference(epoch.roster) - changed_keys:
             if public_key not in self._members:
-                raise VerificationError(f"the roster lists the non-member {public_key.hex()}")
+                raise VerificationError(f"the roster lists the non-member {format_key(public_key)}")
             if public_key not in self._reported_members or epoch.policy.rules_version > 1:
                 raise VerificationError(
-                    f"the roster omits the unreported member {public_key.hex()}"
+                    f"the roster omits the unreported member {format_key(public_key)}"
                 )

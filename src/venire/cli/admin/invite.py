@@ -1,10 +1,12 @@
 """`venire admin invite`."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TextIO
 
 import click
 
 from venire.cli.admin import _options
+from venire.protocol.encoding import format_key
+from venire.protocol.invitation import InvalidInvitationError, decode_invitation
 
 if TYPE_CHECKING:
     from venire.deploy.changes import Administrator
@@ -64,3 +66,16 @@ def revoke_invite(administrator: "Administrator", invite: str) -> None:
     """Invalidate an invite, and remove the node that joined with it."""
     administrator.revoke_invite(invite)
     click.echo("The invite is revoked.")
+
+
+@command.command("identify")
+@click.argument("file", type=click.File(encoding="utf-8-sig", errors="replace"))
+def print_invite_keys(file: TextIO) -> None:
+    """Print the key of the invite on each line of FILE, as the dashboard and the logs write it."""
+    for line_number, line in enumerate(file, 1):
+        if line.strip():
+            try:
+                invite_key = decode_invitation(line).invite.invite_key
+            except InvalidInvitationError as error:
+                raise click.ClickException(f"line {line_number}: {error}") from error
+            click.echo(f"{format_key(invite_key)}  line {line_number}")

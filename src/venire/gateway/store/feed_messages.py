@@ -44,7 +44,9 @@ class LedgerHeartbeat(Message, frozen=True):
     is_current: bool
     serving_names: list[str]
     # For monitoring only.
-    peer_errors: dict[str, str | None] = field(default_factory=dict)
+    peer_errors: dict[str, Annotated[str, Meta(max_length=200)] | None] = field(
+        default_factory=dict
+    )
     outcome_counts: OutcomeCounts | None = None
 
 

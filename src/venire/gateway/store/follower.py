@@ -19,8 +19,8 @@ from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
 from venire.ledger.schema import SharedRecord
 from venire.log.interface import LogRecord
-from venire.protocol.encoding import HASH_SIZE_BYTES
-from venire.protocol.entries import Entry, LoggedEntry, Sync, decode_record
+from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
+from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import OpenFeed, Proposal, Query, Share, Status
@@ -198,3 +198,10 @@ class Follower(Replica):
                 for waiter in self._waiters_by_nonce.pop(logged.entry.nonce, ()):
                     if not waiter.done():
                         waiter.set_result(None)
+            elif isinstance(logged.entry, Evict) and logged.is_valid:
+                self._log_eviction(logged.entry.public_key)
+
+    def _log_eviction(self, public_key: bytes) -> None:
+        invite_key = self.ledger.membership.get_invite_key(public_key) or b""
+        keys = {"node_key": format_key(public_key), "invite_key": format_key(invite_key)}
+        logger.info("node evicted", extra=keys)

@@ -73,12 +73,12 @@ function renderStages(latencies) {
       createElement("progress", { value: meanMs / latencies.total.mean_ms || 0 }),
     ]),
   );
-  updateChildren("stages", rows.length ? rows : [createRow(["No answers"])]);
+  updateChildren("stages", rows.length ? rows : [createRow(["None settled"])]);
 }
 
 function renderLedger(network) {
   const format = (name) => formatNumber(network[name]);
-  const quorum = `${format("quorum_size")} checkers, if ${format("dishonest_count")} are dishonest`;
+  const quorum = `${format("quorum_size")} checkers, for ${format("dishonest_count")} dishonest`;
   const riskPercent = (100 * network.risk_budget_share).toExponential(1);
   const rows = [
     ["Log time", `${formatDateTime(network.time_ms)} UTC`],
