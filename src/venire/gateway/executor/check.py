@@ -186,6 +186,10 @@ class Check:
     def _find_late_members(self, median_ms: float, cutoff_ms: float) -> dict[NodeRecord, float]:
         # The committee that is sent first is fast, but shares the nodes with the others.
         service_ms = max(median_ms, min(self._expected_service_ms, 2 * median_ms))
+        # Late nodes can raise the factor at will, so it applies only as far as tasks are queueing.
+        service_ms *= min(
+            self._detector.timeout_factor, max(median_ms / latency.TIMEOUT_MARGIN_MS / 3, 1.0)
+        )
         # The more members are missing, the costlier the extension, and so the longer the wait.
         service_ms *= max(DISHONEST_DIVISOR * len(self._awaited) / len(self.asked), 1.0)
         service_ms = min(service_ms, max(self.task.ttl_ms / 2, median_ms))

@@ -18,7 +18,7 @@ _MAX_SIZE: Final = 64
 # One batch keeps the nodes busy while another waits for its workers, a timeout or the log.
 _NORMAL_SIZE: Final = 2.0
 # Smaller batches cost more per request, so only this much queueing justifies them.
-_MAX_QUEUEING_MS: Final = 400
+_MAX_QUEUEING_MS: Final = 250
 
 
 def compute_window_share(batch_cost_ms: float) -> float:
@@ -32,6 +32,7 @@ class CongestionSample(NamedTuple):
     cost_ms: float
     vote_ms: float
     share: float  # The part of the window that the batch occupied.
+    deadline_share: float  # The batch's duration, relative to its requests' deadlines.
     is_limited: bool  # Whether a further batch is waiting for the window.
 
 
@@ -41,6 +42,7 @@ class CongestionWindow:
         # By model ID: the service time per cost without queueing.
         self._base_ratios: dict[bytes, float] = {}
         self._min_vote_ms = math.inf
+        self.is_queueing = False
         self._decrease_time_ms = -math.inf
 
     def is_congested(self) -> bool:
@@ -56,14 +58,18 @@ class CongestionWindow:
         base_ratio = min(self._base_ratios.get(sample.model_id, ratio), ratio)
         self._min_vote_ms = min(self._min_vote_ms, vote_ms)
         load = vote_ms / (_MAX_QUEUEING_MS + MAX_SLOWDOWN * sample.cost_ms)
+        base_ms = max(base_ratio * task_cost_ms, self._min_vote_ms)
+        self.is_queueing = vote_ms > compute_timeout_ms(base_ms)
+        if self.is_queueing:
+            load = max(load, 3 * sample.deadline_share)
         if load > 1:
             # The batches that were already running report the same congestion.
             if sample.start_time_ms >= self._decrease_time_ms:
-                self.size = max(self.size / max(load, 1.25), MIN_WINDOW_SIZE)
+                self.size = max(self.size / min(max(load, 1.25), MAX_SLOWDOWN), MIN_WINDOW_SIZE)
                 self._decrease_time_ms = now_ms
         elif self.is_congested():
             self.size = min(self.size + share * (1 - load), _NORMAL_SIZE)
-        elif vote_ms <= compute_timeout_ms(max(base_ratio * task_cost_ms, self._min_vote_ms)):
+        elif not self.is_queueing:
             self.size = min(self.size + sample.is_limited * share / 2, _MAX_SIZE)
         elif self.size > _NORMAL_SIZE:
             self.size = max(self.size - share / 2, _NORMAL_SIZE)

@@ -198,8 +198,7 @@ class Executor:
                 for item in lanes
                 if lane.is_background or not item.is_background
             )
-            has_room = not lane.batches or occupancy < lane.get_window_size(now_ms)
-            if has_room and self.detector.can_reach_quorum(lane.model_id):
+            if lane.has_room(occupancy, now_ms) and self.detector.can_reach_quorum(lane.model_id):
                 return lane
         return None
 
@@ -263,12 +262,17 @@ class Executor:
             lane.record_times(
                 batch, times, round_trip_ms=self.detector.round_trip_ms, now_ms=now_ms
             )
+            timeout_ms = (
+                max(item.deadline_ms - item.arrival_time_ms for item in batch.requests)
+                - self._log_clock_offset_ms
+            )
             sample = CongestionSample(
                 lane.model_id,
                 start_time_ms=batch.start_time_ms,
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),
                 vote_ms=times.vote_ms,
                 share=lane.batches[batch],
+                deadline_share=times.total_ms / max(timeout_ms, MIN_TTL_MS / 3),
                 is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms),
             )
             self.window.record_batch(sample, now_ms)

@@ -25,6 +25,7 @@ _MAX_PENALTY: Final = 11
 # One node in back-off returns per this many timely votes, which bounds the share of tasks that
 # repeat offenders can miss.
 _VOTES_PER_READMISSION: Final = 100
+_TIMEOUT_FACTOR_STEP: Final = 2 / _VOTES_PER_READMISSION
 _MAX_PROBE_INTERVAL_MS: Final = 4 * _BASE_BACKOFF_MS
 # How long an invalid or forged signature excludes its sender, and a former member is remembered.
 _QUARANTINE_MS: Final = 3_600_000
@@ -114,6 +115,8 @@ class FailureDetector:
         self._unanswered_heartbeat_count = 0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
         self.failure_rate = 0.0
+        # Rises while over 1% of the votes arrive only just too late, as in Lifeguard.
+        self.timeout_factor = 1.0
         # The upper quartile over the connected nodes, which the dishonest ones cannot raise.
         self.round_trip_ms = 0.0
         self.set_epoch(epoch, dishonest_count=len(epoch.roster))
@@ -213,6 +216,8 @@ class FailureDetector:
             record.next_direct_task_count -= 1
         self._readmission_credit += 1 / _VOTES_PER_READMISSION
         self.failure_rate -= self.failure_rate / MAX_COMMITTEE_SIZE
+        if self.timeout_factor > 1:
+            self.timeout_factor -= _TIMEOUT_FACTOR_STEP / _VOTES_PER_READMISSION
 
     def record_missing_votes(self, vote_count: int) -> None:
         self.failure_rate += (1 - self.failure_rate) * vote_count / MAX_COMMITTEE_SIZE
@@ -295,6 +300,8 @@ class FailureDetector:
         start_ms, record.penalty_time_ms = record.penalty_time_ms, None
         if start_ms is not None and start_ms <= now_ms:
             lateness = (now_ms - start_ms) / record.timeout_ms
+            if lateness < 1:
+                self.timeout_factor = min(self.timeout_factor + _TIMEOUT_FACTOR_STEP, 2.0)
             self._raise_penalty(record, weight * min((1 + lateness) / 2, 1.0), start_ms)
 
     def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:

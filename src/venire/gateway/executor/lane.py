@@ -54,9 +54,14 @@ class Lane:
     def get_window_size(self, now_ms: float) -> float:
         """The background uses a quarter of the window while the foreground has traffic."""
         size = self._window.size
-        if now_ms < next(reversed(self.yield_times_ms.values()), -math.inf):
+        if self._is_yielding(now_ms):
             return max(size / MAX_SLOWDOWN, MIN_WINDOW_SIZE)
         return size
+
+    def has_room(self, occupancy: float, now_ms: float) -> bool:
+        """A lane may always run one batch, and only one while it would delay the foreground."""
+        is_restricted = self._window.is_queueing and self._is_yielding(now_ms)
+        return not self.batches or (not is_restricted and occupancy < self.get_window_size(now_ms))
 
     def get_cost_limit_ms(self, now_ms: float) -> float:
         limit_ms = FULL_BATCH_COST_MS * min(self.get_window_size(now_ms), 1.0)
@@ -121,7 +126,7 @@ class Lane:
                 cost_ms = max(cost_ms, limit_ms)
                 break
             duration_ms = self.estimate_duration_ms(cost_ms + request.cost_ms)
-            if duration_ms > max_duration_ms:
+            if duration_ms > max_duration_ms and cost_ms > 2 * TASK_OVERHEAD_MS:
                 break
             if (remaining_ms := request.deadline_ms - log_time_ms) < duration_ms:
                 self._deferred_requests.append(request)
@@ -173,3 +178,6 @@ class Lane:
         )
         size_ratio = max(limit_bytes / batch.size_bytes, _MIN_REQUEST_LIMIT / len(batch.requests))
         self._transfer_cost_limit_ms = batch.cost_ms * size_ratio
+
+    def _is_yielding(self, now_ms: float) -> bool:
+        return now_ms < next(reversed(self.yield_times_ms.values()), -math.inf)
