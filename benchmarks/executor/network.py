@@ -153,7 +153,7 @@ class ModeledNetwork:
     def _record_batch(self, report):
         """The operator's processes use the same machine, spread over the next 100 ms."""
         self.counts.update(batches=1, requests=report.request_count, asked=sum(report.asked_counts))
-        cost_ms = 200 + 1.2 * report.request_count
+        cost_ms = 120 + 1.2 * report.request_count
         self.counts["cpu_ms"] += cost_ms
         for _ in range(round(cost_ms / 3) if self._machine else 0):
             self.clock.call_later(100 * self.random.random(), self._machine.run_job, 3, int)

@@ -96,17 +96,16 @@ class Admission:
         cost_ahead_ms = own_cost_ms + other_cost_ms
         batch_cost_ms = min(cost_ahead_ms, lane.get_cost_limit_ms(now_ms))
         wait_ms = lane.estimate_drain_ms(cost_ahead_ms - batch_cost_ms, now_ms)
-        # A request may wait for a running batch before its own. Half a batch and half of the
-        # remaining time are reserves for new tenants and for errors of the estimates.
-        duration_ms = lane.estimate_duration_ms(max(batch_cost_ms, cost_ms))
-        max_wait_ms = (timeout_ms - duration_ms * (1.5 + bool(lane.batches))) / 2
+        finish_ms = lane.estimate_finish_ms(max(batch_cost_ms, cost_ms), now_ms)
+        # Half of the remaining time is a reserve for new tenants and for errors of the estimate.
+        max_wait_ms = (timeout_ms - finish_ms) / 2
         if not is_bulk:
             limit_ms = _OVERLOAD_WAIT_MS if tenant.is_overloaded() else _BURST_WAIT_MS
             max_wait_ms = min(max_wait_ms, limit_ms)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
-            or not (lane.batches or cost_ahead_ms >= TASK_OVERHEAD_MS)
+            or not (lane.queue or lane.batches)
             or (timeout_ms < lane.min_duration_ms and not self._is_heavy(tenant, lane))
         ):
             return None
@@ -170,6 +169,6 @@ class Admission:
         backlog_age_ms = tenant.offered.time_ms - max(
             tenant.backlog_time_ms, tenant.rejection_time_ms
         )
-        if is_bulk or (backlog_age_ms < _OVERLOAD_WAIT_MS and self._is_heavy(tenant, background)):
+        if is_bulk or (backlog_age_ms < _BURST_WAIT_MS and self._is_heavy(tenant, background)):
             return background
         return self.lanes[model_id, False]

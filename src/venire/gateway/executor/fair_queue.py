@@ -34,6 +34,10 @@ class FairQueue:
     def __len__(self) -> int:
         return len(self._requests)
 
+    def get_first_arrival_ms(self) -> float:
+        """The queue must not be empty."""
+        return next(iter(self._requests)).arrival_time_ms
+
     def get_tenant_cost_ms(self, tenant_id: bytes, *, includes_bulk: bool) -> float:
         flow = self._flows.get(tenant_id)
         if flow is None:

@@ -78,6 +78,20 @@ class Lane:
             return self._foreground.estimate_duration_ms(cost_ms)
         return self.estimates.batch_total.estimate_ms(cost_ms) * SEGMENT_COUNT / 2
 
+    def estimate_finish_ms(self, cost_ms: float, now_ms: float) -> float:
+        """Return a cautious time until the next batch, of `cost_ms`, has settled.
+
+        The background fills whatever it is allowed, so it provides for its slowest recent batch,
+        and for the rest of the running one.
+        """
+        duration_ms, total = self.estimate_duration_ms(cost_ms), self.estimates.batch_total
+        ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
+        if not self.is_background:
+            return max([duration_ms, *ages_ms[-1:]]) + duration_ms / 2
+        factor = min(max(total.max_ms / max(total.median_ms, 1.0), 1.5), 3.0)
+        wait_ms = max(factor * total.median_ms - ages_ms[-1], ages_ms[0] / 2) if ages_ms else 0.0
+        return wait_ms + factor * duration_ms
+
     def estimate_drain_ms(self, cost_ms: float, now_ms: float) -> float:
         """Return the time to serve requests of `cost_ms` at the lane's recent throughput."""
         time_per_cost = self._time_per_cost or (self._foreground or self)._time_per_cost
@@ -98,7 +112,9 @@ class Lane:
         # A few callers may all be waiting for their answers, so a light load is paced less.
         load_share = 1.0 if is_pool_shared else min(self._last_cost_ms / TASK_OVERHEAD_MS * 3, 1.0)
         interval_ms = load_share * _BATCH_INTERVAL_MS * math.sqrt(gateway_count)
-        if now_ms - self._last_start_ms < interval_ms:
+        if now_ms - self._last_start_ms < interval_ms or (
+            self.is_background and now_ms - self.queue.get_first_arrival_ms() < _BATCH_INTERVAL_MS
+        ):
             return False
         # The estimates follow a slowdown only once its batches end.
         total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
@@ -128,7 +144,7 @@ class Lane:
             duration_ms = self.estimate_duration_ms(cost_ms + request.cost_ms)
             if duration_ms > max_duration_ms and cost_ms > 2 * TASK_OVERHEAD_MS:
                 break
-            if (remaining_ms := request.deadline_ms - log_time_ms) < duration_ms:
+            if (remaining_ms := request.deadline_ms - log_time_ms) < duration_ms / 2:
                 self._deferred_requests.append(request)
                 continue
             requests.append(request)

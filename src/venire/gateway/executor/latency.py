@@ -31,13 +31,13 @@ class DurationEstimate:
     def __init__(self) -> None:
         self._costs_ms: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._durations_ms: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self.median_cost_ms = self.median_ms = 0.0
+        self.median_cost_ms = self.median_ms = self.max_ms = 0.0
 
     def add_sample(self, *, cost_ms: float, duration_ms: float) -> None:
         self._costs_ms.append(cost_ms)
         self._durations_ms.append(duration_ms)
         self.median_cost_ms = median_low(self._costs_ms)
-        self.median_ms = median_low(self._durations_ms)
+        self.median_ms, self.max_ms = median_low(self._durations_ms), max(self._durations_ms)
 
     def estimate_ms(self, cost_ms: float, *, min_ms: float = math.inf) -> float:
         """Cheaper work is scaled down too, as far as `min_ms`."""
