@@ -37,7 +37,9 @@ class _RecentCost:
 
 @dataclass(slots=True)
 class _Tenant:
+    # The memory of its requests without an outcome, and the cost of the interactive ones.
     size_bytes: int = 0
+    cost_ms: float = 0.0
     # Its interactive requests, admitted or not.
     offered: _RecentCost = field(default_factory=_RecentCost)
     backlog_time_ms: float = -math.inf
@@ -102,6 +104,10 @@ class Admission:
         if not is_bulk:
             limit_ms = _OVERLOAD_WAIT_MS if tenant.is_overloaded() else _BURST_WAIT_MS
             max_wait_ms = min(max_wait_ms, limit_ms)
+            if self._is_heavy(tenant, lane):
+                # Durations lag behind a surge, so it may only grow with the measured throughput.
+                excess_ms = lane.estimate_drain_ms(tenant.cost_ms, now_ms) - timeout_ms * 2 / 3
+                max_wait_ms = min(max_wait_ms, wait_ms - excess_ms)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
@@ -124,7 +130,7 @@ class Admission:
         request.cost_ms = estimate_cost_ms(self._manifests[model_id], len(request.text))
         self.requests[request.key] = request
         tenant = self._tenants[tenant_id]
-        self._add_size(tenant, len(request.text) + _REQUEST_SIZE_BYTES)
+        self._count_request(request, 1)
         tenant.offered.add_cost(0.0 if request.is_bulk else request.cost_ms, now_ms)
         lane = self._select_lane(tenant, model_id, is_bulk=request.is_bulk)
         background = self.lanes[model_id, True]
@@ -151,10 +157,12 @@ class Admission:
                 request.is_active = False
                 for is_background in (False, True):
                     self.lanes[request.model_id, is_background].queue.discard(request)
-                tenant = self._tenants[request.tenant_id]
-                self._add_size(tenant, -len(request.text) - _REQUEST_SIZE_BYTES)
+                self._count_request(request, -1)
 
-    def _add_size(self, tenant: _Tenant, size_bytes: int) -> None:
+    def _count_request(self, request: Request, sign: int) -> None:
+        tenant = self._tenants[request.tenant_id]
+        size_bytes = sign * (len(request.text) + _REQUEST_SIZE_BYTES)
+        tenant.cost_ms += sign * request.cost_ms * (not request.is_bulk)
         tenant.size_bytes += size_bytes
         self._size_bytes += size_bytes
 

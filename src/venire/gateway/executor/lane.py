@@ -151,11 +151,8 @@ class Lane:
             cost_ms += request.cost_ms
             max_duration_ms = min(max_duration_ms, remaining_ms)
         if not requests and not self.batches:
-            while self._deferred_requests and (
-                not requests or cost_ms + self._deferred_requests[-1].cost_ms <= TASK_OVERHEAD_MS
-            ):
-                requests.append(self._deferred_requests.pop())
-                cost_ms += requests[-1].cost_ms
+            requests = self._take_deferred_requests(log_time_ms)
+            cost_ms = sum([request.cost_ms for request in requests])
         return requests, compute_window_share(cost_ms)
 
     def remove_batch(self, batch: Batch) -> None:
@@ -197,3 +194,14 @@ class Lane:
 
     def _is_yielding(self, now_ms: float) -> bool:
         return now_ms < next(reversed(self.yield_times_ms.values()), -math.inf)
+
+    def _take_deferred_requests(self, log_time_ms: float) -> list[Request]:
+        """Try the latest few, in case the estimate is stale. Drop those that nothing can save."""
+        min_deadline_ms = log_time_ms + min(self.min_duration_ms, _BATCH_INTERVAL_MS)
+        deferred = [item for item in self._deferred_requests if item.deadline_ms > min_deadline_ms]
+        requests, cost_ms = [], 0.0
+        while deferred and (not cost_ms or cost_ms + deferred[-1].cost_ms <= TASK_OVERHEAD_MS):
+            requests.append(deferred.pop())
+            cost_ms += requests[-1].cost_ms
+        self._deferred_requests = deferred
+        return requests
