@@ -106,7 +106,8 @@ class Admission:
             max_wait_ms = min(max_wait_ms, limit_ms)
             if self._is_heavy(tenant, lane):
                 # Durations lag behind a surge, so it may only grow with the measured throughput.
-                excess_ms = lane.estimate_drain_ms(tenant.cost_ms, now_ms) - timeout_ms * 2 / 3
+                share = 1 / 2 if lane.has_measured_backlog() else 1 / 4
+                excess_ms = lane.estimate_drain_ms(tenant.cost_ms, now_ms) - share * timeout_ms
                 max_wait_ms = min(max_wait_ms, wait_ms - excess_ms)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms

@@ -67,6 +67,9 @@ class Lane:
         limit_ms = FULL_BATCH_COST_MS * min(self.get_window_size(now_ms), 1.0)
         return min(limit_ms, self._transfer_cost_limit_ms)
 
+    def has_measured_backlog(self) -> bool:
+        return self.is_background and len(self._work_samples) > 1
+
     def compute_occupancy(self) -> float:
         return sum(self.batches.values())
 
@@ -88,7 +91,7 @@ class Lane:
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         if not self.is_background:
             return max([duration_ms, *ages_ms[-1:]]) + duration_ms / 2
-        factor = min(max(total.max_ms / max(total.median_ms, 1.0), 1.5), 3.0)
+        factor = min(max(total.max_ms / max(total.median_ms, 1.0), 2.0), 3.0)
         wait_ms = max(factor * total.median_ms - ages_ms[-1], ages_ms[0] / 2) if ages_ms else 0.0
         return wait_ms + factor * duration_ms
 
