@@ -53,3 +53,15 @@ def test_equal_operations_share_an_execution_that_starts_after_them(cluster, cli
     ]
     cluster.loop.run_for(1)
     assert [int(call.result()) for call in calls] == [0] + [1] * 49
+
+
+def test_defect_in_an_operation_fails_only_that_call(cluster, clients, monkeypatch):
+    process = cluster.machines["gateway-0"].process
+    monkeypatch.setattr(PublicLog, "fetch_head", lambda public_log: 1 // 0)
+    call = process.start_task(
+        cluster.frontends[process]._backend.perform_operation(GetLogHead(), b"")
+    )
+    cluster.loop.run_for(1)
+    assert "see its log" in str(call.exception())
+    assert "ZeroDivisionError" in cluster.loop.errors.pop()
+    assert clients.wait_for_service(timeout_s=1)

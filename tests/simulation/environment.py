@@ -15,6 +15,7 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
+from venire.gateway import messages
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.server import open_api_sockets, serve_api
 from venire.gateway.gateway import LedgerGateway
@@ -94,6 +95,9 @@ def simulate_environment(cluster, *, is_real):
         cluster.frontends[CURRENT_PROCESS.get()] = RequestClient(backend)
         await _wait_forever()
 
+    def record_logged_defect(message, *, exc_info):
+        cluster.loop.record_error(CURRENT_PROCESS.get(), exc_info)
+
     def connect_log(config, tls_files):
         process = CURRENT_PROCESS.get()
         return LogConnection(cluster.log, process, timeout_s=config.operation_timeout_s)
@@ -126,6 +130,7 @@ def simulate_environment(cluster, *, is_real):
                 (LogClient, connect_log),
                 (LedgerGateway, partial(publish_gateway, LedgerGateway)),
                 (LightGateway, partial(publish_gateway, LightGateway)),
+                (messages.logger, SimpleNamespace(error=record_logged_defect)),
                 (serve_api, publish_frontend),
                 (open_api_sockets, lambda *arguments, **options: []),
                 (tls.create_server_context, _do_nothing),

@@ -1,5 +1,6 @@
 """Messages between a gateway's frontends and its main process."""
 
+import logging
 from typing import Final, Literal, Protocol, Self, TypeAlias
 
 from msgspec import Struct
@@ -11,6 +12,8 @@ from venire.protocol.encoding import Uint
 from venire.protocol.entries import OperatorEntry
 from venire.protocol.messages import Message
 from venire.protocol.policy import Policy
+
+logger = logging.getLogger(__name__)
 
 LogKind: TypeAlias = Literal["rounds", "epochs", "evictions"]
 
@@ -185,8 +188,11 @@ class Failure(Message, frozen=True):
     retry_after_s: int = 1
 
     @classmethod
-    def from_error(cls, call_id: int, error: VenireError) -> Self:
+    def from_error(cls, call_id: int, error: Exception) -> Self:
         """An error without a status of its own leaves the request's state unknown."""
+        if not isinstance(error, VenireError):
+            logger.error("a call failed", exc_info=error)
+            error = errors.UnavailableError("the gateway failed; see its log")
         if isinstance(error, errors.OverloadedError):
             return cls(call_id, error.http_status, str(error), error.retry_after_s)
         source = error if isinstance(error, errors.RequestError) else errors.UnavailableError

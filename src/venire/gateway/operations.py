@@ -6,7 +6,6 @@ import msgspec
 from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.registry import Collector
 
-from venire.errors import VenireError
 from venire.gateway import messages
 from venire.gateway.budgets import CpuBudget
 from venire.gateway.errors import UnavailableError
@@ -44,7 +43,7 @@ class OperationService:
     async def _answer_call(self, caller: messages.Caller, call: messages.Perform) -> None:
         try:
             body = await self._perform_operation(call.operation, call.is_authenticated)
-        except VenireError as error:
+        except Exception as error:  # A defect must not let one call end every gateway.
             caller.send_result(messages.Failure.from_error(call.call_id, error))
         else:
             caller.send_result(messages.Document(call.call_id, body))

@@ -7,7 +7,6 @@ An outcome is final until it is erased, so it is served at once. Any other state
 import time
 from collections import deque
 
-from venire.errors import VenireError
 from venire.gateway.budgets import CpuBudget
 from venire.gateway.errors import UnavailableError, UnknownRequestError
 from venire.gateway.messages import Answer, Caller, Cancel, Failure, Read, Result
@@ -81,7 +80,7 @@ class LedgerReads:
         result: Result | None
         try:
             result = self._find_answer(read, is_after_barrier)
-        except VenireError as error:
+        except Exception as error:  # A defect must not let one call end every gateway.
             result = Failure.from_error(read.call_id, error)
         if result is not None:
             self._send_result(caller, read, result)
