@@ -38,6 +38,11 @@ One difference remains before the switch: a record with version 2 fields is malf
 | The ledger assigns it at the first join | Dishonest holders could join first, while the honest invites do not count yet. |
 | **The ledger assigns it at a logged `issue`, or else at the first join** | `venire admin` always logs. The fallback serves unused invites of version 1, and `venire cluster`, which must work while the network is down. |
 
+The first version of that fallback counted each invite at its own join, which kept the second
+option's hole. `venire cluster` now signs groups of five to nine invites, with its dishonest nodes
+spread evenly, and any join indexes its whole group. Carrying a whole `issue` in each invite would not
+fit a node's 1 KiB greeting. The upgrade command requires the number of unused invites.
+
 With 50 members, five leaves and five newcomers now give `dishonest_count` 11 instead of 10. An hour
 of log time with 200 changes a minute on 100 invites, a tenth of the returns reissued, keeps it at 20
 and keeps drawing. Reissuing blindly in `cluster add` would have repeated the original fault, so it

@@ -19,5 +19,22 @@ def test_upgrade_names_each_replica_that_is_old_or_unreachable_and_signs_nothing
     with pytest.raises(
         DeploymentError, match="reaches signer-0; gateway-2 supports only version 1"
     ):
-        Administrator(MagicMock(), network).upgrade_rules()
+        Administrator(MagicMock(), network).upgrade_rules(unused_invite_count=0)
     network.submit_entry.assert_not_called()
+
+
+def test_upgrade_counts_unused_invites_unless_that_stops_the_draws():
+    policy, network = create_log(0, rules_version=1).keys.genesis.policy, MagicMock()
+    versions = {spec.name: 2 for spec in (*policy.signers, *policy.gateways)}
+    network.fetch_policy.return_value = policy
+    network.fetch_statuses.return_value = [
+        SimpleNamespace(replica_rules_versions=versions, member_count=10)
+    ]
+    administrator = Administrator(MagicMock(), network)
+    administrator.change_policy = lambda _, **changes: changes
+    assert administrator.upgrade_rules(unused_invite_count=10) == {
+        "rules_version": 2,
+        "planned_size": 20,
+    }
+    with pytest.raises(DeploymentError, match="would stop all answers"):
+        administrator.upgrade_rules(unused_invite_count=11)

@@ -71,12 +71,13 @@ class Administrator:
             raise DeploymentError("the invite is for another network")
         return invitation.invite.invite_key
 
-    def upgrade_rules(self) -> Policy:
+    def upgrade_rules(self, *, unused_invite_count: int) -> Policy:
         """Start the latest rules, if every signer and gateway is running and supports them."""
         policy = self.network.fetch_policy()
         if policy.rules_version >= RULES_VERSION:
             return policy
-        reports = [status.replica_rules_versions for status in self.network.fetch_statuses()]
+        statuses = self.network.fetch_statuses()
+        reports = [status.replica_rules_versions for status in statuses]
         causes = []
         for name in [spec.name for spec in policy.signers] + [
             spec.name for spec in policy.gateways
@@ -91,7 +92,14 @@ class Administrator:
                 f"cannot start rules version {RULES_VERSION}: {'; '.join(causes)}. "
                 "Upgrade and start every signer and gateway first."
             )
-        return self.change_policy(policy, rules_version=RULES_VERSION)
+        member_count = max(status.member_count for status in statuses)
+        planned_size = max(policy.planned_size, member_count + unused_invite_count)
+        if planned_size > max(2 * member_count, policy.planned_size):
+            raise DeploymentError(
+                f"counting {unused_invite_count} unused invites beside {member_count} members "
+                "would stop all answers; revoke some, or wait until they expire"
+            )
+        return self.change_policy(policy, rules_version=RULES_VERSION, planned_size=planned_size)
 
     def change_model_settings(self, model_id: str | None, **changes: Any) -> Policy:
         """Set fields of `ModelSettings`, for the default model if `model_id` is None."""

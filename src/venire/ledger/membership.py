@@ -1,6 +1,7 @@
 """Members, invites and policy changes, and the epochs at which they take effect."""
 
 from collections.abc import Collection
+from itertools import filterfalse
 
 from venire.ledger.invites import InviteRegistry
 from venire.ledger.schema import Counters, Departure, Member, Tables
@@ -117,9 +118,8 @@ class Membership:
         if invite.invite_key not in self.invites:
             if invite.replaced_key:
                 self.revoke_invite(invite.replaced_key, position)
-            self._registry.add_invite(
-                invite.invite_key, expiry_ms=invite.expiry_ms, position=position
-            )
+            for key in filterfalse(self.is_known_invite, (invite.invite_key, *invite.group_keys)):
+                self._registry.add_invite(key, expiry_ms=invite.expiry_ms, position=position)
         self._registry.set_member(invite.invite_key, public_key)
         if entry.use_count:
             del self._tables.departures[public_key]

@@ -6,7 +6,7 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from venire.protocol import bls, ed25519
-from venire.protocol.encoding import hash_fields
+from venire.protocol.encoding import hash_fields, list_hashed_fields
 from venire.protocol.entries import (
     ChangePolicy,
     ClockReading,
@@ -30,8 +30,9 @@ def sign_invite(
     network_id: bytes,
     operator_secret: bytes,
     replaced_key: bytes | None = None,
+    group_keys: tuple[bytes, ...] = (),
 ) -> Invite:
-    invite = Invite(invite_key, expiry_ms, b"", replaced_key)
+    invite = Invite(invite_key, expiry_ms, b"", replaced_key, group_keys)
     message = _compute_invite_message(invite, network_id)
     return replace(invite, signature=ed25519.sign_message(operator_secret, message))
 
@@ -127,7 +128,7 @@ def verify_holder_signatures(entry: Join, network_id: bytes) -> bool:
 
 
 def _compute_invite_message(invite: Invite, network_id: bytes) -> bytes:
-    extension = (invite.replaced_key,) if invite.replaced_key else ()
+    _, _, _, *extension = list_hashed_fields(invite)
     return hash_fields("invite", network_id, invite.invite_key, invite.expiry_ms, *extension)
 
 

@@ -20,7 +20,7 @@ from venire.protocol.encoding import (
 )
 from venire.protocol.evidence import Draw, Evidence, Execution
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
+from venire.protocol.limits import DISHONEST_DIVISOR, MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
 from venire.protocol.payloads import is_complete_payload
 from venire.protocol.policy import Policy
 from venire.protocol.requests import build_input_tree
@@ -109,6 +109,8 @@ class Invite(Record, frozen=True, omit_defaults=True):
     expiry_ms: Uint  # Limits the first join only.
     signature: ed25519.Signature
     replaced_key: ed25519.Key | None = None  # An invite that ends when this one gets its index.
+    # Invites that get their indices together with this one, if no `Issue` has listed it.
+    group_keys: Annotated[tuple[ed25519.Key, ...], Meta(max_length=2 * DISHONEST_DIVISOR - 1)] = ()
 
 
 class Issue(Record, frozen=True, kw_only=True, tag="issue"):

@@ -53,13 +53,21 @@ def set_planned_size(administrator: "Administrator", planned_size: int) -> Polic
 
 
 @command.command("upgrade")
+@click.option(
+    "--unused-invites",
+    "unused_invite_count",
+    required=True,
+    type=click.IntRange(0),
+    help="Issued invites that are not used, revoked or expired. If unsure, overestimate.",
+)
 @_options.pass_administrator
-def upgrade_rules(administrator: "Administrator") -> Policy:
+def upgrade_rules(administrator: "Administrator", unused_invite_count: int) -> Policy:
     """Start this release's ledger rules, after checking every signer and gateway.
 
-    This cannot be undone. Upgrade nodes and verifying clients first.
+    This cannot be undone. Upgrade nodes and verifying clients first. Version 1 did not log
+    unused invites, so their number is needed for the quorums to cover them.
     """
-    return administrator.upgrade_rules()
+    return administrator.upgrade_rules(unused_invite_count=unused_invite_count)
 
 
 @command.command("set-span")
