@@ -116,3 +116,24 @@ def test_unusable_file_is_rejected_with_cause(name, content, message, tmp_path):
     (tmp_path / name).write_bytes(encode_content(content))
     with pytest.raises(DocumentError, match=message):
         read_document(tmp_path / name)
+
+
+@pytest.mark.parametrize("number", ["15.3.2.1", "15.3.3", "15.4", "16.1"])
+def test_next_section_starts_a_clause_after_a_full_line_without_punctuation(number):
+    address = "15.3.2 If to the Buyer: 755 Mill Road, Dover, Delaware, Attention: General Counsel"
+    clauses = [f"{number} Force Majeure.", "Neither party is liable for a delay caused by war."]
+    assert extract_text_clauses(f"{address}\n{' '.join(clauses)}") == [address, *clauses]
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "as stated in Section\n1.5 Payment Terms.",
+        "under Sections 1.2 and\n1.5 Payment Terms.",
+        "up to a total of USD\n7.5 Million.",
+        "until the end of Phase\n2.",
+    ],
+)
+def test_wrapped_reference_or_amount_starts_no_section(ending):
+    text = f"1.4 The Buyer shall pay for each delivery {ending}"
+    assert extract_text_clauses(text) == [text.replace("\n", " ")]
