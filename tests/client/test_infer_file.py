@@ -67,7 +67,7 @@ def test_output_of_another_job_is_not_overwritten(run_infer, tmp_path):
         assert (tmp_path / "out.jsonl").read_text() == content
 
 
-@pytest.mark.parametrize("name", ["clauses.jsonl", "my clauses"])
+@pytest.mark.parametrize("name", ["clauses.jsonl", "Clauses.XLSX", "my clauses"])
 def test_file_name_is_not_submitted_as_a_text(run_infer, tmp_path, name):
     (tmp_path / "my clauses").touch()
     result = run_infer(name)

@@ -20,7 +20,9 @@ if TYPE_CHECKING:
     from venire.client import Client
     from venire.protocol.output import Output
 
-_FILE_NAME_PATTERN: Final = re.compile(r"\S+\.(jsonl?|ndjson|[ct]sv|txt|docx?|pdf)", re.IGNORECASE)
+_FILE_NAME_PATTERN: Final = re.compile(
+    r"\S+\.(jsonl?|ndjson|[ct]sv|txt|md|docx?|xlsx?|od[st]|rtf|pdf)", re.IGNORECASE
+)
 
 
 @click.command()
