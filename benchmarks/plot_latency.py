@@ -1,4 +1,4 @@
-"""Draws docs/latency.svg from `venire bench --json` on standard input. Needs matplotlib."""
+"""Draws docs/latency.svg, or the file in its argument, from a piped `venire bench --json`."""
 
 import json
 import sys
@@ -18,4 +18,5 @@ if __name__ == "__main__":
     axes.set(xlabel="Thousand requests a minute", ylabel="Latency (ms)", xlim=0, ylim=0)
     axes.grid(alpha=0.3)
     axes.legend()
-    figure.savefig(Path(__file__).parents[1] / "docs" / "latency.svg", metadata={"Date": None})
+    [output_path] = sys.argv[1:] or [Path(__file__).parents[1] / "docs" / "latency.svg"]
+    figure.savefig(output_path, metadata={"Date": None})

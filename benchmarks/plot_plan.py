@@ -1,5 +1,6 @@
-"""Draws docs/plan.svg from the functions behind `venire plan`. Needs matplotlib."""
+"""Draws docs/plan.svg, or the file in its argument, from the functions behind `venire plan`."""
 
+import sys
 from pathlib import Path
 
 from matplotlib import pyplot
@@ -49,4 +50,5 @@ if __name__ == "__main__":
         ylim=(0, None),
     )
     figure.legend(loc="outside lower center", ncols=6, frameon=False)
-    figure.savefig(Path(__file__).parents[1] / "docs" / "plan.svg", metadata={"Date": None})
+    [output_path] = sys.argv[1:] or [Path(__file__).parents[1] / "docs" / "plan.svg"]
+    figure.savefig(output_path, metadata={"Date": None})

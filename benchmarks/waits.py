@@ -39,7 +39,7 @@ from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.replica.maintenance import ERASURE_DEADLINE_S
 from venire.signer.config import SignerConfig
 
-LOOKUP_COUNT = 10_000
+MAX_LOOKUP_COUNT = 10_000
 VERIFIED_LOOKUP_COUNT = 20
 
 
@@ -74,12 +74,12 @@ def time_lookups(cluster):
     status = msgspec.json.decode(fetch_path(connection, "/v1/status")[1], type=GatewayStatus)
     size_bytes, count = measure_size_bytes(gateway.data_directory), status.certified_count
     click.echo(f"store: {size_bytes / count:.0f} B for each of {count} answers")
-    request_ids = random.sample(range(count), count)
+    request_ids, lookup_count = random.sample(range(count), count), min(count, MAX_LOOKUP_COUNT)
     zipf_weights = list(accumulate(1 / rank for rank in range(1, count + 1)))
     for label, expected_status, sample in (
         ("unknown", 404, range(count, count + 100)),
-        ("Zipf", 200, random.choices(request_ids, cum_weights=zipf_weights, k=LOOKUP_COUNT)),
-        ("uniform", 200, random.choices(request_ids, k=LOOKUP_COUNT)),
+        ("Zipf", 200, random.choices(request_ids, cum_weights=zipf_weights, k=lookup_count)),
+        ("uniform", 200, random.choices(request_ids, k=lookup_count)),
     ):
         durations_s, bodies = [], {}
         with timing.report_times(f"{len(sample)} lookups of {label} IDs", [gateway.pid]):

@@ -38,7 +38,8 @@ def main():
     parser.add_argument("clauses_path", type=Path)
     clauses = list(read_records(parser.parse_args().clauses_path, Clause))
     with ProcessPoolExecutor(FOLD_COUNT) as executor:
-        folds = executor.map(partial(predict_fold, clauses), range(FOLD_COUNT))
+        fold_indices = sorted(set(map(Clause.compute_fold_index, clauses)))
+        folds = executor.map(partial(predict_fold, clauses), fold_indices)
         logits, label_indices = map(np.concatenate, zip(*folds, strict=True))
 
     is_correct = logits.argmax(axis=1) == label_indices

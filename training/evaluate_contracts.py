@@ -41,8 +41,8 @@ def print_scores(title, predictions, clauses, labels, *, min_confidence):
     }
     print(
         f"| {title} | {len(reported)} | {len(correct) / max(len(reported), 1):.1%} "
-        f"| {len(correct) / len(expected):.1%} of {len(expected)} "
-        f"| {len(found_pairs) / len(expected_pairs):.1%} of {len(expected_pairs)} |"
+        f"| {len(correct) / max(len(expected), 1):.1%} of {len(expected)} "
+        f"| {len(found_pairs) / max(len(expected_pairs), 1):.1%} of {len(expected_pairs)} |"
     )
 
 

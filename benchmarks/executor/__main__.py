@@ -94,5 +94,6 @@ def main(**values):
         click.echo(f"  {tenant_id.decode()}: {describe_tenant(tenant_results, end_ms)}")
 
 
-gc.set_threshold(100_000)
-main()
+if __name__ == "__main__":
+    gc.set_threshold(100_000)
+    main()
