@@ -26,7 +26,7 @@ _INITIAL_BYTES_PER_S: Final = 50 * BYTES_PER_MBIT
 _MIN_BYTES_PER_S: Final = 4 * BYTES_PER_MBIT
 _DECREASE_FACTOR: Final = 0.7
 # The rate rises by this share per interval and per second since the last decrease, up to the cap.
-_GROWTH_PER_SECOND: Final = 0.01
+_GROWTH_PER_SECOND: Final = 0.007
 _MAX_GROWTH: Final = 0.1
 
 
@@ -70,8 +70,12 @@ class Uplink:
     def send_echoes(self, links: Iterable[Link]) -> None:
         if self._demand_rate + self._model_rate < 1:
             return
+        # Direct tasks go to the most distant nodes, whose route may have a bottleneck of its own.
+        direct_share = (self._task_rate + 1) / (self._demand_rate + 1)
         candidates = list(links)
-        for link in random.sample(candidates, min(_ECHOES_PER_INTERVAL, len(candidates))):
+        sample_size = round(_ECHOES_PER_INTERVAL / max(direct_share, 1 / _ECHOES_PER_INTERVAL))
+        sample = random.sample(candidates, min(sample_size, len(candidates)))
+        for link in sorted(sample, key=lambda link: link.round_trip_ms)[-_ECHOES_PER_INTERVAL:]:
             if link.version > 1 and link not in self._echo_times_s:
                 self._echo_times_s[link] = time.monotonic()
                 deliver_message(Echo(), [link])
