@@ -29,9 +29,9 @@ class FakeGateway:
             self.time_s += traffic.SAMPLE_INTERVAL_S
             self.history.record_sample()
 
-    def diagnose_service(self, own_error=None):
+    def diagnose_service(self, own_error=None, **roles):
         counts = {"total_count": 2, "healthy_count": 2, "required_count": 1}
-        roles = {
+        roles |= {
             "gateways": RoleStatus(**counts, errors={"own": own_error, "other": None}),
             "light_gateways": RoleStatus(**counts),
         }
@@ -66,6 +66,13 @@ def test_failed_requests_are_a_warning_until_they_leave_the_window(gateway):
 def test_own_fault_is_no_outage_while_another_gateway_serves(gateway):
     assert gateway.diagnose_service("stalled") == Diagnosis(
         "warning", "Clients get answers only from other gateways", ["own: stalled"]
+    )
+
+
+def test_role_below_its_minimum_is_never_reported_as_answering(gateway):
+    signers = RoleStatus(total_count=5, healthy_count=2, required_count=3)
+    assert gateway.diagnose_service(signers=signers) == Diagnosis(
+        "warning", "Answers may stop", ["2 of 5 signers work, and answers need 3"]
     )
 
 

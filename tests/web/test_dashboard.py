@@ -1,25 +1,34 @@
 """The dashboard of a running cluster in a browser. The last gateway of each cluster is light."""
 
+import base64
+import json
+import re
 import signal
+import time
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 
 import pytest
 
 from tests.api.harness import create_callers, generate_id
+from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 from tests.web.browsers import EXECUTABLE_NAMES, run_steps
+from venire.protocol.encoding import format_key
 
 PHONE_WIDTH = 360
 ROLES, CAUSES = "#roles tr", "#causes li"
 READ = ["read", "#summary", "#certified", "#unavailable-note", "#staleness", CAUSES, ROLES]
 
 
-def view_dashboard(name, url, *selectors, browser="chrome", actions=(READ,)):
+def view_dashboard(name, url, *selectors, actions=(READ,)):
     """Open the dashboard, and read it once each of `selectors` has matched."""
     steps = {
         name: [["open", url], *(["wait", selector] for selector in selectors), *actions],
         f"{name} on a phone": [["resize", PHONE_WIDTH]],
     }
-    observations = run_steps(browser, steps)
+    observations = run_steps("chrome", steps)
     assert observations["errors"] == []
     assert not any(view["overflows"] for view in observations["views"].values())
     return observations["views"][name]
@@ -77,10 +86,8 @@ def test_each_outage_is_red_and_names_its_cause(start_cluster):
             "#ledger-section.stale",
         )
         assert tuple(view[CAUSES]) == causes
-        assert (view["#certified"], view["#unavailable-note"]) == (
-            ["\N{EN DASH}"],
-            ["3 since start-up"],
-        )
+        assert view["#certified"] == ["\N{EN DASH}"]
+        assert view["#unavailable-note"][0].split("; ")[-1] == "3 since start-up"
         metrics = caller.send_request("GET", "/metrics").body.decode()
         assert "venire_answers_available 0.0" in metrics
         assert 'venire_member_healthy{member="signer-3",role="signers"} 0.0' in metrics
@@ -135,3 +142,65 @@ def test_roster_below_half_of_the_invites_is_an_outage(start_cluster):
     cluster.remove(*(node.name for node in cluster.list_processes("node")[:3]))
     cause = "2 of 5 invites have a member, and answers need 3"
     wait_for_diagnosis(create_callers(cluster), "critical", cause)
+
+
+def test_eviction_has_its_time_and_cause_and_the_keys_that_commands_and_logs_print(start_cluster):
+    cluster = start_cluster(
+        5,
+        gateway_count=2,
+        light_gateway_count=1,
+        signer_count=1,
+        dishonest_share=0.2,
+        strategy="forge",
+    )
+    (node,) = (node for node in cluster.list_processes("node") if node.strategy)
+    caller, start_time_s = create_callers(cluster)[0], time.time()
+    wait_until(lambda: caller.submit_text(generate_id()) and caller.get_status()["eviction_count"])
+    cells = "#evictions td"
+    view = view_dashboard("eviction", cluster.gateway_urls[1], cells, actions=[["read", cells]])
+    time_text, node_key, invite_key, cause, _ = view[cells]
+    assert start_time_s - 5 < datetime.fromisoformat(f"{time_text}Z").timestamp() < time.time()
+    assert "an output that a quorum contradicted" in cause
+    directory = cluster.config_path.parent
+    (config_path := directory / "node.toml").write_text(
+        f'data_directory = "{node.data_directory}"\nidentity_path = "identity.json"'
+    )
+    output = invoke_command("node", "status", "--config", config_path).output
+    assert f"Public key       {node_key}\nInvite key       {invite_key}\n" in output
+    for name in ("gateway-0", node.name):
+        log_path = cluster.layout.get_log_path(name)
+        assert f'"node_key": "{node_key}", "invite_key": "{invite_key}"' in log_path.read_text()
+
+
+def test_every_eviction_is_listed_once_newest_first(shared_cluster):
+    caller, eviction_count = create_callers(shared_cluster)[0], 250
+
+    def encode_eviction(index):
+        key = base64.b64encode(index.to_bytes(8)).decode()
+        entry = {"public_key": key, "draw": None, "execution": {"segment_index": 0}}
+        return json.dumps({"index": index, "eviction": {"entry": entry}}).encode() + b"\n"
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = caller.send_request("GET", self.path).body
+            if match := re.search(r"evictions\?first=(\d+)&count=(\d+)", self.path):
+                indices = range(eviction_count)[int(match[1]) :][: int(match[2])]
+                body = b"".join(map(encode_eviction, indices))
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(
+                body.replace(b'eviction_count":0', b'eviction_count":%d' % eviction_count)
+            )
+
+    keys = "#evictions td:nth-child(2)"
+    actions = [["click", "#older"], ["wait", "#older[hidden]"], ["read", keys]]
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        Thread(target=server.serve_forever).start()
+        try:
+            url = f"http://127.0.0.1:{server.server_port}"
+            view = view_dashboard("many evictions", url, "#older:not([hidden])", actions=actions)
+        finally:
+            server.shutdown()
+    assert view[keys] == [
+        format_key(index.to_bytes(8)) for index in reversed(range(eviction_count))
+    ]

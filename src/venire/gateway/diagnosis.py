@@ -36,7 +36,8 @@ def diagnose_service(
         if role in roles and roles[role].margin < 0
         for cause in (_describe_count(role, roles[role]), *_describe_members(roles[role]))
     ]
-    if not causes:  # Otherwise, the gateways' errors are only symptoms.
+    is_below_minimum = bool(causes)
+    if not is_below_minimum:  # Otherwise, the gateways' errors are only symptoms.
         causes += (cause for status in roles.values() for cause in _describe_members(status))
         causes += [log_error] if log_error and not is_current else []
         causes += other_errors
@@ -49,6 +50,9 @@ def diagnose_service(
         return Diagnosis("critical", "Clients get no answers", causes)
     if gateway_errors[name]:
         return Diagnosis("warning", "Clients get answers only from other gateways", causes)
+    if is_below_minimum:
+        # The stall is not detected yet, or rounds still arrive through other gateways.
+        return Diagnosis("warning", "Answers may stop", causes)
     if failures := list(_describe_failures(recent)):
         return Diagnosis("warning", "Some requests get no answer", failures + causes)
     if causes:

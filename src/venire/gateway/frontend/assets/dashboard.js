@@ -29,6 +29,8 @@ function renderDiagnosis({ severity, summary, causes }) {
 }
 
 function renderTiles({ last_minute: traffic, network, rejection_counts: rejectionCounts }) {
+  const durationS = Math.round(traffic.duration_ms / 1000);
+  const scope = durationS < 50 ? `Over ${durationS} s; ` : "";
   for (const [id, totalCount, period, className] of [
     ["certified", network?.certified_count, "in total", ""],
     ["refused", network?.refused_count, "in total", "critical"],
@@ -37,8 +39,8 @@ function renderTiles({ last_minute: traffic, network, rejection_counts: rejectio
   ]) {
     const rate = traffic[id];
     updateElement(id, { textContent: formatNumber(rate), className: rate ? className : "" });
-    const note = rate === null ? "no current data" : `${formatNumber(totalCount)} ${period}`;
-    updateChildren(`${id}-note`, [note]);
+    const note = `${rate ? scope : ""}${formatNumber(totalCount)} ${period}`;
+    updateChildren(`${id}-note`, [rate === null ? "no current data" : note]);
   }
 }
 
@@ -85,7 +87,7 @@ function renderLedger(network) {
     ["Beacon", `round ${format("round")}, epoch ${format("epoch")}`],
     ["Pending requests", format("pending_count")],
     ["Smallest quorum", network.quorum_size ? quorum : "none: the roster is too small"],
-    ["Risk", `${riskPercent}% of one year's budget, in ${format("commit_count")} commits`],
+    ["Risk", `${riskPercent}% of one year's budget used since genesis`],
   ];
   updateChildren("ledger", rows.map((cells) => createRow(cells)));
 }
@@ -107,7 +109,7 @@ function renderOverview(overview) {
   renderStaleness(overview.is_current && network ? "" : warning, { isPageStale: false });
   renderTiles(overview);
   const shownRoles = Object.keys(ROLE_TITLES).filter(
-    (role) => role !== "light_gateways" || roles[role].total_count,
+    (role) => !["light_gateways", "roster"].includes(role) || roles[role]?.total_count,
   );
   updateChildren("roles", shownRoles.map((role) => createRoleRow(role, overview)));
   renderStages(overview.last_minute.latencies);
@@ -117,7 +119,8 @@ function renderOverview(overview) {
 }
 
 function renderFailure(error) {
-  const causes = [error.message, "Open another gateway's dashboard, or run venire status."];
+  const cause = error.name === "TimeoutError" ? "The poll timed out." : error.message;
+  const causes = [cause, "Open another gateway's dashboard, or run venire status."];
   renderDiagnosis({ severity: "critical", summary: "This gateway does not respond", causes });
   if (latestOverview) {
     const time = formatDateTime(latestOverview.time_ms);
