@@ -127,12 +127,11 @@ def test_catch_up_is_not_traffic(start_cluster):
     assert caller.submit_text(generate_id()).decode_json()["status"] == "certified"
     cluster.up()
 
-    def list_rates():
+    def list_known_rates():
         samples = restarted.send_request("GET", "/v1/history").decode_json()
-        return [sample["certified"] for sample in samples]
+        return [sample["certified"] for sample in samples if sample["certified"] is not None]
 
-    wait_until(lambda: 0 in list_rates())
-    assert set(list_rates()) == {None, 0}
+    assert set(wait_until(list_known_rates)) == {0}
     overview = restarted.send_request("GET", "/v1/overview").decode_json()
     assert (overview["network"]["certified_count"], overview["last_minute"]["certified"]) == (1, 0)
 
