@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from typing import TypeVar
 
 import click
 
@@ -12,9 +13,22 @@ from venire.gateway.config import GatewayConfig
 from venire.replica.config import ReplicaConfig
 from venire.signer.config import SignerConfig
 
+Config = TypeVar("Config", bound=ReplicaConfig)
+
 _CONFIG_TYPES: dict[str, type[ReplicaConfig]] = {"gateway": GatewayConfig, "signer": SignerConfig}
 _add_role = click.argument("role", type=click.Choice(list(_CONFIG_TYPES)))
 _add_backup_directory = click.argument("backup_directory", type=DIRECTORY)
+
+
+def load_replica_config(
+    config_type: type[Config], path: Path, overrides: tuple[str, ...]
+) -> Config:
+    config = load_config(config_type, path, overrides)
+    if isinstance(config, GatewayConfig) and not config.has_ledger:
+        raise click.ClickException(
+            f"{path} sets has_ledger = false; run this on a gateway that keeps a ledger"
+        )
+    return config
 
 
 @click.command("backup")
@@ -27,7 +41,7 @@ def create_backup(
     """Copy the database of a gateway or signer that runs on this machine."""
     from venire.replica.backup import back_up_replica
 
-    config = load_config(_CONFIG_TYPES[role], config_path, overrides)
+    config = load_replica_config(_CONFIG_TYPES[role], config_path, overrides)
     asyncio.run(back_up_replica(config, role, backup_directory))
     click.echo(f"Wrote {backup_directory}.")
 
@@ -42,6 +56,6 @@ def restore_backup(
     """Fill the empty data directory of a stopped gateway or signer from a backup."""
     from venire.deploy.restore import restore_replica
 
-    config = load_config(_CONFIG_TYPES[role], config_path, overrides)
+    config = load_replica_config(_CONFIG_TYPES[role], config_path, overrides)
     last_round = restore_replica(config, backup_directory)
     click.echo(f"Restored {config.name} to round {last_round}. It catches up when it starts.")

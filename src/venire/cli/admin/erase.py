@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from venire.cli._options import add_config_options
-from venire.config import load_config
+from venire.cli.admin.backup import load_replica_config
 from venire.gateway.config import GatewayConfig
 
 
@@ -16,11 +16,11 @@ from venire.gateway.config import GatewayConfig
 def command(tenant_name: str, config_path: Path, overrides: tuple[str, ...]) -> None:
     """Erase a tenant's texts and outputs on every replica, irreversibly.
 
-    Run it on a gateway's machine, with that gateway's configuration. Request IDs stay bound.
+    Run it on the machine of a gateway that keeps a ledger. Request IDs stay bound.
     """
     from venire.deploy.erasure import erase_tenant
 
-    config = load_config(GatewayConfig, config_path, overrides)
+    config = load_replica_config(GatewayConfig, config_path, overrides)
     if asyncio.run(erase_tenant(config, tenant_name)).has_version_1_requests:
         raise click.ClickException(
             f"erased the requests of {tenant_name} since the upgrade to rules_version 2. Earlier "
