@@ -41,5 +41,5 @@ another step, because the certificate's version was checked after the signature.
 | --- | --- | --- |
 | Verify again on `cancel` | Only on `change` | Chromium fires `cancel` when the same path is chosen again, which left a green verdict on an edited file. |
 | A hidden copy of all rows for print | Render them on `beforeprint` and on the print media query | Tried first: a headless printout lacked rows. |
-| Commit the built page | A build hook | Every installation from git, a volunteer's too, would need Node.js and npm. |
+| Build the page in a wheel hook | Committing it; failing the install without npm | The page bundles fetched libraries. A git install without Node.js took 50 s on a loaded host, with the download from conda-forge. A volunteer who reaches only PyPI must still be able to install. |
 | Puppeteer | Playwright | It drives the distribution's Firefox through WebDriver BiDi. |
