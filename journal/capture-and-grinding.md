@@ -83,6 +83,33 @@ In each run all 600 answers verified, and the three exports agreed and passed th
 is the naive design's best case, because the views differ only for milliseconds. Rendezvous hashing
 makes conflicts rarer but does not remove them.
 
+## Version 2: adversarial eligible sets
+
+The gateway excludes every honest member, so the floor leaves half the roster, 40% of it dishonest.
+
+| `capture --nodes 300 --commits 1000` | 6 of 9 captured (predicted) | Adaptive quorum captured | Wrong answers |
+| --- | --- | --- | --- |
+| Shipped signers, 300 eligible | 3 (2.6) | 0 | 0 |
+| Shipped signers, 150 eligible | 106 (92.5) | 0 | 0 |
+| Signers that accept 6 of 9, 300 eligible | 1 (2.6) | 0 | 1 |
+| Signers that accept 6 of 9, 150 eligible | 109 (92.5) | 0 | 109 |
+
+`grinding` at its defaults drew 4,063 committees from that set: uniformity p = 0.71, 6 of 9 captured
+361 times against 361.5 predicted, and no adaptive quorum. Choosing the set after the draw and banning
+a member failed. Capture has not been repeated on 4,000 nodes.
+
+## Flooding
+
+`flooding --duration 5`, 200 nodes, at a load average near 80 on 32 cores. At first the other gateways
+answered 503 until the client gave up: the log limited a gateway's unread records by number and size,
+but an invalid settlement costs each signer about 8 ms. Records are now charged by their estimated
+cost, and every request is certified, though slowly.
+
+| Flood | None | Invalid settlements | Invalid leaves | Commits | Syncs |
+| --- | --- | --- | --- | --- | --- |
+| Median latency, s | 0.8 | 4.6 | 2.7 | 2.1 | 3.2 |
+| Maximum, s | 1.3 | 5.5 | 3.7 | 2.9 | 4.6 |
+
 ## What failed
 
 - The first churn runs found only 2 and 13 shuffled conflicts. Requests and membership changes were

@@ -41,7 +41,12 @@ One difference remains before the switch: a record with version 2 fields is malf
 The first version of that fallback counted each invite at its own join, which kept the second
 option's hole. `venire cluster` now signs groups of five to nine invites, with its dishonest nodes
 spread evenly, and any join indexes its whole group. Carrying a whole `issue` in each invite would not
-fit a node's 1 KiB greeting. The upgrade command requires the number of unused invites.
+fit a node's 1 KiB greeting. The upgrade command requires the number of invites issued.
+
+An independent check found two more holes of this kind. Invites that expired unused freed their
+indices, so a batch whose dishonest holders alone joined raised their share: 20 keys against a
+`dishonest_count` of 16. They now keep their indices. And the switch dropped the invites of members
+that had left, which carried the original fault over: 11 keys against 10. It now indexes them.
 
 With 50 members, five leaves and five newcomers now give `dishonest_count` 11 instead of 10. An hour
 of log time with 200 changes a minute on 100 invites, a tenth of the returns reissued, keeps it at 20
@@ -69,3 +74,12 @@ and a public audit reports how many it could not authenticate.
 | Whole ledger against 747e526, per request at batch size 100, `benchmarks.ledger` | 22 to 25 µs | 22 to 28 µs | |
 
 The ledger's profile is flat, and its cost per answer did not fall.
+
+## Audit
+
+`benchmarks.audit --answers 50000`, on 4,000 nodes at batch size 25, three alternating runs: 747e526
+took 26.5 to 29.0 s in 3 processes. With committees resolved in the worker processes, 32 of them took
+15.8 to 17.0 s, on a machine that had few cores free. The replaying process used 5.4 to 5.8 CPU s, which bounds
+the gain on an idle machine: 747e526 used 41 CPU s, or at best 14 s in 3 processes. Moving the hash and
+outcome checks out of the replaying process left 5.2 s. What remains is the production ledger (half) and
+its writes (a fifth). The aim of five times was missed.

@@ -68,7 +68,7 @@ def test_network_resumes_from_its_disks_and_backups_and_upgrades(directory, requ
     check_stored_requests(cluster, directory)
     assert certify_clause(cluster.config_path).certificate.version == 1
 
-    run_command(f"admin policy upgrade --unused-invites 1 {CONFIG} --operator cluster/operator")
+    run_command(f"admin policy upgrade --issued-invites 1 {CONFIG} --operator cluster/operator")
     assert certify_clause(cluster.config_path).certificate.version == 2
 
     # An empty disk must catch up across the change of rules.

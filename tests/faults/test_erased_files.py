@@ -80,7 +80,7 @@ def test_erased_bytes_leave_every_file_and_do_not_return(cluster, tmp_path):
     callers = [Caller(url, cluster.api_key) for url in cluster.gateway_urls]
     path = "/v1/requests/" + erased.request_id.replace("/", "%2F")
     assert callers[0].send_request("DELETE", path).status == 409
-    run_command(f"admin policy upgrade --unused-invites 1 {OPERATOR}")
+    run_command(f"admin policy upgrade --issued-invites 1 {OPERATOR}")
 
     other_key = create_api_key(cluster.layout.tenants_path, "other")
     other_caller = Caller(cluster.gateway_urls[0], other_key)

@@ -49,7 +49,7 @@ def upgrade_processes(trial):
         trial.wait_for_recovery()
     assert certify_clause(cluster.config_path).certificate.version == 1
     run_command(
-        f"admin policy upgrade --unused-invites 0 --config {cluster.config_path} "
+        f"admin policy upgrade --issued-invites 0 --config {cluster.config_path} "
         f"--operator {cluster.layout.operator_directory}"
     )
     assert certify_clause(cluster.config_path).certificate.version == 2

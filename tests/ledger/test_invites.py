@@ -131,13 +131,13 @@ def test_reissue_passes_the_index_to_the_new_holder(log, is_issue_logged):
         log.assert_rejected(log.keys.sign_rejoin(old, use_count))
 
 
-def test_expired_unused_invite_frees_its_index(log):
+def test_expired_unused_invite_still_counts(log):
     unused = log.keys.create_node(expiry_ms=log.ledger.time_ms)
     assert log.append_entry(log.keys.sign_issue([unused]))
     log.advance_epoch()
     log.assert_rejected(replace(unused.join, invite=replace(unused.join.invite, expiry_ms=2**52)))
     log.add_nodes(1)
-    assert log.ledger.membership.epoch.reference_size == 11
+    assert log.ledger.membership.epoch.reference_size == 12
 
 
 def test_lower_planned_size_restarts_a_network_that_lost_most_members(log):

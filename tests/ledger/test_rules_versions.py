@@ -37,12 +37,23 @@ def test_members_and_unused_invites_of_version_1_get_indices():
     assert log.append_entry(unused.join)
     log.advance_epoch()
     epoch = EpochHistory(log.ledger.tables.epochs.get).get_pinned_epoch(log.ledger.header)
-    assert epoch.keys_by_index == (*member_keys, unused.public_key)
+    assert epoch.keys_by_index == (*member_keys, b"", unused.public_key)
     assert log.append_entry(keys.sign_leave(banned)) and log.append_entry(
         keys.sign_rejoin(banned, 1)
     )
-    for use_count in range(2):
-        log.assert_rejected(keys.sign_rejoin(departed, use_count))
+    log.assert_rejected(departed.join)
+    assert log.append_entry(keys.sign_rejoin(departed, 1))
+
+
+@pytest.mark.parametrize(("replaced_count", "expected_size"), [(5, 55), (50, 75)])
+def test_members_that_left_under_version_1_count_after_the_switch(replaced_count, expected_size):
+    with use_fake_curve():
+        log = create_log(50, planned_size=50, rules_version=1)
+        for node in log.nodes[:replaced_count]:
+            assert log.append_entry(log.keys.sign_leave(node))
+        log.add_nodes(replaced_count)
+        upgrade_rules(log)
+    assert log.ledger.header.dishonest_count == expected_size // 5
 
 
 def test_bindings_and_draws_survive_the_switch():

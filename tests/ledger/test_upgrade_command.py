@@ -19,7 +19,7 @@ def test_upgrade_names_each_replica_that_is_old_or_unreachable_and_signs_nothing
     with pytest.raises(
         DeploymentError, match="reaches signer-0; gateway-2 supports only version 1"
     ):
-        Administrator(MagicMock(), network).upgrade_rules(unused_invite_count=0)
+        Administrator(MagicMock(), network).upgrade_rules(issued_invite_count=0)
     network.submit_entry.assert_not_called()
 
 
@@ -32,9 +32,9 @@ def test_upgrade_counts_unused_invites_unless_that_stops_the_draws():
     ]
     administrator = Administrator(MagicMock(), network)
     administrator.change_policy = lambda _, **changes: changes
-    assert administrator.upgrade_rules(unused_invite_count=10) == {
+    assert administrator.upgrade_rules(issued_invite_count=20) == {
         "rules_version": 2,
         "planned_size": 20,
     }
     with pytest.raises(DeploymentError, match="would stop all answers"):
-        administrator.upgrade_rules(unused_invite_count=11)
+        administrator.upgrade_rules(issued_invite_count=21)

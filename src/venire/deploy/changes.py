@@ -71,7 +71,7 @@ class Administrator:
             raise DeploymentError("the invite is for another network")
         return invitation.invite.invite_key
 
-    def upgrade_rules(self, *, unused_invite_count: int) -> Policy:
+    def upgrade_rules(self, *, issued_invite_count: int) -> Policy:
         """Start the latest rules, if every signer and gateway is running and supports them."""
         policy = self.network.fetch_policy()
         if policy.rules_version >= RULES_VERSION:
@@ -93,11 +93,12 @@ class Administrator:
                 "Upgrade and start every signer and gateway first."
             )
         member_count = max(status.member_count for status in statuses)
-        planned_size = max(policy.planned_size, member_count + unused_invite_count)
+        planned_size = max(policy.planned_size, issued_invite_count)
         if planned_size > max(2 * member_count, policy.planned_size):
             raise DeploymentError(
-                f"counting {unused_invite_count} unused invites beside {member_count} members "
-                "would stop all answers; revoke some, or wait until they expire"
+                f"counting {issued_invite_count} invites beside {member_count} members "
+                f"would stop all answers. Pass at most {2 * member_count}, and only if a fifth "
+                "of that number covers the dishonest holders"
             )
         return self.change_policy(policy, rules_version=RULES_VERSION, planned_size=planned_size)
 

@@ -22,9 +22,6 @@ class InviteRegistry:
         self._keys_by_index = [used.get(index, b"") for index in indices]
         # A sorted list is a heap.
         self._free_indices = [index for index in indices if index not in used]
-        self._expiries = sorted(
-            (state.expiry_ms, key) for key, state in self.states.items() if state.is_unused()
-        )
 
     def list_member_keys(self, reference_size: int) -> tuple[bytes, ...]:
         """Return the member's key, or no bytes, for each index below `reference_size`."""
@@ -38,7 +35,6 @@ class InviteRegistry:
             self._keys_by_index.append(b"")
         index = heapq.heappop(self._free_indices)
         self._write_state(invite_key, InviteState(index, expiry_ms, position))
-        heapq.heappush(self._expiries, (expiry_ms, invite_key))
         self._counters.peak_count = max(self._counters.peak_count, len(self.states))
 
     def set_member(self, invite_key: bytes, public_key: bytes) -> None:
@@ -58,12 +54,6 @@ class InviteRegistry:
             self._keys_by_index[index] = b""
             heapq.heappush(self._free_indices, index)
         self._tables.spent_invites[invite_key] = b""
-
-    def remove_expired_invites(self, time_ms: int) -> None:
-        while self._expiries and self._expiries[0][0] < time_ms:
-            _, invite_key = heapq.heappop(self._expiries)
-            if (state := self.states.get(invite_key)) and state.is_unused():
-                self.remove_invite(invite_key)
 
     def shrink_indices(self, reference_size: int) -> None:
         """End the invites that have had no member for longest, until all fit `reference_size`."""

@@ -1,7 +1,7 @@
 """Members, invites and policy changes, and the epochs at which they take effect."""
 
 from collections.abc import Collection
-from itertools import filterfalse
+from itertools import chain, filterfalse
 
 from venire.ledger.invites import InviteRegistry
 from venire.ledger.schema import Counters, Departure, Member, Tables
@@ -118,7 +118,9 @@ class Membership:
         if invite.invite_key not in self.invites:
             if invite.replaced_key:
                 self.revoke_invite(invite.replaced_key, position)
-            for key in filterfalse(self.is_known_invite, (invite.invite_key, *invite.group_keys)):
+            for key in chain(
+                [invite.invite_key], filterfalse(self.is_known_invite, invite.group_keys)
+            ):
                 self._registry.add_invite(key, expiry_ms=invite.expiry_ms, position=position)
         self._registry.set_member(invite.invite_key, public_key)
         if entry.use_count:
@@ -167,7 +169,6 @@ class Membership:
         counters.next_epoch_time_ms = time_ms + policy.epoch_duration_ms
         if self._suspensions and policy.rules_version > 1:
             self._index_members()
-        self._registry.remove_expired_invites(time_ms)
         if self._suspensions:
             keys_by_index = self._build_unindexed_roster(self._suspensions, policy, time_ms)
         else:
@@ -199,11 +200,25 @@ class Membership:
         return suspensions.build_roster(self.epoch, time_ms, minimum_size=minimum_size)
 
     def _index_members(self) -> None:
-        """Start version 2: end every suspension, and index the members' invites in key order."""
+        """Start version 2: end every suspension, and index the invites of members and of leavers.
+
+        Leavers raise the reference size only while members are two thirds of it, so that the
+        draws continue with a margin.
+        """
         self._suspensions, spent_invites = None, self._tables.spent_invites
         invite_keys = {holder: invite_key for invite_key, holder in spent_invites.scan()}
         invite_keys |= {spent_invites[key]: key for key in spent_invites.list_buffered_keys()}
-        for public_key in sorted(self.members):
-            self._tables.members[public_key] = Member()
+        leavers = sorted(
+            (departure.position, public_key)
+            for public_key in invite_keys.keys() - self.members.keys()
+            if (departure := self._tables.departures.get(public_key)) and departure.reason == "left"
+        )
+        max_size = max(self._compute_reference_size(), 3 * len(self.members) // 2)
+        holders = [(0, public_key) for public_key in sorted(self.members)] + leavers[::-1]
+        for leave_position, public_key in holders[:max_size]:
             self._registry.add_invite(invite_keys[public_key], expiry_ms=0, position=0)
             self._registry.set_member(invite_keys[public_key], public_key)
+            if leave_position:
+                self._registry.clear_member(invite_keys[public_key], leave_position)
+            else:
+                self._tables.members[public_key] = Member()

@@ -54,20 +54,20 @@ def set_planned_size(administrator: "Administrator", planned_size: int) -> Polic
 
 @command.command("upgrade")
 @click.option(
-    "--unused-invites",
-    "unused_invite_count",
+    "--issued-invites",
+    "issued_invite_count",
     required=True,
     type=click.IntRange(0),
-    help="Issued invites that are not used, revoked or expired. If unsure, overestimate.",
+    help="All invites issued and not revoked, used or not. Quorums will tolerate a fifth.",
 )
 @_options.pass_administrator
-def upgrade_rules(administrator: "Administrator", unused_invite_count: int) -> Policy:
+def upgrade_rules(administrator: "Administrator", issued_invite_count: int) -> Policy:
     """Start this release's ledger rules, after checking every signer and gateway.
 
     This cannot be undone. Upgrade nodes and verifying clients first. Version 1 did not log
-    unused invites, so their number is needed for the quorums to cover them.
+    unused invites, so their total is needed for the quorums to cover them.
     """
-    return administrator.upgrade_rules(unused_invite_count=unused_invite_count)
+    return administrator.upgrade_rules(issued_invite_count=issued_invite_count)
 
 
 @command.command("set-span")
