@@ -114,7 +114,24 @@ embedding saturated. With three times as many steps the layers had learned to am
 which acts like a higher embedding rate. The third and fourth were scored on validation, 91.07% and
 91.81%; the third ships for its precision. Only one seed was trained for each.
 
-## Not done
+## More categories, and distillation
 
-Distillation from a pretrained encoder. Fine-tuning MiniLM-L6 had not finished one epoch after four
-minutes on the loaded machine and was stopped, so its gain is unknown.
+The goal was 60% recall at 85% precision on whole contracts. It was missed. These figures are for the
+75 evaluation contracts and one seed; the code is in `experiments/distillation`.
+
+| Model | Categories scored | Average precision | Recall at 85% precision | Precision at 60% recall |
+| --- | --- | --- | --- | --- |
+| **Shipped** | 21 | 69.6 | 48.9 | 77.0 |
+| Trained on all 37 categories | 21 / 37 | 69.4 / 66.2 | 47.5 / 45.4 | 76.7 / 72.5 |
+| Teacher: a perceptron on MiniLM-L6 embeddings | 21 / 37 | 58.1 / 55.3 | 34.7 / 33.5 | 57.4 / 52.0 |
+| The two, with their scores added | 21 / 37 | 70.9 / 67.8 | 46.1 / 44.7 | 77.2 / 74.4 |
+| Trained on the mean of the labels and the teacher | 21 / 37 | 69.9 / 66.6 | 47.8 / 45.8 | 77.2 / 72.7 |
+
+Distillation gained nothing beyond noise. A fine-tuned MiniLM would be a better teacher, but two runs
+were stopped, because each needed over an hour on the loaded machine. In the feasibility study, its sum
+with the shipped model had 82% precision at 60% recall, which also misses the goal.
+
+The 16 further categories cost the first 21 little. At a confidence of 0.8, 17 of 19 reported renewal
+terms and 6 of 6 uncapped liabilities are right, but eight categories are never reported. "Nothing in
+this Agreement shall limit either party's liability" becomes `uncapped_liability`, and "Liability is
+capped at $5,000." gets no category. The shipped file stays, because existing networks list its ID.

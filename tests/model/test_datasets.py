@@ -1,6 +1,6 @@
 import pytest
 
-from venire.model.datasets import DatasetError, Example, collect_labels, read_records
+from venire.model.datasets import DatasetError, Example, TextRecord, collect_labels, read_records
 
 
 @pytest.mark.parametrize(
@@ -66,3 +66,10 @@ def test_collect_labels_names_conflicting_spellings(labels):
 def test_collect_labels_keeps_meaningful_punctuation():
     labels = ["C", "C++", "C#", "1", "-1", "1.1", "11", "A", "A-", ".", ","]
     assert collect_labels([Example("text", label) for label in labels]) == sorted(labels)
+
+
+def test_single_column_keeps_unquoted_delimiters(tmp_path):
+    path = tmp_path / "a.tsv"
+    path.write_text('text\nOhio, USA; or\tMaine\n"a, b"\n')
+    texts = [record.text for record in read_records(path, TextRecord)]
+    assert texts == ["Ohio, USA; or\tMaine", "a, b"]

@@ -14,7 +14,8 @@ import msgspec
 from venire.errors import VenireError
 from venire.protocol.limits import MAX_LABEL_COUNT
 
-CSV_DELIMITERS: Final = ",;\t"
+# A header of one column selects the first, the ASCII unit separator, so that no text is split.
+CSV_DELIMITERS: Final = "\x1f,;\t"
 # The label of an example that is in none of the categories. A model has no logit for it.
 NO_CATEGORY: Final = "no category"
 
