@@ -133,5 +133,6 @@ with the shipped model had 82% precision at 60% recall, which also misses the go
 
 The 16 further categories cost the first 21 little. At a confidence of 0.8, 17 of 19 reported renewal
 terms and 6 of 6 uncapped liabilities are right, but eight categories are never reported. "Nothing in
-this Agreement shall limit either party's liability" becomes `uncapped_liability`, and "Liability is
-capped at $5,000." gets no category. The shipped file stays, because existing networks list its ID.
+this Agreement shall limit either party's liability" changes from `cap_on_liability` at 0.52 to
+`uncapped_liability` at 0.83. "Liability is capped at $5,000." stays `insurance` at under 0.3, which is
+no category. The shipped file stays, because existing networks list its ID.
