@@ -172,7 +172,8 @@ class ModeledNetwork:
         self._call_executor(executor, Executor.handle_round, summary)
 
     def _finish_requests(self, admission, request_keys, outcome):
-        admission.remove_requests(request_keys)
+        now_ms = self.clock.now_ms
+        admission.finish_requests(request_keys, log_time_ms=now_ms, now_ms=now_ms)
         for key in request_keys:
             if request := self._open_requests.pop(key, None):
                 start_ms = request.arrival_time_ms

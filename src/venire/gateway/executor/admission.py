@@ -42,8 +42,18 @@ class _Tenant:
     cost_ms: float = 0.0
     # Its interactive requests, admitted or not.
     offered: _RecentCost = field(default_factory=_RecentCost)
+    # The part of its deadline in which that cost must be served, at the measured throughput.
+    deadline_share: float = 1 / 4
     backlog_time_ms: float = -math.inf
     rejection_time_ms: float = -math.inf
+
+    def record_outcome(self, cost_ms: float, *, latency_ms: float, remaining_ms: float) -> None:
+        """Steer `deadline_share` so that a ninth of the requests use 4/5 of their time."""
+        weight = cost_ms / max(self.cost_ms, cost_ms)
+        if latency_ms > 4 * remaining_ms:
+            self.deadline_share = max(self.deadline_share * math.exp(-weight), 1 / 16)
+        elif self.is_overloaded() or self.deadline_share < 1 / 4:
+            self.deadline_share = min(self.deadline_share * math.exp(weight / 8), 1.0)
 
     def is_overloaded(self) -> bool:
         return self.offered.time_ms - self.rejection_time_ms < _OVERLOAD_WAIT_MS
@@ -106,8 +116,10 @@ class Admission:
             max_wait_ms = min(max_wait_ms, limit_ms)
             if self._is_heavy(tenant, lane):
                 # Durations lag behind a surge, so it may only grow with the measured throughput.
-                share = 1 / 2 if lane.has_measured_backlog() else 1 / 4
-                excess_ms = lane.estimate_drain_ms(tenant.cost_ms, now_ms) - share * timeout_ms
+                excess_ms = (
+                    lane.estimate_drain_ms(tenant.cost_ms, now_ms)
+                    - tenant.deadline_share * timeout_ms
+                )
                 max_wait_ms = min(max_wait_ms, wait_ms - excess_ms)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
@@ -151,6 +163,20 @@ class Admission:
                 background.queue.push(backlog_request)
         else:
             background.yield_times_ms[tenant_id] = now_ms + _BURST_WAIT_MS
+
+    def finish_requests(
+        self, request_keys: Iterable[bytes], *, log_time_ms: int, now_ms: float
+    ) -> None:
+        """Remove the requests that have an outcome. Most keys may be other gateways'."""
+        own_keys = list(filter(self.requests.__contains__, request_keys))
+        for request in map(self.requests.__getitem__, own_keys):
+            if not request.is_bulk:
+                self._tenants[request.tenant_id].record_outcome(
+                    request.cost_ms,
+                    latency_ms=now_ms - request.arrival_time_ms,
+                    remaining_ms=request.deadline_ms - log_time_ms,
+                )
+        self.remove_requests(own_keys)
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
         for key in request_keys:

@@ -184,14 +184,15 @@ class Check:
         return self._examine_votes(self._claimed_roots, now_ms) or self.ask_members(now_ms)
 
     def _find_late_members(self, median_ms: float, cutoff_ms: float) -> dict[NodeRecord, float]:
-        # The committee that is sent first is fast, but shares the nodes with the others.
-        service_ms = max(median_ms, min(self._expected_service_ms, 2 * median_ms))
-        # Late nodes can raise the factor at will, so it applies only as far as tasks are queueing.
-        service_ms *= min(
-            self._detector.timeout_factor, max(median_ms / latency.TIMEOUT_MARGIN_MS / 3, 1.0)
+        service_ms = max(
+            median_ms,
+            # The committee that is sent first is fast, but shares the nodes with the others.
+            min(self._expected_service_ms, 2 * median_ms),
+            # Late nodes can raise the factor at will, so it applies only to a long queue.
+            (median_ms - latency.TIMEOUT_MARGIN_MS) * self._detector.timeout_factor,
+            # The more members are missing, the costlier the extension.
+            median_ms * DISHONEST_DIVISOR * len(self._awaited) / len(self.asked),
         )
-        # The more members are missing, the costlier the extension, and so the longer the wait.
-        service_ms *= max(DISHONEST_DIVISOR * len(self._awaited) / len(self.asked), 1.0)
         service_ms = min(service_ms, max(self.task.ttl_ms / 2, median_ms))
         service_ms += self._slow_node_delay_ms / 2
         timeouts_ms: dict[NodeRecord, float] = {}

@@ -109,7 +109,9 @@ class Executor:
             self.detector.set_epoch(epoch, dishonest_count=header.dishonest_count)
             self.admission.set_models(epoch.manifests)
         self._log_clock_offset_ms = header.time_ms - now_ms
-        self.admission.remove_requests(summary.finished_keys)
+        self.admission.finish_requests(
+            summary.finished_keys, log_time_ms=header.time_ms, now_ms=now_ms
+        )
         effects: list[Effect] = []
         for logged in summary.entries:
             if batch := self._find_batch(logged.entry):

@@ -301,7 +301,7 @@ class FailureDetector:
         if start_ms is not None and start_ms <= now_ms:
             lateness = (now_ms - start_ms) / record.timeout_ms
             if lateness < 1:
-                self.timeout_factor = min(self.timeout_factor + _TIMEOUT_FACTOR_STEP, 2.0)
+                self.timeout_factor = min(self.timeout_factor + _TIMEOUT_FACTOR_STEP, 1.5)
             self._raise_penalty(record, weight * min((1 + lateness) / 2, 1.0), start_ms)
 
     def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:

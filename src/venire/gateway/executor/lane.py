@@ -67,9 +67,6 @@ class Lane:
         limit_ms = FULL_BATCH_COST_MS * min(self.get_window_size(now_ms), 1.0)
         return min(limit_ms, self._transfer_cost_limit_ms)
 
-    def has_measured_backlog(self) -> bool:
-        return self.is_background and len(self._work_samples) > 1
-
     def compute_occupancy(self) -> float:
         return sum(self.batches.values())
 
@@ -82,18 +79,12 @@ class Lane:
         return self.estimates.batch_total.estimate_ms(cost_ms) * SEGMENT_COUNT / 2
 
     def estimate_finish_ms(self, cost_ms: float, now_ms: float) -> float:
-        """Return a cautious time until the next batch, of `cost_ms`, has settled.
-
-        The background fills whatever it is allowed, so it provides for its slowest recent batch,
-        and for the rest of the running one.
-        """
-        duration_ms, total = self.estimate_duration_ms(cost_ms), self.estimates.batch_total
-        ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
-        if not self.is_background:
-            return max([duration_ms, *ages_ms[-1:]]) + duration_ms / 2
-        factor = min(max(total.max_ms / max(total.median_ms, 1.0), 2.0), 3.0)
-        wait_ms = max(factor * total.median_ms - ages_ms[-1], ages_ms[0] / 2) if ages_ms else 0.0
-        return wait_ms + factor * duration_ms
+        """Return the time until the next batch, of `cost_ms`, has settled."""
+        duration_ms = self.estimate_duration_ms(cost_ms)
+        if not self.batches:
+            return duration_ms
+        age_ms = now_ms - next(reversed(self.batches)).start_time_ms
+        return abs(self.estimates.batch_service.median_ms - age_ms) + duration_ms
 
     def estimate_drain_ms(self, cost_ms: float, now_ms: float) -> float:
         """Return the time to serve requests of `cost_ms` at the lane's recent throughput."""
