@@ -9,7 +9,7 @@ from typing import Final
 from venire.gateway.executor.congestion import CongestionWindow
 from venire.gateway.executor.lane import Lane
 from venire.gateway.executor.latency import MAX_SLOWDOWN
-from venire.gateway.executor.request import Request, estimate_cost_ms
+from venire.gateway.executor.request import TASK_OVERHEAD_MS, Request, estimate_cost_ms
 from venire.protocol.manifest import ModelManifest
 
 # A long queue absorbs a burst. Once a tenant overflows it, the overload is sustained, and a queue
@@ -53,7 +53,8 @@ class _Tenant:
         if latency_ms > 4 * remaining_ms:
             self.deadline_share = max(self.deadline_share * math.exp(-weight), 1 / 16)
         elif self.is_overloaded() or self.deadline_share < 1 / 4:
-            self.deadline_share = min(self.deadline_share * math.exp(weight / 8), 1.0)
+            weight /= 2 if latency_ms < remaining_ms else 8
+            self.deadline_share = min(self.deadline_share * math.exp(weight), 1.0)
 
     def is_overloaded(self) -> bool:
         return self.offered.time_ms - self.rejection_time_ms < _OVERLOAD_WAIT_MS
@@ -110,12 +111,13 @@ class Admission:
         wait_ms = lane.estimate_drain_ms(cost_ahead_ms - batch_cost_ms, now_ms)
         finish_ms = lane.estimate_finish_ms(max(batch_cost_ms, cost_ms), now_ms)
         # Half of the remaining time is a reserve for new tenants and for errors of the estimate.
-        max_wait_ms = (timeout_ms - finish_ms) / 2
+        max_wait_ms = (timeout_ms - finish_ms * (1 + tenant.is_overloaded() / 3)) / 2
         if not is_bulk:
             limit_ms = _OVERLOAD_WAIT_MS if tenant.is_overloaded() else _BURST_WAIT_MS
             max_wait_ms = min(max_wait_ms, limit_ms)
-            if self._is_heavy(tenant, lane):
+            if tenant.cost_ms > 2 * TASK_OVERHEAD_MS and self._is_heavy(tenant, lane):
                 # Durations lag behind a surge, so it may only grow with the measured throughput.
+                # Less work than a task's overhead would not finish sooner.
                 excess_ms = (
                     lane.estimate_drain_ms(tenant.cost_ms, now_ms)
                     - tenant.deadline_share * timeout_ms
