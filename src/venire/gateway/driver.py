@@ -16,7 +16,7 @@ from venire.gateway.executor.request import Request
 from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.registrar import Registrar
 from venire.protocol import messages
-from venire.protocol.entries import Entry
+from venire.protocol.entries import Commit, Entry
 from venire.protocol.epochs import Epoch
 from venire.replica.processes import ProcessPool
 from venire.runtime import BackgroundTasks, run_together
@@ -174,9 +174,10 @@ class Driver:
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():
+                    if isinstance(effect.entry, Commit):
+                        # The Accept shares the log write of the Commit.
+                        self._acceptor.flush()
                     self._tasks.start(self._append_entry(effect))
-                case effects.FlushAccepts():
-                    self._acceptor.flush()
                 case effects.BatchReport():
                     self.statistics.record_batch(effect)
 

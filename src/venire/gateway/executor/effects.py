@@ -44,11 +44,6 @@ class RunJob:
     arguments: tuple[Any, ...]
 
 
-@dataclass(frozen=True, slots=True)
-class FlushAccepts:
-    """A batch has started, so the `Accept` entries of its requests must not wait any longer."""
-
-
 @dataclass(frozen=True, slots=True, kw_only=True)
 class BatchReport:
     """Measurements of a settled batch."""
@@ -61,4 +56,4 @@ class BatchReport:
     signer_counts: list[int]
 
 
-Effect: TypeAlias = SendTask | PrepareInputs | AppendEntry | RunJob | FlushAccepts | BatchReport
+Effect: TypeAlias = SendTask | PrepareInputs | AppendEntry | RunJob | BatchReport

@@ -11,7 +11,7 @@ from typing import Any, Final, NamedTuple
 from venire.gateway.executor.admission import Admission
 from venire.gateway.executor.batch import Batch, GatewayIdentity
 from venire.gateway.executor.congestion import CongestionSample, CongestionWindow
-from venire.gateway.executor.effects import AppendEntry, Effect, FlushAccepts, RunJob, SendTask
+from venire.gateway.executor.effects import AppendEntry, Effect, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.lane import Lane
 from venire.gateway.executor.latency import MAX_SLOWDOWN, MIN_TTL_MS, compute_ttl_ms
@@ -170,7 +170,7 @@ class Executor:
             )
             lane.add_batch(batch, share)
             self._timed_batches[batch] = lane
-            effects += [*batch.advance(self._epoch, now_ms), FlushAccepts()]
+            effects += batch.advance(self._epoch, now_ms)
         return effects
 
     def _estimate_lane_duration_ms(self, lane: Lane) -> float:
