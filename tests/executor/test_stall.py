@@ -28,9 +28,9 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
         for process in cluster.nodes:
             process.resume()
         cluster.apply_load(duration_s=0.5)
-        # The first gateway to notice refers its clients to the others, and they retry.
+        # Gateways notice within a second of each other. The first ones answer 503 meanwhile.
         gateway, start_operation = cluster.machines["gateway-0"], cluster.clients.start_operation
-        assert sum(item.error is UnavailableError for item in operations) <= 3
+        assert sum(item.error is UnavailableError for item in operations) <= 7
         operations = [
             start_operation(gateway, item.request_id, item.text)
             if item.error is UnavailableError

@@ -56,6 +56,10 @@ class _Tenant:
             weight /= 2 if latency_ms < remaining_ms else 8
             self.deadline_share = min(self.deadline_share * math.exp(weight), 1.0)
 
+    def compute_safety_factor(self) -> float:
+        """Return by how much to overestimate a batch's duration: up to 2 after missed deadlines."""
+        return math.pow(self.deadline_share, -1 / 4) if self.is_overloaded() else 1.0
+
     def is_overloaded(self) -> bool:
         return self.offered.time_ms - self.rejection_time_ms < _OVERLOAD_WAIT_MS
 
@@ -111,7 +115,7 @@ class Admission:
         wait_ms = lane.estimate_drain_ms(cost_ahead_ms - batch_cost_ms, now_ms)
         finish_ms = lane.estimate_finish_ms(max(batch_cost_ms, cost_ms), now_ms)
         # Half of the remaining time is a reserve for new tenants and for errors of the estimate.
-        max_wait_ms = (timeout_ms - finish_ms * (1 + tenant.is_overloaded() / 3)) / 2
+        max_wait_ms = (timeout_ms - finish_ms * tenant.compute_safety_factor()) / 2
         if not is_bulk:
             limit_ms = _OVERLOAD_WAIT_MS if tenant.is_overloaded() else _BURST_WAIT_MS
             max_wait_ms = min(max_wait_ms, limit_ms)
@@ -126,7 +130,7 @@ class Admission:
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
-            or not (lane.queue or lane.batches)
+            or (not lane.batches and cost_ahead_ms < TASK_OVERHEAD_MS)
             or (timeout_ms < lane.min_duration_ms and not self._is_heavy(tenant, lane))
         ):
             return None

@@ -47,7 +47,7 @@ class Lane:
         self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
         self._last_cost_ms, self._last_start_ms = 0.0, -math.inf
         # The cost of each recent batch, and the time for which the lane was busy until its end.
-        self._work_samples: deque[tuple[float, float]] = deque(maxlen=2 * SAMPLE_COUNT)
+        self._work_samples: deque[tuple[float, float]] = deque(maxlen=3 * SAMPLE_COUNT)
         self._last_end_ms, self._time_per_cost = -math.inf, 0.0
         self._deferred_requests: list[Request] = []
 
@@ -115,8 +115,9 @@ class Lane:
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         overdue_count = sum(age_ms > 2 * total_ms for age_ms in ages_ms)
         service_ms = self.estimates.batch_service.estimate_ms(0)
-        service_ms /= 1 if overdue_count or self._window.is_congested() else 2
-        return not ages_ms or ages_ms[-1] >= service_ms * math.pow(MAX_SLOWDOWN, overdue_count)
+        if overdue_count:
+            return overdue_count == 1 and ages_ms[-1] >= MAX_SLOWDOWN * service_ms
+        return not ages_ms or ages_ms[-1] >= service_ms / (1 if self._window.is_congested() else 2)
 
     def add_batch(self, batch: Batch, share: float) -> None:
         self.batches[batch] = share

@@ -19,7 +19,7 @@ TIMEOUT_MARGIN_MS: Final = 8.0
 MIN_TTL_MS: Final = 3_000
 # A node may be this much slower than the reference core before its time counts as queueing.
 MAX_SLOWDOWN: Final = 4
-SAMPLE_COUNT: Final = 5
+SAMPLE_COUNT: Final = 3
 # What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,
 # so each transfer is in slow start.
 _INITIAL_TCP_WINDOW_BYTES: Final = 17_500
