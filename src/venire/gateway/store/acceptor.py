@@ -12,7 +12,7 @@ from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
 from venire.runtime import BackgroundTasks
 
-# The start of a batch normally flushes the group sooner.
+# A commit normally flushes the group sooner.
 _MAX_DELAY_S: Final = 0.1
 # How long a client that waits for its acknowledgment lets others join the group.
 _ACKNOWLEDGEMENT_DELAY_S: Final = 0.005
