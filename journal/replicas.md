@@ -77,7 +77,7 @@ own share, or three live signers would learn signatures only from gateways.
 
 A replica that is current still replays what it fetches, because its batches in flight need each draw.
 
-`python -m benchmarks.waits history DIR catch-up` times a gateway and a signer from an empty disk to
+`python -m benchmarks.commands history DIR catch-up` times a gateway and a signer from an empty disk to
 ready, once each, on a shared machine:
 
 | Design | 1,000,000 answers in 101,000 rounds | CPU s | 200,000 answers in 100,000 rounds | CPU s |

@@ -1,14 +1,14 @@
 # What users wait for besides a request
 
 Verification, lookups, export, audit, restarts and start-up had not been timed on a large history.
-The benchmarks are `benchmarks/waits*.py`.
+The benchmarks are `benchmarks/commands/`.
 
 Every run here had three cores at the lowest priority, on a 32-core machine whose load average was
 60 to 490. Wall times are upper bounds, and the CPU time of unchanged code varied by up to 1.9 times.
 
 ## Getting a million answers
 
-A real cluster would need an estimated 2,500 CPU s for 50,000 batches of 20. `waits_history.py` takes
+A real cluster would need an estimated 2,500 CPU s for 50,000 batches of 20. `history.py` takes
 265: it drives the production ledger with a local cluster's keys, and signs each aggregate once with
 the sum of its secrets. That also allows a roster of 4,000 with churn. The logits are random, but the
 client verifies the replies and the audit passes. The history has 101,065 rounds and 1,002 epochs.

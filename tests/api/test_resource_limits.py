@@ -12,9 +12,9 @@ from types import SimpleNamespace
 import pytest
 
 from venire.config import ConfigError
-from venire.gateway.budgets import CpuBudget
 from venire.gateway.config import HttpsFiles
-from venire.gateway.frontend import budgets, calls, connections, router
+from venire.gateway.cpu_budget import CpuBudget
+from venire.gateway.frontend import calls, connections, memory_budget, router
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.server import open_api_sockets
@@ -135,7 +135,7 @@ async def test_anonymous_calls_of_one_route_do_not_exclude_another(server, monke
 
 async def test_oldest_stalled_upload_gives_way_to_a_new_call(server, monkeypatch):
     monkeypatch.setattr(router, "_ANONYMOUS_MEMORY_BYTES", 4 * 64 * 1024)
-    monkeypatch.setattr(budgets, "_STALL_TIMEOUT_S", 0)
+    monkeypatch.setattr(memory_budget, "_STALL_TIMEOUT_S", 0)
     await server.start()
     (first_reader, _), (second_reader, second_writer) = [
         await server.send_head("/echo", tenant_index=None, size_bytes=size_bytes)

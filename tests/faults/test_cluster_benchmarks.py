@@ -19,8 +19,8 @@ def run_module(arguments, standard_input=""):
     [
         ("launcher 20", "CPU per change"),
         ("executor --nodes 200 --rate 600 --duration 2", "interactive:"),
-        ("waits startup", "verify --help"),
-        ("waits live tests/vectors/bundles --nodes 10", "venire review contract.txt"),
+        ("commands startup", "verify --help"),
+        ("commands live tests/vectors/bundles --nodes 10", "venire review contract.txt"),
     ],
 )
 def test_benchmark_prints_its_result(arguments, expected_text):
@@ -28,8 +28,8 @@ def test_benchmark_prints_its_result(arguments, expected_text):
 
 
 def test_generated_history_is_read_exported_and_audited(tmp_path):
-    run_module(f"benchmarks.waits_history {tmp_path}/cluster --answers 200 --nodes 512")
-    assert "audit:" in run_module(f"benchmarks.waits history {tmp_path}/cluster")
+    run_module(f"benchmarks.commands.history {tmp_path}/cluster --answers 200 --nodes 512")
+    assert "audit:" in run_module(f"benchmarks.commands history {tmp_path}/cluster")
 
 
 def test_bench_results_are_plotted_and_verified(tmp_path):
@@ -39,7 +39,9 @@ def test_bench_results_are_plotted_and_verified(tmp_path):
     )
     run_module(f"benchmarks.plot_latency {tmp_path}/latency.svg", report)
     assert "p99" in (tmp_path / "latency.svg").read_text()
-    assert "venire verify, 1 replies" in run_module(f"benchmarks.waits_verify {tmp_path}/results")
+    assert "venire verify, 1 replies" in run_module(
+        f"benchmarks.commands.verify {tmp_path}/results"
+    )
 
 
 def test_plan_is_plotted(tmp_path):

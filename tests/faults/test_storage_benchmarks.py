@@ -13,5 +13,5 @@ def test_pairings_run():
 
 
 def test_generated_history_is_fetched_and_erased(tmp_path):
-    run_benchmark(f"waits_history {tmp_path}/cluster --answers 4000 --nodes 512 --log etcd")
-    assert "after erasure" in run_benchmark(f"waits history {tmp_path}/cluster catch-up erase")
+    run_benchmark(f"commands.history {tmp_path}/cluster --answers 4000 --nodes 512 --log etcd")
+    assert "after erasure" in run_benchmark(f"commands history {tmp_path}/cluster catch-up erase")

@@ -4,10 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from venire.gateway import traffic
-from venire.gateway.diagnosis import diagnose_service
 from venire.gateway.executor.statistics import BatchStatistics
-from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.monitoring import traffic
+from venire.gateway.monitoring.diagnosis import diagnose_service
+from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.store.interface import OutcomeCounts
 from venire.gateway.store.peer_errors import SignerMonitor
 from venire.protocol.api import Diagnosis, RoleStatus

@@ -8,9 +8,9 @@ from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.network import TENANT_ID, InMemoryNetwork
 from tests.support.store import MemoryStore
 from tests.support.waiting import wait_until_async
-from venire.gateway.eraser import build_reseal
 from venire.gateway.errors import PrunedError
 from venire.gateway.keyring import UnreadablePayloadError
+from venire.gateway.store.eraser import build_reseal
 from venire.ledger.erasure import is_authentic_payload
 from venire.ledger.history import read_stored_rounds
 from venire.ledger.ledger import Ledger

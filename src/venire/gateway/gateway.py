@@ -13,26 +13,24 @@ from typing import Any, Final, NamedTuple
 
 from prometheus_client import CollectorRegistry
 
-from venire.gateway.accounts import Accounts
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.driver import Driver
-from venire.gateway.eraser import Eraser
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
-from venire.gateway.frontends import FrontendConnection
+from venire.gateway.frontend_connection import FrontendConnection
 from venire.gateway.health import Health
 from venire.gateway.messages import Call, Caller, Perform, Settings
+from venire.gateway.monitoring.response_counts import ResponseCounts
+from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
-from venire.gateway.rate_limits import RateLimits
 from venire.gateway.registrar import LedgerRegistrar, Registrar
 from venire.gateway.requests import RequestService
-from venire.gateway.response_counts import ResponseCounts
 from venire.gateway.secret_file import SecretFile
-from venire.gateway.status import StatusReporter
 from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.feed import FeedServer
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import Operations, Reads, RoundUpdate, Store
@@ -40,7 +38,9 @@ from venire.gateway.store.operations import LedgerOperations
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.store.takeover import Takeover
-from venire.gateway.usage import UsageMeter
+from venire.gateway.tenancy.directory import TenantDirectory
+from venire.gateway.tenancy.rate_limits import RateLimits
+from venire.gateway.tenancy.usage import UsageMeter
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
 from venire.replica.metrics import register_replica_metrics
@@ -91,15 +91,15 @@ class Gateway(ABC):
         )
         self._health = Health(store, self.driver)
         self._records = SharedRecords(store, keyring)
-        self.accounts = Accounts(config.tenants_path, store, self._records)
-        self._usage = UsageMeter(config.name, self._records, self.accounts)
+        self.tenant_directory = TenantDirectory(config.tenants_path, store, self._records)
+        self._usage = UsageMeter(config.name, self._records, self.tenant_directory)
         self._requests = RequestService(
             store=store,
             reads=reads,
             acceptor=acceptor,
             driver=self.driver,
             keyring=keyring,
-            rate_limits=RateLimits(store, self._records, self.accounts),
+            rate_limits=RateLimits(store, self._records, self.tenant_directory),
             health=self._health,
         )
         reporter = StatusReporter(
@@ -153,7 +153,7 @@ class Gateway(ABC):
             self._tasks.run(),
             *self._list_store_tasks(),
             self.driver.run(),
-            self.accounts.run(),
+            self.tenant_directory.run(),
             self._usage.run(),
             self._history.run(),
             self._requests.run(),
@@ -204,7 +204,9 @@ class Gateway(ABC):
             )
             self._history.check_catch_up()
             settings = Settings(
-                self.accounts.tenants, self._store.get_epoch().policy, self.accounts.is_current
+                self.tenant_directory.tenants,
+                self._store.get_epoch().policy,
+                self.tenant_directory.is_current,
             )
             for frontend in self._frontends:
                 frontend.update_settings(settings)
@@ -244,7 +246,7 @@ class LedgerGateway(Gateway):
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
             self._ledger_registrar.run(),
-            self._eraser.run(lambda: self.accounts.tenants),
+            self._eraser.run(lambda: self.tenant_directory.tenants),
             self._feed.run(),
             self._adopt_requests(),
         ]

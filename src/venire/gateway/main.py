@@ -5,7 +5,7 @@ from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.frontend.server import fork_frontends
 from venire.gateway.gateway import ChildProcesses, LedgerGateway
 from venire.gateway.light.gateway import LightGateway
-from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
 from venire.protocol.policy import decode_genesis
 from venire.replica.replica import VerifierPools

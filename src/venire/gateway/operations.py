@@ -7,13 +7,13 @@ from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.registry import Collector
 
 from venire.gateway import messages
-from venire.gateway.budgets import CpuBudget
+from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.errors import UnavailableError
 from venire.gateway.health import Health
-from venire.gateway.metrics import OverviewCollector, StatusCollector
-from venire.gateway.status import StatusReporter
+from venire.gateway.monitoring.metrics import OverviewCollector, StatusCollector
+from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.store.interface import Operations
-from venire.gateway.usage import UsageMeter
+from venire.gateway.tenancy.usage import UsageMeter
 from venire.protocol.api import NetworkStatus
 from venire.runtime import BackgroundTasks
 

@@ -8,8 +8,8 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 
-from venire.gateway.budgets import CpuBudget
-from venire.gateway.frontend.budgets import Reservation
+from venire.gateway.cpu_budget import CpuBudget
+from venire.gateway.frontend.memory_budget import Reservation
 from venire.gateway.tenants import Tenant
 from venire.protocol.api import InvalidRequestError
 

@@ -12,7 +12,7 @@ from aiohttp import web
 from venire.gateway import messages
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import JSON_TYPE, Call, Route, create_probe_route, send_body
-from venire.gateway.overview import Overview, Traffic
+from venire.gateway.monitoring.overview import Overview, Traffic
 
 _ASSET_NAMES: Final = {
     "style": ("dashboard.css",),

@@ -13,7 +13,7 @@ from venire.gateway.frontend import calls
 from venire.gateway.frontend.calls import Call, Route
 from venire.gateway.frontend.problems import build_problem, get_error_status
 from venire.gateway.frontend.requests import RequestClient
-from venire.gateway.response_counts import ResponseCounter
+from venire.gateway.monitoring.response_counts import ResponseCounter
 from venire.protocol import api
 from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
 from venire.protocol.certificate import Reply

@@ -10,15 +10,15 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from venire.errors import VenireError
-from venire.gateway.budgets import CpuBudget
+from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.frontend.backend import Backend
-from venire.gateway.frontend.budgets import MemoryBudget, Reservation
 from venire.gateway.frontend.calls import NDJSON_TYPE, Call, Route
+from venire.gateway.frontend.memory_budget import MemoryBudget, Reservation
 from venire.gateway.frontend.problems import (
     HttpError,
     build_error_response,
 )
-from venire.gateway.response_counts import ResponseCounter
+from venire.gateway.monitoring.response_counts import ResponseCounter
 
 # Per frontend. One tenant can reserve half: about 8,000 waiting requests or 100,000 bulk items.
 _TENANT_MEMORY_BYTES: Final = 1024 * 1024 * 1024

@@ -18,7 +18,7 @@ from venire.gateway.frontend.openapi import create_openapi_route
 from venire.gateway.frontend.operations import OperationRoutes
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
-from venire.gateway.response_counts import ResponseCounter, ResponseCounts
+from venire.gateway.monitoring.response_counts import ResponseCounter, ResponseCounts
 from venire.protocol.api import is_loopback_host
 from venire.replica.processes import fork_child
 from venire.runtime import run_together

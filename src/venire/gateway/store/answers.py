@@ -8,7 +8,7 @@ import msgspec
 from venire.gateway.errors import ConflictError, PrunedError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.messages import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
-from venire.gateway.payloads import PayloadReader
+from venire.gateway.store.payloads import PayloadReader
 from venire.ledger.ledger import Ledger, build_commitment_tree
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.certificate import Inclusion

@@ -5,9 +5,9 @@ from typing import Final
 import msgspec
 
 from venire.gateway import messages
-from venire.gateway.budgets import CpuBudget
-from venire.gateway.eraser import Eraser
+from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.errors import ForbiddenError, UnavailableError
+from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.operator_entries import apply_operator_entry, check_operator_signature
 from venire.gateway.store.public_log import PublicLog

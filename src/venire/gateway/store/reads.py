@@ -7,7 +7,7 @@ An outcome is final until it is erased, so it is served at once. Any other state
 import time
 from collections import deque
 
-from venire.gateway.budgets import CpuBudget
+from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.errors import UnavailableError, UnknownRequestError
 from venire.gateway.messages import Answer, Caller, Cancel, Failure, Read, Result
 from venire.gateway.store.answers import AnswerReader

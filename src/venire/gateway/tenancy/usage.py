@@ -7,10 +7,10 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Final
 
-from venire.gateway.accounts import Accounts
 from venire.gateway.errors import UnavailableError
 from venire.gateway.executor.request import Request
 from venire.gateway.store.records import SharedRecords, UsageRecord
+from venire.gateway.tenancy.directory import TenantDirectory
 from venire.protocol.api import MonthlyUsage, UsageReport
 
 _PUBLISH_INTERVAL_S: Final = 10.0
@@ -19,8 +19,10 @@ _SHARD_COUNT: Final = 16
 
 
 class UsageMeter:
-    def __init__(self, gateway_name: str, records: SharedRecords, accounts: Accounts) -> None:
-        self._accounts = accounts
+    def __init__(
+        self, gateway_name: str, records: SharedRecords, tenant_directory: TenantDirectory
+    ) -> None:
+        self._tenant_directory = tenant_directory
         self._gateway_name = gateway_name
         self._records = records
         # By label: the increments since the last write, and a write that is not yet confirmed.
@@ -52,7 +54,7 @@ class UsageMeter:
         return UsageReport(
             [
                 MonthlyUsage(tenant.name, tenant.tenant_id.hex(), month, *totals[tenant.tenant_id])
-                for tenant in self._accounts.tenants
+                for tenant in self._tenant_directory.tenants
                 if tenant_id in (None, tenant.tenant_id)
                 for month, totals in sorted(months.items())
                 if tenant.tenant_id in totals

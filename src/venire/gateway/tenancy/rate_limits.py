@@ -5,10 +5,10 @@ import time
 from collections import Counter
 from typing import Final, NamedTuple
 
-from venire.gateway.accounts import Accounts
 from venire.gateway.errors import OverloadedError
 from venire.gateway.store.interface import Store
 from venire.gateway.store.records import RateRecord, SharedRecords
+from venire.gateway.tenancy.directory import TenantDirectory
 from venire.transport.rates import TokenBucket
 
 _MINUTE_MS: Final = 60_000
@@ -26,16 +26,18 @@ class _SharedBucket(NamedTuple):
 
 
 class RateLimits:
-    def __init__(self, store: Store, records: SharedRecords, accounts: Accounts) -> None:
+    def __init__(
+        self, store: Store, records: SharedRecords, tenant_directory: TenantDirectory
+    ) -> None:
         self._store = store
         self._records = records
-        self._accounts = accounts
+        self._tenant_directory = tenant_directory
         # By tenant ID and limit, so that a changed limit discards the tokens of the previous one.
         self._leased_counts: Counter[tuple[bytes, int]] = Counter()
         self._read_buckets: dict[tuple[bytes, int], TokenBucket] = {}
 
     def take_read_token(self, tenant_id: bytes) -> None:
-        if (limit := self._accounts.get_rate_limit(tenant_id)) is None:
+        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
             return
         limit *= _READS_PER_SUBMISSION
         bucket = self._read_buckets.setdefault(
@@ -46,7 +48,7 @@ class RateLimits:
 
     def take_submission_token(self, tenant_id: bytes) -> bool:
         """Return False if a lease is needed first. Raise OverloadedError if it would be empty."""
-        if (limit := self._accounts.get_rate_limit(tenant_id)) is None:
+        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
             return True
         if self._leased_counts[tenant_id, limit]:
             self._leased_counts[tenant_id, limit] -= 1
@@ -57,7 +59,7 @@ class RateLimits:
 
     def needs_lease(self, tenant_id: bytes) -> bool:
         """Return whether half of this gateway's reserve is used, and can be replaced."""
-        limit = self._accounts.get_rate_limit(tenant_id)
+        limit = self._tenant_directory.get_rate_limit(tenant_id)
         return (
             limit is not None
             and 2 * self._leased_counts[tenant_id, limit] < self._compute_reserve(limit)
@@ -66,7 +68,7 @@ class RateLimits:
 
     async def lease_tokens(self, tenant_id: bytes, request_count: int) -> None:
         """Try once to lease tokens for `request_count` requests and for the reserve."""
-        if (limit := self._accounts.get_rate_limit(tenant_id)) is None:
+        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
             return
         bucket = self._read_bucket(tenant_id, limit)
         required_count = request_count + self._compute_reserve(limit)

@@ -6,15 +6,15 @@ from typing import Final
 from msgspec.structs import asdict
 
 from venire.gateway.config import GatewayConfig
-from venire.gateway.diagnosis import diagnose_service
 from venire.gateway.driver import Driver
 from venire.gateway.health import Health
-from venire.gateway.overview import Overview
+from venire.gateway.monitoring.diagnosis import diagnose_service
+from venire.gateway.monitoring.overview import Overview
+from venire.gateway.monitoring.response_counts import ResponseCounts
+from venire.gateway.monitoring.traffic import MAX_WINDOW_S, TrafficHistory
 from venire.gateway.registrar import Registrar
-from venire.gateway.response_counts import ResponseCounts
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.interface import Store
-from venire.gateway.traffic import MAX_WINDOW_S, TrafficHistory
 from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.threshold import compute_threshold

@@ -1,10 +1,10 @@
 """Times what users wait for besides a request, through the commands and the HTTP API.
 
-python -m benchmarks.waits startup
-python -m benchmarks.waits live CONTRACTS [--nodes 200]
-python -m benchmarks.waits history DIR [lookups] [export] [restart] [catch-up] [audit] [erase]
+python -m benchmarks.commands startup
+python -m benchmarks.commands live CONTRACTS [--nodes 200]
+python -m benchmarks.commands history DIR [lookups] [export] [restart] [catch-up] [audit] [erase]
 
-DIR comes from `benchmarks.waits_history`.
+DIR comes from `benchmarks.commands.history`.
 """
 
 import shutil
@@ -26,7 +26,7 @@ import click
 import msgspec
 import psutil
 
-from benchmarks import waits_timing as timing
+from benchmarks.commands import timing
 from venire.cli.main import COMMAND_SUMMARIES
 from venire.client import Client
 from venire.cluster.bench.texts import generate_texts

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
 
-from venire.gateway.overview import Traffic
+from venire.gateway.monitoring.overview import Traffic
 from venire.protocol.api import Diagnosis, RoleName, RoleStatus
 
 _HEALTHY_MEMBERS: Final[dict[RoleName, str]] = {

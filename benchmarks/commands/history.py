@@ -1,6 +1,6 @@
 """Creates a stopped local cluster whose replicas hold a long history.
 
-python -m benchmarks.waits_history DIR [--answers 1000000] [--batch-size 20] [--nodes 4000]
+python -m benchmarks.commands.history DIR [--answers 1000000] [--batch-size 20] [--nodes 4000]
 
 The production ledger writes the stores. Every signature is valid and every reply verifies, but
 the logits are random. Log time and churn are those of 30,000 requests a minute under the standard

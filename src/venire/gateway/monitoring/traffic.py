@@ -14,8 +14,13 @@ import msgspec
 from msgspec.structs import replace
 
 from venire.gateway.executor.statistics import BatchStatistics
-from venire.gateway.overview import HISTORY_SAMPLE_COUNT, SAMPLE_INTERVAL_S, Latency, Traffic
-from venire.gateway.response_counts import ResponseCounts
+from venire.gateway.monitoring.overview import (
+    HISTORY_SAMPLE_COUNT,
+    SAMPLE_INTERVAL_S,
+    Latency,
+    Traffic,
+)
+from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.store.interface import OutcomeCounts, Store
 from venire.protocol.api import DurationHistogram
 

@@ -11,7 +11,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
-from venire.gateway.overview import Overview
+from venire.gateway.monitoring.overview import Overview
 from venire.protocol.api import GatewayStatus
 
 

@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL_S: Final = 0.2
 
 
-class Accounts:
+class TenantDirectory:
     def __init__(self, tenants_path: Path, store: Store, records: SharedRecords) -> None:
         self._tenants_path = tenants_path
         self._store = store

@@ -1,6 +1,6 @@
 """Measures certificates and their offline verification.
 
-python -m benchmarks.waits_verify RESULTS [--replies 10000]
+python -m benchmarks.commands.verify RESULTS [--replies 10000]
 
 RESULTS is the `--output` directory of `venire bench`. Run this under `taskset` for one core.
 """
@@ -13,7 +13,7 @@ from tempfile import TemporaryDirectory
 import click
 import msgspec
 
-from benchmarks.waits_timing import report_median_times, run_venire
+from benchmarks.commands.timing import report_median_times, run_venire
 from venire.client.public_log import load_verifier
 from venire.cluster.bench.results import Replies, iterate_results, list_reply_directories
 from venire.protocol import bls, roster_keys

@@ -1,0 +1,1 @@
+"""What a gateway reports to its operator: status, diagnosis, traffic history and metrics."""

@@ -1,0 +1,1 @@
+"""The state of tenants that all gateways share: API keys, settings, rate limits and usage."""
