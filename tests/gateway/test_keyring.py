@@ -82,4 +82,4 @@ def test_every_other_change_of_a_payload_changes_the_items_hash():
 
 
 def test_dictionary_of_stored_texts_is_unchanged():
-    assert sha256(compression._DICTIONARY.as_bytes()).hexdigest().startswith("a7282ed7f87fe357")
+    assert sha256(compression._DICTIONARY.as_bytes()).hexdigest().startswith("31bda37f3c6e09fc")

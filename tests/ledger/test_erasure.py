@@ -186,3 +186,16 @@ async def test_purge_removes_deleted_and_overwritten_payloads_from_every_file(tm
         assert find_stored_keys() == list(rows)
         await store.purge_in_thread()
         await wait_until_async(lambda: find_stored_keys() == [b"y4"])
+
+
+async def test_purge_does_not_rewrite_the_files_between_an_old_and_a_new_payload(tmp_path):
+    marker = Random(0).randbytes(64)
+    with closing(RocksStore(tmp_path)) as store:
+        for index in range(8):
+            store.write({b"y%d" % index: marker * (index == 0) + bytes(10 * 2**20)})
+            await store.purge_in_thread()
+        paths = {path for path in tmp_path.glob("*.sst") if path.stat().st_size > 2**20}
+        store.write({b"y0": None, b"y9": b"new"})
+        await store.purge_in_thread()
+    assert marker not in read_all_files(tmp_path)
+    assert sum(not path.exists() for path in paths) == 1 < len(paths)

@@ -40,6 +40,7 @@ CORRUPTION_MARKER_NAME: Final = "CORRUPT"
 _STAGING_DIRECTORY_NAME: Final = "staging"
 _VERSION_KEY: Final = b"\x00version"
 _MIGRATION_KEY: Final = b"\x00migrating"
+_LAST_LEVEL: Final = 6
 _MEBIBYTE: Final = 1024 * 1024
 # Payloads have their own files so that erasing rewrites nothing else. Outcomes have theirs
 # because their random keys would make every compaction rewrite the sequential tables.
@@ -77,11 +78,14 @@ def _build_options(family_name: str, cache: Cache) -> Options:
         # A `Settle` repeats the keys of a nearby `Accept`, and a header most of the previous one.
         options.set_compression_type(DBCompressionType.lz4())
         table_options.set_block_size(64 * 1024)
+    else:
+        # With one level above the last, erasing a payload rewrites about one file.
+        options.set_max_bytes_for_level_multiplier(1e6)
+        options.set_max_compaction_bytes(48 * _MEBIBYTE)
     options.set_block_based_table_factory(table_options)
     # Replicas write the same data, so with equal sizes they would all compact at the same moment.
     options.set_write_buffer_size(random.randint(12 * _MEBIBYTE, 20 * _MEBIBYTE))
     options.set_max_write_buffer_number(4)
-    # Erasing one payload rewrites the first level and one file of each other level.
     options.set_max_bytes_for_level_base(64 * _MEBIBYTE)
     options.set_target_file_size_base(16 * _MEBIBYTE)
     # Catch-up adds small files faster than they are compacted.
@@ -291,8 +295,24 @@ class RocksStore:
     def _purge_payloads(self) -> None:
         with self._errors:
             self._flush_memtables()
-            # Of the last level, this rewrites only the files that a newer key overlaps.
-            self._get_family(PAYLOAD_PREFIX).compact_range(None, None)
+            # One call for all keys would rewrite every file between the oldest erased payload and
+            # the newest. Each pass moves files down, and splits them where the last level's end.
+            for level in range(_LAST_LEVEL):
+                self._compact_payload_level(level)
+
+    def _compact_payload_level(self, level: int) -> None:
+        """An automatic compaction can replace files meanwhile, so they are listed again."""
+        compacted_names: set[str] = set()
+        while start_keys := {
+            file["name"]: file["start_key"]
+            for file in self._database.live_files()
+            if file["level"] == level
+            and file["start_key"].startswith(PAYLOAD_PREFIX)
+            and file["name"] not in compacted_names
+        }:
+            compacted_names.update(start_keys)
+            for key in start_keys.values():
+                self._get_family(key).compact_range(key, key)
 
     def _flush_memtables(self) -> None:
         """RocksDB deletes a WAL file once every column family has flushed its writes."""

@@ -12,13 +12,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, Final, TypeAlias, TypeVar
 
 from venire.errors import VenireError
-from venire.transport.framing import FrameConnection, encode_frame
+from venire.transport.framing import FrameConnection
 
 Result = TypeVar("Result")
-_Job: TypeAlias = tuple[bytes, asyncio.Future[Any]]
+_Job: TypeAlias = tuple[list[bytes], asyncio.Future[Any]]
 
 # Both ends of a child's socket are trusted, so this only turns a defect into an error.
 MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
@@ -78,9 +79,10 @@ class _Child(FrameConnection):
         self.job_tick_count = 0
 
     def start_job(self, job: _Job) -> None:
-        frame, self.future = job
+        parts, self.future = job
         self.job_tick_count = 0
-        self.send_frame(frame)
+        if self.is_open:
+            self.transport.writelines([sum(map(len, parts)).to_bytes(4), *parts])
 
     def is_responsive(self) -> bool:
         return self.future is None or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
@@ -129,7 +131,10 @@ class ProcessPool:
         self, jobs: deque[_Job], function: Callable[..., Result], arguments: tuple[Any, ...]
     ) -> asyncio.Future[Result]:
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-        jobs.append((encode_frame(pickle.dumps((function, arguments))), future))
+        # A pickler passes large byte strings to `write` without copying them.
+        parts: list[bytes] = []
+        pickle.dump((function, arguments), SimpleNamespace(write=parts.append))
+        jobs.append((parts, future))
         self._dispatch_jobs()
         return future
 
