@@ -30,7 +30,7 @@ from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
 from venire.gateway.keyring import Keyring
-from venire.gateway.store.answers import commit_input
+from venire.gateway.store.inputs import commit_input
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient

@@ -22,8 +22,9 @@ from venire.gateway.frontend.replies import build_reply
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Read
 from venire.gateway.registrar import LedgerRegistrar
-from venire.gateway.store.answers import AnswerReader, commit_input
+from venire.gateway.store.answers import AnswerReader
 from venire.gateway.store.follower import Follower
+from venire.gateway.store.inputs import commit_input
 from venire.node.config import Identity
 from venire.protocol import bls, entries, messages, requests
 from venire.protocol.certificate import decode_reply

@@ -22,7 +22,7 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     tenants_path: Path
     # Where nodes connect.
     node_listen_address: str
-    # 32 random bytes, the same on every gateway. Without them no stored answer can be read.
+    # 32 random bytes per generation, equal at every gateway. Stored answers need them to be read.
     secret_path: Path
     # Holds `<model ID in hex>.model` for each model of the policy except the shipped one.
     model_directory: Path | None = None

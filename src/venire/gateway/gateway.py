@@ -13,6 +13,7 @@ from typing import Any, Final, NamedTuple
 
 from prometheus_client import CollectorRegistry
 
+from venire.gateway.call_router import CallRouter
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
 from venire.gateway.delivery.sender import TaskSender
@@ -21,7 +22,7 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.frontend_connection import FrontendConnection
 from venire.gateway.health import Health
-from venire.gateway.messages import Call, Caller, Perform, Settings
+from venire.gateway.messages import Settings
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
@@ -114,7 +115,7 @@ class Gateway(ABC):
         )
         self._history = reporter.history
         self._registry = CollectorRegistry()
-        self._operations = OperationService(
+        operations = OperationService(
             store_operations,
             health=self._health,
             reporter=reporter,
@@ -122,8 +123,11 @@ class Gateway(ABC):
             usage=self._usage,
             tasks=self._tasks,
         )
+        self._router = CallRouter(self._requests, operations)
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
-        self._frontends = {FrontendConnection(self): end for end in children.frontend_sockets}
+        self._frontends = {
+            FrontendConnection(self._router): end for end in children.frontend_sockets
+        }
 
     @abstractmethod
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...
@@ -131,12 +135,6 @@ class Gateway(ABC):
     @abstractmethod
     def _handle_store_round(self, update: RoundUpdate) -> None:
         """Called before the driver learns of the round."""
-
-    def handle_call(self, caller: Caller, call: Call) -> None:
-        if isinstance(call, Perform):
-            self._operations.handle_call(caller, call)
-        else:
-            self._requests.handle_call(caller, call)
 
     async def run(self) -> None:
         """Serve until cancelled, and then let the admitted requests finish."""
@@ -199,7 +197,7 @@ class Gateway(ABC):
     async def _monitor_health(self) -> None:
         while True:
             self._health.update(
-                helpers=[self._pools.beacon, self._pools.general, *self._relays],
+                relays_and_verifiers=[self._pools.beacon, self._pools.general, *self._relays],
                 frontends=self._frontends,
             )
             self._history.check_catch_up()
@@ -237,7 +235,7 @@ class LedgerGateway(Gateway):
             store_operations=LedgerOperations(follower, self._eraser),
             registrar=self._ledger_registrar,
         )
-        self._feed = FeedServer(follower, self._reads, self._takeover, self)
+        self._feed = FeedServer(follower, self._reads, self._takeover, self._router)
         register_replica_metrics(follower, self._registry)
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
@@ -246,7 +244,8 @@ class LedgerGateway(Gateway):
             self.follower.append_barriers(),
             self.follower.monitor_catch_up(),
             self._ledger_registrar.run(),
-            self._eraser.run(lambda: self.tenant_directory.tenants),
+            self._eraser.reseal_payloads(),
+            self._erase_expired_requests(),
             self._feed.run(),
             self._adopt_requests(),
         ]
@@ -257,6 +256,11 @@ class LedgerGateway(Gateway):
         self.driver.remove_requests(
             self._takeover.handle_round(update.completed, self.driver.requests)
         )
+
+    async def _erase_expired_requests(self) -> None:
+        while True:
+            await self._eraser.wait_for_sweep()
+            await self._eraser.erase_expired_requests(self.tenant_directory.tenants)
 
     async def _adopt_requests(self) -> None:
         while True:

@@ -19,11 +19,13 @@ class Health:
         self._store = store
         self._driver = driver
         self._is_draining = False
-        self.update(helpers=(), frontends=())
+        self.update(relays_and_verifiers=(), frontends=())
 
-    def update(self, *, helpers: Iterable[Child], frontends: Iterable[Child]) -> None:
+    def update(self, *, relays_and_verifiers: Iterable[Child], frontends: Iterable[Child]) -> None:
         self._has_stalled_frontend = not all(child.is_responsive() for child in frontends)
-        self._has_stalled_helper = not all(child.is_responsive() for child in helpers)
+        self._has_stalled_relay_or_verifier = not all(
+            child.is_responsive() for child in relays_and_verifiers
+        )
         self._serving_peers = self._store.list_serving_peers()
         # By model ID, for each model of the policy: why its requests get no answer here.
         self.serving_errors = {
@@ -63,7 +65,7 @@ class Health:
     def _find_serving_error(self, model_id: bytes) -> str | None:
         if not self._store.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
-        if self._has_stalled_helper:
+        if self._has_stalled_relay_or_verifier:
             return "a child process of the gateway is not responding"
         epoch = self._store.get_epoch()
         if len(epoch.roster) < compute_eligible_floor(epoch.reference_size):

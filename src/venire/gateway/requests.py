@@ -17,9 +17,8 @@ from venire.gateway.health import Health
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Caller, Cancel, Failure, Read, Submit
 from venire.gateway.store.acceptor import Acceptor
-from venire.gateway.store.answers import commit_input
+from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request, commit_input
 from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
-from venire.gateway.store.takeover import BULK_DEADLINE_MS, build_request
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.runtime import BackgroundTasks, run_together
 

@@ -18,7 +18,7 @@ from venire.protocol.entries import Accept, Erase, LoggedEntry, Reseal, Settle, 
 from venire.protocol.payloads import decode_itemized_payload, decode_mask, encode_mask, hash_items
 
 
-class Arrival(NamedTuple):
+class PayloadChange(NamedTuple):
     """A valid entry that adds or drops items."""
 
     round: int
@@ -70,14 +70,14 @@ class Erasures:
 
     def apply_rounds(
         self,
-        arrivals: Sequence[Arrival],
+        payload_changes: Sequence[PayloadChange],
         used_counts: Mapping[int, int],
         count_pending: Callable[[int], int],
         *,
         pruned_position: int,
     ) -> None:
         """Apply completed rounds of version 2. `used_counts` may be too low, which costs time."""
-        for round_number, position, entry, payload in arrivals:
+        for round_number, position, entry, payload in payload_changes:
             if isinstance(entry, Erase):
                 self._erase_requests(entry)
             elif isinstance(entry, Reseal):

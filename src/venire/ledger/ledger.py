@@ -6,7 +6,7 @@ from itertools import groupby
 from typing import Final
 
 from venire.errors import VenireError
-from venire.ledger.erasure import Arrival, Erasures, get_absent_mask
+from venire.ledger.erasure import Erasures, PayloadChange, get_absent_mask
 from venire.ledger.history import (
     MAX_ROUND_ENTRY_COUNT,
     StoredRound,
@@ -46,7 +46,7 @@ READING_LIFETIME_MS: Final = 1_000
 # Replies are assembled within a few rounds of their outcome.
 _CACHED_TREE_COUNT: Final = 64
 _BATCH_TYPES: Final = (entries.Accept, entries.Settle)
-_ARRIVAL_TYPES: Final = (*_BATCH_TYPES, entries.Erase, entries.Reseal)
+_PAYLOAD_CHANGE_TYPES: Final = (*_BATCH_TYPES, entries.Erase, entries.Reseal)
 
 
 class ForeignStoreError(VenireError):
@@ -150,7 +150,7 @@ class Ledger:
     def _open_round(self) -> None:
         self._entries: list[LoggedEntry] = []
         self._commitments: list[bytes] = []
-        self._arrivals: list[Arrival] = []
+        self._payload_changes: list[PayloadChange] = []
         self._is_round_requested = False
         self.requests.open_round()
 
@@ -169,7 +169,7 @@ class Ledger:
         self._entries.append(logged)
         self.tables.entries[logged.position] = logged
         if logged.is_valid:
-            self._add_payload(self._arrivals, self.counters.round + 1, logged, payload)
+            self._add_payload(self._payload_changes, self.counters.round + 1, logged, payload)
             previous_time_ms = self.time_ms
             self._apply_valid_entry(logged.entry)
             self._apply_request_rules(logged.entry, previous_time_ms)
@@ -240,7 +240,7 @@ class Ledger:
             del tables.open_accepts[position]
         self.requests.reload_pending(open_positions)
         self._apply_erasures(
-            round_range.arrivals, round_range.used_counts, self.header.rules_version
+            round_range.payload_changes, round_range.used_counts, self.header.rules_version
         )
         tables.write_signature(counters.round, round_range.last_signature, with_round=True)
         return CompletedRound(
@@ -249,13 +249,13 @@ class Ledger:
 
     def _install_version_1_rounds(self, rounds: Sequence[StoredRound]) -> CompletedRound:
         tables, logged_entries = self.tables, []
-        arrivals: list[Arrival] = []
+        payload_changes: list[PayloadChange] = []
         for stored in rounds:
             number = stored.header.round
             for entry, logged in zip(stored.entries, stored.decode_entries(), strict=True):
                 tables.entries.put_encoded(entry.position, entry.data)
                 if logged.is_valid:
-                    self._add_payload(arrivals, number, logged, entry.payload)
+                    self._add_payload(payload_changes, number, logged, entry.payload)
                 if not isinstance(logged.entry, _BATCH_TYPES):
                     logged_entries.append(logged)
             tables.apply_state_changes(stored.state_changes)
@@ -263,7 +263,7 @@ class Ledger:
             tables.state_changes[number] = stored.state_changes
             tables.signatures[number] = stored.signature
         finished_keys = tables.outcomes.list_buffered_keys()
-        self._apply_erasures(arrivals, {}, rules_version=1)
+        self._apply_erasures(payload_changes, {}, rules_version=1)
         tables.write_signature(number, stored.signature, with_round=True)
         self._load_state()
         return CompletedRound(
@@ -271,24 +271,31 @@ class Ledger:
         )
 
     def _add_payload(
-        self, arrivals: list[Arrival], round_number: int, logged: LoggedEntry, payload: bytes
+        self,
+        payload_changes: list[PayloadChange],
+        round_number: int,
+        logged: LoggedEntry,
+        payload: bytes,
     ) -> None:
         entry = logged.entry
-        if isinstance(entry, _ARRIVAL_TYPES):
-            arrivals.append(Arrival(round_number, logged.position, entry, payload))
+        if isinstance(entry, _PAYLOAD_CHANGE_TYPES):
+            payload_changes.append(PayloadChange(round_number, logged.position, entry, payload))
             if payload and not isinstance(entry, entries.Reseal):
                 self.tables.payloads[logged.position] = payload
 
     def _apply_erasures(
-        self, arrivals: list[Arrival], used_counts: Mapping[int, int], rules_version: int
+        self,
+        payload_changes: list[PayloadChange],
+        used_counts: Mapping[int, int],
+        rules_version: int,
     ) -> None:
-        for round_number, position, entry, payload in arrivals:
+        for round_number, position, entry, payload in payload_changes:
             if isinstance(entry, _BATCH_TYPES) and get_absent_mask(entry, payload):
                 self.erasures.check_completeness(position, round_number=round_number)
         # A replica of version 1 rejects a transfer that omits a payload.
         if rules_version > 1:
             self.erasures.apply_rounds(
-                arrivals,
+                payload_changes,
                 used_counts,
                 self.requests.count_pending,
                 pruned_position=self.get_pruned_position(),
@@ -452,7 +459,7 @@ class Ledger:
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
         used_counts = self.erasures.count_used_items(effects.outcome_runs)
-        self._apply_erasures(self._arrivals, used_counts, header.rules_version)
+        self._apply_erasures(self._payload_changes, used_counts, header.rules_version)
         completed = CompletedRound(
             header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)
         )

@@ -200,21 +200,21 @@ class Membership:
         return suspensions.build_roster(self.epoch, time_ms, minimum_size=minimum_size)
 
     def _index_members(self) -> None:
-        """Start version 2: end every suspension, and index the invites of members and of leavers.
+        """Start version 2: end every suspension, and index the invites of all who have joined.
 
-        Leavers raise the reference size only while members are two thirds of it, so that the
-        draws continue with a margin.
+        Former members raise the reference size only while members are two thirds of it, so that
+        the draws continue with a margin.
         """
         self._suspensions, spent_invites = None, self._tables.spent_invites
         invite_keys = {holder: invite_key for invite_key, holder in spent_invites.scan()}
         invite_keys |= {spent_invites[key]: key for key in spent_invites.list_buffered_keys()}
-        leavers = sorted(
+        former_members = sorted(
             (departure.position, public_key)
             for public_key in invite_keys.keys() - self.members.keys()
             if (departure := self._tables.departures.get(public_key)) and departure.reason == "left"
         )
         max_size = max(self._compute_reference_size(), 3 * len(self.members) // 2)
-        holders = [(0, public_key) for public_key in sorted(self.members)] + leavers[::-1]
+        holders = [(0, public_key) for public_key in sorted(self.members)] + former_members[::-1]
         for leave_position, public_key in holders[:max_size]:
             self._registry.add_invite(invite_keys[public_key], expiry_ms=0, position=0)
             self._registry.set_member(invite_keys[public_key], public_key)

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from venire.ledger.erasure import Arrival, get_absent_mask
+from venire.ledger.erasure import PayloadChange, get_absent_mask
 from venire.ledger.history import StoredRound
 from venire.ledger.schema import Tables
 from venire.ledger.store import NullStore
@@ -34,7 +34,7 @@ class RoundRange(Struct, array_like=True):
     earlier_runs: list[tuple[int, OutcomeRun]] = []
     closed_accepts: set[int] = set()
     # Those that may drop items or leave a gap.
-    arrivals: list[Arrival] = []
+    payload_changes: list[PayloadChange] = []
     used_counts: dict[int, int] = {}
 
 
@@ -43,7 +43,7 @@ def split_rounds(
 ) -> tuple[RoundRange, Mapping[bytes, bytes | None]]:
     """`entries` holds the decoded entries of each of `rounds`."""
     result, tables = RoundRange(rounds[-1].signature), Tables(NullStore())
-    arrivals: list[Arrival] = []
+    payload_changes: list[PayloadChange] = []
     accepts: dict[int, Accept] = {}
     used_counts: Counter[int] = Counter()
     for stored, logged_entries in zip(rounds, entries, strict=True):
@@ -57,9 +57,9 @@ def split_rounds(
             if not isinstance(entry, Accept | Settle):
                 remainder.entries.append(logged)
                 if logged.is_valid and isinstance(entry, Erase | Reseal):
-                    arrivals.append(Arrival(number, position, entry, item.payload))
+                    payload_changes.append(PayloadChange(number, position, entry, item.payload))
             elif logged.is_valid:
-                arrivals.append(Arrival(number, position, entry, item.payload))
+                payload_changes.append(PayloadChange(number, position, entry, item.payload))
                 if item.payload:
                     tables.payloads[position] = item.payload
                 if isinstance(entry, Accept):
@@ -82,14 +82,16 @@ def split_rounds(
                     raise ValueError(f"{run=} repeats an outcome")
             else:
                 result.earlier_runs.append((number, run))
-    result.arrivals = [
-        arrival
-        for arrival in arrivals
-        if isinstance(arrival.entry, Erase | Reseal)
-        or used_counts[arrival.position] < len(arrival.entry.request_keys)
-        or get_absent_mask(arrival.entry, arrival.payload)
+    result.payload_changes = [
+        payload_change
+        for payload_change in payload_changes
+        if isinstance(payload_change.entry, Erase | Reseal)
+        or used_counts[payload_change.position] < len(payload_change.entry.request_keys)
+        or get_absent_mask(payload_change.entry, payload_change.payload)
     ]
-    result.used_counts = {item.position: used_counts[item.position] for item in result.arrivals}
+    result.used_counts = {
+        item.position: used_counts[item.position] for item in result.payload_changes
+    }
     return result, tables.list_changes()
 
 

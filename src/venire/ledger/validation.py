@@ -45,7 +45,7 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
         case entries.Commit():
             return [] if _can_commit(ledger, entry) else None
         case entries.ReportAbsence() | entries.Ban() | entries.Erase() | entries.Reseal():
-            return [] if _is_listed(policy, entry.gateway) else None
+            return [] if policy.has_gateway(entry.gateway) else None
         case entries.PutRecord():
             return [] if _can_put_record(ledger, entry) else None
         case entries.Malformed():
@@ -104,10 +104,6 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
     return None
 
 
-def _is_listed(policy: Policy, gateway_name: str | None) -> bool:
-    return any(spec.name == gateway_name for spec in policy.gateways)
-
-
 def _can_put_record(ledger: Ledger, entry: entries.PutRecord) -> bool:
     records = ledger.tables.records.rows
     stored = records.get(entry.key)
@@ -117,7 +113,7 @@ def _can_put_record(ledger: Ledger, entry: entries.PutRecord) -> bool:
         if record.gateway == entry.gateway and record is not stored
     )
     return (
-        _is_listed(ledger.membership.epoch.policy, entry.gateway)
+        ledger.membership.epoch.policy.has_gateway(entry.gateway)
         and entry.version == (stored.version if stored else 0) + 1
         and other_size_bytes < limits.MAX_RECORD_BYTES_PER_GATEWAY
     )
@@ -127,7 +123,7 @@ def _can_commit(ledger: Ledger, entry: entries.Commit) -> bool:
     policy, counters = ledger.membership.epoch.policy, ledger.counters
     if policy.rules_version > 1:
         commit_count = ledger.tables.commit_counts.rows.get((entry.gateway or "").encode(), 0)
-        if not _is_listed(policy, entry.gateway) or commit_count >= policy.compute_commit_share():
+        if not policy.has_gateway(entry.gateway) or commit_count >= policy.compute_commit_share():
             return False
     return (
         ledger.membership.can_draw()

@@ -16,7 +16,6 @@ from venire.protocol.policy import Policy
 MAX_BULK_REQUEST_COUNT: Final = 1_000
 # Decoding a body of this size blocks a gateway's loop for several milliseconds.
 MAX_BULK_BODY_SIZE_BYTES: Final = 1024 * 1024
-# Long enough to put a request in a background lane.
 DEFAULT_BULK_DEADLINE_MS: Final = 600_000
 # Records per response of the public log.
 MAX_LOG_PAGE_SIZE: Final = 1_024

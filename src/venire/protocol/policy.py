@@ -45,7 +45,7 @@ class ModelSettings(Record, frozen=True):
 class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
     # 0 at genesis. A change must carry the next number, so it cannot be replayed.
     sequence: Uint
-    # New requests are bound to the first model.
+    # The first model is the default.
     models: Annotated[tuple[ModelManifest, ...], Meta(min_length=1, max_length=MAX_MODEL_COUNT)]
     planned_size: Annotated[int, Meta(ge=2, le=MAX_REFERENCE_SIZE)]
     max_commits_per_second: Annotated[int, Meta(ge=1, le=MAX_COMMITS_PER_SECOND)] = field(
@@ -86,6 +86,9 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
 
     def compute_hash(self) -> bytes:
         return hash_fields("policy", self)
+
+    def has_gateway(self, name: str | None) -> bool:
+        return any(spec.name == name for spec in self.gateways)
 
     def list_ledger_gateways(self) -> list[GatewaySpec]:
         return [spec for spec in self.gateways if spec.has_ledger]

@@ -52,7 +52,7 @@ class Mailbox:
             self._future.set_result(None)
 
 
-class _Lane:
+class _OperationQueue:
     """The operations of one type, of which the main process performs one at a time."""
 
     def __init__(self) -> None:
@@ -73,7 +73,9 @@ class Backend(ProcessConnection[_Incoming]):
         self._mailboxes: dict[int, Mailbox] = {}
         self._calls: list[messages.Call] = []
         self._flush_time_s = 0.0
-        self._lanes: defaultdict[tuple[type, bytes, bytes], _Lane] = defaultdict(_Lane)
+        self._operation_queues: defaultdict[tuple[type, bytes, bytes], _OperationQueue] = (
+            defaultdict(_OperationQueue)
+        )
 
     def create_call_id(self) -> int:
         return next(self._call_ids)
@@ -94,16 +96,19 @@ class Backend(ProcessConnection[_Incoming]):
         """
         # An erasure mostly waits for the log, so up to 256 run together.
         shard = operation.request_key[:1] if isinstance(operation, messages.EraseRequest) else b""
-        lane, arrival_id = self._lanes[type(operation), tenant_id, shard], self.create_call_id()
-        async with lane.lock:
-            if lane.latest:
-                await asyncio.shield(lane.latest[1])
-            call = lane.latest and lane.latest[0]
+        queue, arrival_id = (
+            self._operation_queues[type(operation), tenant_id, shard],
+            self.create_call_id(),
+        )
+        async with queue.lock:
+            if queue.latest:
+                await asyncio.shield(queue.latest[1])
+            call = queue.latest and queue.latest[0]
             if not call or call.operation != operation or call.call_id < arrival_id:
                 call = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
-                lane.latest = call, asyncio.create_task(self._fetch_result(call))
-            assert lane.latest
-            return messages.get_body(await asyncio.shield(lane.latest[1]))
+                queue.latest = call, asyncio.create_task(self._fetch_result(call))
+            assert queue.latest
+            return messages.get_body(await asyncio.shield(queue.latest[1]))
 
     def handle_message(self, message: _Incoming) -> None:
         if isinstance(message, messages.Results):

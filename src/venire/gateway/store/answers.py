@@ -5,9 +5,10 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from venire.gateway.errors import ConflictError, PrunedError
+from venire.gateway.errors import ConflictError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.messages import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
+from venire.gateway.store.inputs import Input
 from venire.gateway.store.payloads import PayloadReader
 from venire.ledger.ledger import Ledger, build_commitment_tree
 from venire.ledger.schema import Outcome, PendingRequest
@@ -16,16 +17,10 @@ from venire.protocol.entries import Accept, Settle
 from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import MerkleTree
-from venire.protocol.requests import build_input_tree, compute_input_commitment
+from venire.protocol.requests import build_input_tree
 
 # About 30 KiB each.
 _CACHED_BATCH_COUNT: Final = 512
-
-
-class Input(NamedTuple):
-    text: bytes
-    salt: bytes
-    commitment: bytes
 
 
 class _SettledBatch(NamedTuple):
@@ -38,11 +33,6 @@ class _OutcomeRound(NamedTuple):
     header_json: bytes
     signature: bytes
     tree: MerkleTree
-
-
-def commit_input(keyring: Keyring, request_key: bytes, text: bytes) -> Input:
-    salt = keyring.derive_salt(request_key=request_key, text=text)
-    return Input(text, salt, compute_input_commitment(salt=salt, text=text))
 
 
 class AnswerReader:
@@ -62,8 +52,7 @@ class AnswerReader:
 
     def check_submission(self, read: Read, state: PendingRequest | Outcome) -> Input | None:
         """Raise an error unless `read` can be answered. Return its input, if it has a text."""
-        if self._payloads.is_erased(state):
-            raise PrunedError("this request's text and output have been erased")
+        self._payloads.require_unerased(state)
         if read.text is None:
             return None
         submitted = self._open_commitment(read.request_key, read.text, state)

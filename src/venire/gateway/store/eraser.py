@@ -6,11 +6,12 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import islice
-from typing import Final, Protocol
+from typing import Final
 
 from venire.gateway.errors import ConflictError, UnavailableError, UnknownRequestError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.follower import Follower
+from venire.gateway.tenants import Tenant
 from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.ledger import Ledger
 from venire.protocol.encoding import HASH_SIZE_BYTES
@@ -24,13 +25,12 @@ from venire.protocol.entries import (
     hash_payload,
 )
 from venire.protocol.payloads import encode_mask, hash_items
-from venire.runtime import run_together
 
 logger = logging.getLogger(__name__)
 
 _SWEEP_INTERVAL_S: Final = 2.0
 # Every gateway sweeps. Each waits this long per live gateway before it, and appends what is left.
-_TURN_DURATION_S: Final = 3.0
+_DELAY_PER_GATEWAY_S: Final = 3.0
 # A replica's loop applies an entry for this many payloads within about 10 ms.
 _PAYLOADS_PER_STEP: Final = 128
 _RESEALS_PER_STEP: Final = 16
@@ -39,12 +39,6 @@ _PEER_TIMEOUT_S: Final = 1.0
 
 class ErasureUnsupportedError(ConflictError):
     """The network still follows version 1 of the rules."""
-
-
-class TenantRetention(Protocol):
-    tenant_id: bytes
-    retention_ms: int | None
-    erased_before_ms: int
 
 
 def build_reseal(
@@ -100,28 +94,24 @@ class Eraser:
                     )
                 )
 
-    async def run(self, list_tenants: Callable[[], Sequence[TenantRetention]]) -> None:
-        await run_together(self._sweep_tenants(list_tenants), self._reseal_payloads())
-
-    async def _wait_for_sweep(self) -> None:
+    async def wait_for_sweep(self) -> None:
         while True:
             await asyncio.sleep(_SWEEP_INTERVAL_S)
             if self._follower.is_current() and self._follower.signed_header.rules_version > 1:
                 return
 
-    async def _wait_for_turn(self) -> None:
+    async def _wait_for_preceding_gateways(self) -> None:
         rank = sum(name < self._follower.name for name in self._follower.get_gateway_statuses())
-        await asyncio.sleep(rank * _TURN_DURATION_S)
+        await asyncio.sleep(rank * _DELAY_PER_GATEWAY_S)
 
-    async def _sweep_tenants(self, list_tenants: Callable[[], Sequence[TenantRetention]]) -> None:
-        while True:
-            await self._wait_for_sweep()
-            for tenant in list_tenants():
-                time_ms = self._ledger.time_ms
-                expiry_ms = 0 if tenant.retention_ms is None else time_ms - tenant.retention_ms
-                before_ms = min(max(expiry_ms, tenant.erased_before_ms), time_ms)
-                with suppress(UnavailableError):
-                    await self._erase_tenant(tenant.tenant_id, before_ms=before_ms)
+    async def erase_expired_requests(self, tenants: Iterable[Tenant]) -> None:
+        """Erase what is older than each tenant's `retention_ms` or `erased_before_ms`."""
+        for tenant in tenants:
+            time_ms = self._ledger.time_ms
+            expiry_ms = 0 if tenant.retention_ms is None else time_ms - tenant.retention_ms
+            before_ms = min(max(expiry_ms, tenant.erased_before_ms), time_ms)
+            with suppress(UnavailableError):
+                await self._erase_tenant(tenant.tenant_id, before_ms=before_ms)
 
     async def _erase_tenant(self, tenant_id: bytes, *, before_ms: int) -> None:
         ledger, cursor_name = self._ledger, compute_tenant_cursor_name(tenant_id)
@@ -135,7 +125,7 @@ class Eraser:
                 (int.from_bytes(key), self._read_tenant_mask(row, tenant_id)) for key, row in rows
             ]
             if self._select_targets(masks):
-                await self._wait_for_turn()
+                await self._wait_for_preceding_gateways()
                 if targets := self._select_targets(masks):
                     await self._erase_targets(targets)
             start = masks[-1][0] + 1
@@ -172,18 +162,16 @@ class Eraser:
         if not all(await asyncio.gather(*(follower.append_entry(*record) for record in records))):
             raise UnavailableError("the log did not confirm the erasure")
         await follower.wait_for_barrier()
-        if all(
-            spec.name != follower.name for spec in self._ledger.membership.epoch.policy.gateways
-        ):
+        if not follower.get_epoch().policy.has_gateway(follower.name):
             raise UnavailableError(f"the policy does not list {follower.name}, so it cannot erase")
 
-    async def _reseal_payloads(self) -> None:
+    async def reseal_payloads(self) -> None:
         while True:
-            await self._wait_for_sweep()
+            await self.wait_for_sweep()
             start = self._ledger.get_pruned_position() + 1
             with suppress(UnavailableError):
                 while positions := self._list_due_reseals(start):
-                    await self._wait_for_turn()
+                    await self._wait_for_preceding_gateways()
                     if records := self._build_reseals(positions):
                         await self._append_entries(records)
                     start = positions[-1] + 1

@@ -99,7 +99,7 @@ class FeedServer:
                     connection.abort()
 
     def _is_listed(self, name: str) -> bool:
-        return any(spec.name == name for spec in self.follower.get_epoch().policy.gateways)
+        return self.follower.get_epoch().policy.has_gateway(name)
 
     def _index_round(self, update: RoundUpdate) -> _IndexedRound:
         entries: defaultdict[str | None, list[LoggedEntry]] = defaultdict(list)

@@ -40,7 +40,7 @@ class Follower(Replica):
     def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
         self.is_serving = False
-        # The light gateways that have just connected, and the latest word of the live ones.
+        # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue()
         self.light_statuses: dict[str, LightHeartbeat] = {}
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()

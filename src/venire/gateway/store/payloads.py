@@ -26,21 +26,17 @@ class PayloadReader:
 
     def read_text(self, state: PendingRequest | Outcome) -> bytes:
         """The caller checks the text against the input commitment, with `Keyring.find_salt`."""
-        self._require_unerased(state)
+        self.require_unerased(state)
         return self._get_inputs(state.accept_position).read_text(state.accept_index)
 
     def read_output(self, outcome: Outcome) -> tuple[bytes, tuple[bytes, ...]]:
         """Return the output of a certified request, and its path to the last root."""
         assert outcome.settle_position is not None
-        self._require_unerased(outcome)
+        self.require_unerased(outcome)
         outputs, tree = self._get_outputs(outcome.settle_position)
         return outputs.read_output(outcome.leaf_index), tree.get_path(outcome.leaf_index)
 
-    def read_output_leaves(self, settle_position: int) -> list[bytes]:
-        """Return the leaves of the last root of a `Settle` that has an unerased request."""
-        return self._get_outputs(settle_position)[0].leaves
-
-    def _require_unerased(self, state: PendingRequest | Outcome) -> None:
+    def require_unerased(self, state: PendingRequest | Outcome) -> None:
         if self.is_erased(state):
             raise PrunedError("this request's text and output have been erased")
 

@@ -14,13 +14,12 @@ from typing import Final
 
 from venire.errors import VenireError
 from venire.gateway.executor.request import Request
-from venire.gateway.store.answers import AnswerReader, Input
+from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.ledger.schema import PendingRequest
 from venire.protocol.entries import Accept, Settle
 
-# A request with more time than this is bulk work, which yields to interactive requests.
-BULK_DEADLINE_MS: Final = 30_000
 # An honest gateway reports its own stall. One that claims to be serving may settle nothing for
 # this share of the time to an entry's earliest deadline, within these bounds.
 _PROGRESS_TIMEOUT_SHARE: Final = 0.25
@@ -32,21 +31,6 @@ _REPORT_DELAY_MS: Final = 300
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
 _MAX_INSPECTIONS_PER_CALL: Final = 512
 _PROGRESS_SAMPLE_SIZE: Final = 4
-
-
-def build_request(
-    key: bytes, stored: Input, *, tenant_id: bytes, model_id: bytes, deadline_ms: int, is_bulk: bool
-) -> Request:
-    return Request(
-        key=key,
-        salt=stored.salt,
-        input_commitment=stored.commitment,
-        text=stored.text,
-        model_id=model_id,
-        deadline_ms=deadline_ms,
-        tenant_id=tenant_id,
-        is_bulk=is_bulk,
-    )
 
 
 @dataclass(slots=True, eq=False)
@@ -175,7 +159,7 @@ class Takeover:
         is_serving = serving_reports.get(accept.owner)
         if (
             accept.owner == self._name
-            or (is_serving and not self._is_overdue(accept))
+            or (is_serving and not self._has_timed_out(accept))
             or (is_serving is False and time_ms < accept.assignment_time_ms + _REPORT_DELAY_MS)
         ):
             return
@@ -188,7 +172,7 @@ class Takeover:
         )
         accept.owner, accept.assignment_time_ms = next(candidates, self._name), time_ms
 
-    def _is_overdue(self, accept: _OpenAccept) -> bool:
+    def _has_timed_out(self, accept: _OpenAccept) -> bool:
         if accept.is_abandoned and accept.owner == accept.origin:
             return True
         progress_time_ms = self._progress_times_ms.get((accept.origin, accept.owner), 0)
@@ -198,9 +182,7 @@ class Takeover:
         return self._header.time_ms - start_time_ms > timeout_ms
 
     def _list_succession(self, accept: _OpenAccept) -> list[str]:
-        names = {
-            spec.name for spec in self._ledger.membership.epoch.policy.gateways if spec.has_ledger
-        }
+        names = {spec.name for spec in self._ledger.membership.epoch.policy.list_ledger_gateways()}
         seed = accept.position.to_bytes(8)
         others = sorted(
             names - {accept.origin}, key=lambda name: sha256(seed + name.encode()).digest()

@@ -13,8 +13,8 @@ const ROLE_TITLES = {
 };
 const NODE_STATES = {
   offline: "offline or paused",
-  suspected: "not replying",
-  backed_off: "often late",
+  suspected: "suspected after a timeout",
+  backed_off: "backed off after repeated timeouts",
   quarantined: "quarantined for a wrong output or signature",
 };
 

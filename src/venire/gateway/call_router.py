@@ -1,0 +1,17 @@
+"""The entry point of the calls that frontends and light gateways send to the main process."""
+
+from venire.gateway.messages import Call, Caller, Perform
+from venire.gateway.operations import OperationService
+from venire.gateway.requests import RequestService
+
+
+class CallRouter:
+    def __init__(self, requests: RequestService, operations: OperationService) -> None:
+        self._requests = requests
+        self._operations = operations
+
+    def handle_call(self, caller: Caller, call: Call) -> None:
+        if isinstance(call, Perform):
+            self._operations.handle_call(caller, call)
+        else:
+            self._requests.handle_call(caller, call)
