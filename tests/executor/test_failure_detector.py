@@ -66,7 +66,7 @@ def test_nodes_that_answer_only_probes_get_a_falling_share_of_tasks(network):
 def test_back_off_passes_to_a_new_key_of_the_same_invite(network):
     detector, node = network.executor.detector, network.nodes[0]
     for _ in range(3):
-        detector.record_refusal(detector.get_record(node.public_key), network.now_ms)
+        detector.record_decline(detector.get_record(node.public_key), network.now_ms)
     connection = NodeConnection(model_ids=[b"model"], invite_key=node.join.invite.invite_key)
     detector.set_connection(b"new key", connection, network.now_ms)
     assert detector.get_record(b"new key").state is NodeState.BACKED_OFF
@@ -75,7 +75,7 @@ def test_back_off_passes_to_a_new_key_of_the_same_invite(network):
 def test_back_off_ends_at_once_when_the_other_nodes_disconnect(network):
     detector = network.executor.detector
     for node in 6 * network.nodes[:20]:
-        detector.record_refusal(detector.get_record(node.public_key), network.now_ms)
+        detector.record_decline(detector.get_record(node.public_key), network.now_ms)
     apply_load(network, duration_s=1)
     assert network.count_eligible_nodes() == 80
     for node in network.nodes[30:]:

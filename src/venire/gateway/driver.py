@@ -96,16 +96,13 @@ class Driver:
 
     def can_serve(self, model_id: bytes) -> bool:
         detector = self.executor.detector
-        return not detector.is_pool_silent() and detector.can_reach_quorum(model_id)
+        return not detector.is_pool_unresponsive() and detector.can_reach_quorum(model_id)
 
     def count_eligible_nodes(self, model_id: bytes) -> int:
         return self.executor.detector.count_eligible_nodes(model_id)
 
     def count_members_by_state(self) -> dict[str, int]:
         return self.executor.detector.count_members_by_state()
-
-    def estimate_batch_duration_ms(self, model_id: bytes) -> float:
-        return self.executor.estimate_batch_duration_ms(model_id)
 
     def handle_round(self, summary: RoundSummary) -> None:
         self.sender.set_epoch(summary.epoch)

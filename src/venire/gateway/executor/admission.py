@@ -14,6 +14,7 @@ from venire.protocol.manifest import ModelManifest
 
 # A long queue absorbs a burst. Once a tenant overflows it, the overload is sustained, and a queue
 # longer than this would only add latency and delay the recovery, as in CoDel.
+# The longer time is also how long a tenant counts as active in a lane.
 _BURST_WAIT_MS: Final = 3_000
 _OVERLOAD_WAIT_MS: Final = 1_000
 _DECAY_TIME_MS: Final = _OVERLOAD_WAIT_MS / 4
@@ -52,7 +53,7 @@ class _Tenant:
         weight = cost_ms / max(self.cost_ms, cost_ms)
         if latency_ms > 4 * remaining_ms:
             self.deadline_share = max(self.deadline_share * math.exp(-weight), 1 / 16)
-        elif self.is_overloaded() or self.deadline_share < 1 / 4:
+        elif self.is_overloaded() or self.deadline_share < 1 / 2:
             weight /= 2 if latency_ms < remaining_ms else 8
             self.deadline_share = min(self.deadline_share * math.exp(weight), 1.0)
 
@@ -119,7 +120,7 @@ class Admission:
         if not is_bulk:
             limit_ms = _OVERLOAD_WAIT_MS if tenant.is_overloaded() else _BURST_WAIT_MS
             max_wait_ms = min(max_wait_ms, limit_ms)
-            if tenant.cost_ms > 2 * TASK_OVERHEAD_MS and self._is_heavy(tenant, lane):
+            if tenant.cost_ms > 2 * TASK_OVERHEAD_MS and self._has_high_demand(tenant, lane):
                 # Durations lag behind a surge, so it may only grow with the measured throughput.
                 # Less work than a task's overhead would not finish sooner.
                 excess_ms = (
@@ -130,8 +131,8 @@ class Admission:
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
             # In these two cases the deadline is at fault, not the load.
-            or (not lane.batches and cost_ahead_ms < TASK_OVERHEAD_MS)
-            or (timeout_ms < lane.min_duration_ms and not self._is_heavy(tenant, lane))
+            or cost_ahead_ms + sum(batch.cost_ms for batch in lane.batches) < TASK_OVERHEAD_MS
+            or (timeout_ms < lane.min_duration_ms and not self._has_high_demand(tenant, lane))
         ):
             return None
         if not is_bulk:
@@ -163,12 +164,10 @@ class Admission:
             tenant.backlog_time_ms = now_ms
         if lane is background:
             return
-        background.yield_times_ms.pop(tenant_id, None)
+        background.set_yield_time(tenant_id, None if has_backlog else now_ms + _BURST_WAIT_MS)
         if has_backlog:
             for backlog_request in lane.queue.take_tenant_requests(tenant_id):
                 background.queue.push(backlog_request)
-        else:
-            background.yield_times_ms[tenant_id] = now_ms + _BURST_WAIT_MS
 
     def finish_requests(
         self, request_keys: Iterable[bytes], *, log_time_ms: int, now_ms: float
@@ -199,7 +198,7 @@ class Admission:
         tenant.size_bytes += size_bytes
         self._size_bytes += size_bytes
 
-    def _is_heavy(self, tenant: _Tenant, lane: Lane) -> bool:
+    def _has_high_demand(self, tenant: _Tenant, lane: Lane) -> bool:
         """Return whether the tenant offers over a quarter of what `lane` can serve."""
         service_ms = lane.estimate_drain_ms(tenant.offered.cost_ms, tenant.offered.time_ms)
         return service_ms > _DECAY_TIME_MS / 4
@@ -210,6 +209,8 @@ class Admission:
         backlog_age_ms = tenant.offered.time_ms - max(
             tenant.backlog_time_ms, tenant.rejection_time_ms
         )
-        if is_bulk or (backlog_age_ms < _BURST_WAIT_MS and self._is_heavy(tenant, background)):
+        if is_bulk or (
+            backlog_age_ms < _BURST_WAIT_MS and self._has_high_demand(tenant, background)
+        ):
             return background
         return self.lanes[model_id, False]

@@ -77,7 +77,7 @@ class Batch:
         epoch: Epoch,
         *,
         is_background: bool,
-        is_congested: bool,
+        has_spares: bool,
         estimates: latency.LatencyEstimates,
         task_ids: Iterator[int],
         detector: FailureDetector,
@@ -90,7 +90,7 @@ class Batch:
         self.cost_ms = sum([request.cost_ms for request in requests])
         self.start_time_ms = self._progress_time_ms = now_ms
         self._identity = identity
-        self._has_spares = not (is_background or is_congested)
+        self._has_spares = has_spares
         self._task_ids = task_ids
         self._detector = detector
         self._workers = workers
@@ -146,10 +146,26 @@ class Batch:
             check.is_awaiting_replies() for check in self._checks.values()
         )
 
+    def close(self) -> None:
+        self.is_closed = True
+
+    def has_expired_tasks(self, now_ms: float) -> bool:
+        """Return whether a large committee had almost no votes within its task's time to live."""
+        commit = self._commit
+        return (
+            not self.is_closed
+            and commit is not None
+            and any(check.has_expired(now_ms) for check in commit.checks)
+        )
+
     def has_timed_out(self, now_ms: float) -> bool:
         """Return whether nothing that this batch waits for can still be expected."""
         commit, timeout_ms = self._commit, self._compute_check_ttl_ms() / 2
-        if commit and not self.is_closed and not any(item.is_exhausted for item in commit.checks):
+        if (
+            commit
+            and not self.is_closed
+            and not any(item.is_exhausted or item.has_expired(now_ms) for item in commit.checks)
+        ):
             timeout_ms = max(timeout_ms, _LOG_TIMEOUT_MS)
         return now_ms - self._progress_time_ms > timeout_ms and not self.is_awaiting_replies()
 

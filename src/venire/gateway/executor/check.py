@@ -1,4 +1,4 @@
-"""Collects a quorum of one committee, asking as few members as is prudent."""
+"""Collects a quorum of one committee, asking the shortest prefix that is likely to suffice."""
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
@@ -83,6 +83,14 @@ class Check:
     def is_awaiting_replies(self) -> bool:
         return bool(self._awaited)
 
+    def has_expired(self, now_ms: float) -> bool:
+        """An extension would then double the load on a pool or an uplink that is far behind."""
+        return (
+            self._first_count * _SPARE_COST_SHARE >= 1
+            and now_ms - next(iter(self.asked.values())) >= self.task.ttl_ms
+            and self.estimate_median_ms() is None
+        )
+
     def get_first_signer(self) -> NodeRecord:
         """`aggregate` must be set."""
         signers = self._quorum_signers or ()
@@ -102,8 +110,7 @@ class Check:
         if self._quorum_signers is not None or not (self._needs_members or self.is_exhausted):
             return []
         self._needs_members = False
-        nodes = self._choose_members()
-        if not nodes:
+        if self.has_expired(now_ms) or not (nodes := self._choose_members()):
             return []
         self._first_count = self._first_count or len(nodes)
         ask_times_ms = dict.fromkeys(nodes, now_ms)
@@ -125,12 +132,14 @@ class Check:
         self._reply_counts[node] = reply_count + 1
         was_awaited = self._awaited.pop(node, None) is not None
         if not isinstance(reply, Vote) or len(reply.inner_roots) != self.task.segment_count - 1:
-            if was_awaited:
+            self._needs_members = True
+            # A task that has expired on its way shows congestion, not a fault of the node.
+            if was_awaited and now_ms - ask_time_ms < self.task.ttl_ms:
                 self._record_failures(1)
                 if node in self._cached_nodes:
                     self._detector.record_cached_timeout(node)
                 else:
-                    self._detector.record_refusal(node, now_ms)
+                    self._detector.record_decline(node, now_ms)
             return None
         roots = (*reply.inner_roots, reply.output_root)
         self._votes.setdefault(roots, {}).setdefault(node, reply.signature)
@@ -153,9 +162,9 @@ class Check:
         missing_share = 1 - len(self._reply_counts) / len(self.asked)
         median_ms = self.estimate_median_ms()
         if median_ms is None:
-            timeouts_ms = self._find_silent_members(cutoff_ms)
+            timeouts_ms = self._find_timeouts_by_ttl(cutoff_ms)
         else:
-            timeouts_ms = self._find_late_members(median_ms, cutoff_ms)
+            timeouts_ms = self._find_timeouts_by_median(median_ms, cutoff_ms)
         for node, timeout_ms in timeouts_ms.items():
             del self._awaited[node]
             if node in self._cached_nodes:
@@ -183,7 +192,9 @@ class Check:
         self._record_failures(len(result))
         return self._examine_votes(self._claimed_roots, now_ms) or self.ask_members(now_ms)
 
-    def _find_late_members(self, median_ms: float, cutoff_ms: float) -> dict[NodeRecord, float]:
+    def _find_timeouts_by_median(
+        self, median_ms: float, cutoff_ms: float
+    ) -> dict[NodeRecord, float]:
         service_ms = max(
             median_ms,
             # The committee that is sent first is fast, but shares the nodes with the others.
@@ -193,6 +204,8 @@ class Check:
             # The more members are missing, the costlier the extension.
             median_ms * DISHONEST_DIVISOR * len(self._awaited) / len(self.asked),
         )
+        # Extensions that time out in turn are probably queueing.
+        service_ms *= (len(self.asked) / self._first_count) ** 2
         service_ms = min(service_ms, max(self.task.ttl_ms / 2, median_ms))
         service_ms += self._slow_node_delay_ms / 2
         timeouts_ms: dict[NodeRecord, float] = {}
@@ -213,7 +226,7 @@ class Check:
                 timeouts_ms[node] = timeout_ms
         return timeouts_ms
 
-    def _find_silent_members(self, cutoff_ms: float) -> dict[NodeRecord, float]:
+    def _find_timeouts_by_ttl(self, cutoff_ms: float) -> dict[NodeRecord, float]:
         """Without a median, silence and a slow pool look alike until the task expires.
 
         Only a few members are replaced sooner, because that costs little.
@@ -253,15 +266,19 @@ class Check:
     def _choose_members(self) -> list[NodeRecord]:
         model_id, compute_quorum_size = self.task.model_id, self._rule.compute_quorum_size
         votes = max(self._votes.values(), key=len)
+        # Under congestion, a rate above the dishonest share consists of queued tasks.
+        failure_rate = min(
+            self._detector.failure_rate, 1 / (2 if self._has_spares else DISHONEST_DIVISOR)
+        )
         max_risk = self._compute_acceptable_risk()
         chosen: list[NodeRecord] = []
-        reserves: list[NodeRecord] = []
+        ineligible_members: list[NodeRecord] = []
         signer_count = pending_count = spare_count = 0
         min_signer_count = compute_quorum_size(0)
         for rank, node in enumerate(self._iterate_members()):
             if node not in self.asked:
                 if not node.is_eligible(model_id):
-                    reserves += [node] * node.is_reachable(model_id)
+                    ineligible_members += [node] * node.is_reachable(model_id)
                     continue
                 chosen.append(node)
             elif node.state is NodeState.QUARANTINED or not (
@@ -273,13 +290,13 @@ class Check:
             while (count := signer_count - spare_count) >= min_signer_count and (
                 count >= compute_quorum_size(rank + 1 - count)
             ):
-                mean_failure_count = self._detector.failure_rate * pending_count
+                mean_failure_count = failure_rate * pending_count
                 if _compute_poisson_tail(mean_failure_count, spare_count) <= max_risk:
                     self.is_exhausted = False
                     return chosen
                 spare_count += 1
         self.is_exhausted = not spare_count
-        return chosen + reserves if self.is_exhausted else chosen
+        return chosen + ineligible_members if self.is_exhausted else chosen
 
     def _compute_acceptable_risk(self) -> float:
         """Return the probability of an extension at which a spare saves as much as it delays."""

@@ -14,11 +14,12 @@ from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
 # In full batches. The lower bound keeps the overhead below a fifth of a task's cost, and the
 # upper one bounds the activations in memory.
 MIN_WINDOW_SIZE: Final = 1 / 4
-_MAX_SIZE: Final = 64
+_MAX_WINDOW_SIZE: Final = 64
 # One batch keeps the nodes busy while another waits for its workers, a timeout or the log.
-_NORMAL_SIZE: Final = 2.0
+_NORMAL_WINDOW_SIZE: Final = 2.0
 # Smaller batches cost more per request, so only this much queueing justifies them.
 _MAX_QUEUEING_MS: Final = 250
+_BASE_RATIO_WEIGHT: Final = 1 / 64
 
 
 def compute_window_share(batch_cost_ms: float) -> float:
@@ -38,7 +39,7 @@ class CongestionSample(NamedTuple):
 
 class CongestionWindow:
     def __init__(self) -> None:
-        self.size = _NORMAL_SIZE
+        self.size = self._size_before_decrease = _NORMAL_WINDOW_SIZE
         # By model ID: the service time per cost without queueing.
         self._base_ratios: dict[bytes, float] = {}
         self._min_vote_ms = math.inf
@@ -46,10 +47,16 @@ class CongestionWindow:
         self._decrease_time_ms = -math.inf
 
     def is_congested(self) -> bool:
-        return self.size < _NORMAL_SIZE
+        return self.size < _NORMAL_WINDOW_SIZE
 
     def get_batch_cost_limit_ms(self) -> float:
         return FULL_BATCH_COST_MS * min(self.size, 1.0)
+
+    def decrease_size(self, divisor: float, *, start_time_ms: float, now_ms: float) -> None:
+        """A batch that started before the last decrease reports the same congestion."""
+        if start_time_ms >= self._decrease_time_ms:
+            self._decrease_time_ms, self._size_before_decrease = now_ms, self.size
+        self.size = max(min(self.size, self._size_before_decrease / divisor), MIN_WINDOW_SIZE)
 
     def record_batch(self, sample: CongestionSample, now_ms: float) -> None:
         vote_ms, share = sample.vote_ms, sample.share
@@ -63,17 +70,14 @@ class CongestionWindow:
         if self.is_queueing:
             load = max(load, 3 * sample.deadline_share)
         if load > 1:
-            # The batches that were already running report the same congestion.
-            if sample.start_time_ms >= self._decrease_time_ms:
-                self.size = max(self.size / min(max(load, 1.25), MAX_SLOWDOWN), MIN_WINDOW_SIZE)
-                self._decrease_time_ms = now_ms
+            self.decrease_size(max(load, 1.25), start_time_ms=sample.start_time_ms, now_ms=now_ms)
         elif self.is_congested():
-            self.size = min(self.size + share * (1 - load), _NORMAL_SIZE)
+            self.size = min(self.size + share * (1 - load), _NORMAL_WINDOW_SIZE)
         elif not self.is_queueing:
-            self.size = min(self.size + sample.is_limited * share / 2, _MAX_SIZE)
-        elif self.size > _NORMAL_SIZE:
-            self.size = max(self.size - share / 2, _NORMAL_SIZE)
+            self.size = min(self.size + sample.is_limited * share / 2, _MAX_WINDOW_SIZE)
+        elif self.size > _NORMAL_WINDOW_SIZE:
+            self.size = max(self.size - share / 2, _NORMAL_WINDOW_SIZE)
         else:
             # The normal size is this slow, so the pool itself may have become slower.
-            base_ratio += (ratio - base_ratio) / _MAX_SIZE
+            base_ratio += (ratio - base_ratio) * _BASE_RATIO_WEIGHT
         self._base_ratios[sample.model_id] = base_ratio

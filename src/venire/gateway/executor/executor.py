@@ -3,6 +3,7 @@
 Each method takes the driver's monotonic time, and the driver performs the returned effects.
 """
 
+import math
 from collections.abc import Collection, Iterable, Sequence
 from itertools import count
 from random import Random
@@ -76,10 +77,6 @@ class Executor:
         duration_ms = max(map(self._estimate_lane_duration_ms, lanes), default=0.0)
         timeout_ms = compute_ttl_ms(duration_ms)
         return bool(lanes) and now_ms - self._progress_time_ms > timeout_ms
-
-    def estimate_batch_duration_ms(self, model_id: bytes) -> float:
-        lanes = [lane for lane in self.admission.lanes.values() if lane.model_id == model_id]
-        return max(map(self._estimate_lane_duration_ms, lanes), default=0.0)
 
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> list[Effect]:
         """`public_key` must be the authenticated sender of `reply`."""
@@ -161,7 +158,8 @@ class Executor:
                 self._identity,
                 self._epoch,
                 is_background=lane.is_background,
-                is_congested=self.window.is_congested(),
+                has_spares=not self.window.is_congested()
+                and not (lane.is_background and self.window.is_queueing),
                 estimates=lane.estimates,
                 task_ids=count(batch_id << _BATCH_ID_SHIFT),
                 detector=self.detector,
@@ -240,6 +238,10 @@ class Executor:
         if not any(lane.queue or lane.batches for lane in self.admission.lanes.values()):
             self._progress_time_ms = now_ms
         for batch_id, batch in list(self._batches.items()):
+            if batch.has_expired_tasks(cutoff_ms):
+                self.window.decrease_size(
+                    math.inf, start_time_ms=batch.start_time_ms, now_ms=now_ms
+                )
             if batch.is_closed:
                 self._collect_evictions(batch, now_ms)
                 if batch.has_timed_out(cutoff_ms):
@@ -278,7 +280,6 @@ class Executor:
                 is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms),
             )
             self.window.record_batch(sample, now_ms)
-        batch.is_closed = True
         lane.remove_batch(batch)
 
     def _create_probes(self, now_ms: float) -> list[Effect]:

@@ -128,7 +128,7 @@ class FailureDetector:
         return record
 
     def get_round_trip_ms(self, record: NodeRecord) -> float:
-        """A node can feign any distance, so it is granted at most twice the pool's."""
+        """A node can fake any round trip, so it is granted at most twice the pool's."""
         return min(record.connection.round_trip_ms, 2 * self.round_trip_ms)
 
     def update_round_trip(self) -> None:
@@ -149,7 +149,7 @@ class FailureDetector:
     def list_members(self, state: NodeState) -> list[NodeRecord]:
         return list(self._members[state])
 
-    def is_pool_silent(self) -> bool:
+    def is_pool_unresponsive(self) -> bool:
         """Return whether no node at all replies, which a gateway with few requests also notices."""
         return self._unanswered_heartbeat_count * _BASE_BACKOFF_MS >= _MAX_PROBE_INTERVAL_MS
 
@@ -238,7 +238,7 @@ class FailureDetector:
         record.direct_task_count = record.next_direct_task_count
         record.next_direct_task_count = min(2 * record.direct_task_count, VOTES_PER_PENALTY)
 
-    def record_refusal(self, record: NodeRecord, now_ms: float) -> None:
+    def record_decline(self, record: NodeRecord, now_ms: float) -> None:
         """The node declined a task, or sent an unusable reply."""
         if not record.release_time_ms:
             self._raise_penalty(record, 1.0, now_ms)

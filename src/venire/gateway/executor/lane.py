@@ -43,7 +43,7 @@ class Lane:
         # Each with its share of the congestion window.
         self.batches: dict[Batch, float] = {}
         # By tenant, in ascending order: until when its foreground traffic restricts this lane.
-        self.yield_times_ms: dict[bytes, float] = {}
+        self._yield_times_ms: dict[bytes, float] = {}
         self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
         self._last_cost_ms, self._last_start_ms = 0.0, -math.inf
         # The cost of each recent batch, and the time for which the lane was busy until its end.
@@ -101,8 +101,16 @@ class Lane:
         one therefore waits for half the service time of the previous one, so batches grow by
         themselves when the pool, the log or this gateway slows down.
         """
-        if not self.queue or self.queue.cost_ms >= self.get_cost_limit_ms(now_ms):
-            return bool(self.queue)
+        if not self.queue:
+            return False
+        # The estimates follow a slowdown only once its batches end.
+        total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
+        ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
+        is_overdue = bool(ages_ms) and ages_ms[len(ages_ms) // 2] > 2 * total_ms
+        if is_overdue and len(ages_ms) > 1:
+            return False
+        if self.queue.cost_ms >= self.get_cost_limit_ms(now_ms):
+            return True
         # A few callers may all be waiting for their answers, so a light load is paced less.
         load_share = 1.0 if is_pool_shared else min(self._last_cost_ms / TASK_OVERHEAD_MS * 3, 1.0)
         interval_ms = load_share * _BATCH_INTERVAL_MS * math.sqrt(gateway_count)
@@ -110,14 +118,16 @@ class Lane:
             self.is_background and now_ms - self.queue.get_first_arrival_ms() < _BATCH_INTERVAL_MS
         ):
             return False
-        # The estimates follow a slowdown only once its batches end.
-        total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
-        ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
-        overdue_count = sum(age_ms > 2 * total_ms for age_ms in ages_ms)
         service_ms = self.estimates.batch_service.estimate_ms(0)
-        if overdue_count:
-            return overdue_count == 1 and ages_ms[-1] >= MAX_SLOWDOWN * service_ms
+        if is_overdue:
+            return ages_ms[-1] >= MAX_SLOWDOWN * service_ms
         return not ages_ms or ages_ms[-1] >= service_ms / (1 if self._window.is_congested() else 2)
+
+    def set_yield_time(self, tenant_id: bytes, end_time_ms: float | None) -> None:
+        """Yield to a tenant's foreground traffic until `end_time_ms`, or no longer if None."""
+        self._yield_times_ms.pop(tenant_id, None)
+        if end_time_ms is not None:
+            self._yield_times_ms[tenant_id] = end_time_ms
 
     def add_batch(self, batch: Batch, share: float) -> None:
         self.batches[batch] = share
@@ -152,6 +162,7 @@ class Lane:
 
     def remove_batch(self, batch: Batch) -> None:
         """Queue anew those of its requests, and of the deferred ones, that have no outcome."""
+        batch.close()
         del self.batches[batch]
         for request in (*batch.requests, *self._deferred_requests):
             if request.is_active:
@@ -181,17 +192,20 @@ class Lane:
         log_ms = max(estimates.batch_service.median_ms - pool_ms, 0)
         limit_bytes = compute_transfer_limit_bytes(
             duration_ms=log_ms
-            + min(pool_ms + self.is_background * round_trip_ms, MAX_SLOWDOWN * _BATCH_INTERVAL_MS),
+            + min(
+                pool_ms + batch.requests[0].is_bulk * round_trip_ms,
+                MAX_SLOWDOWN * _BATCH_INTERVAL_MS,
+            ),
             round_trip_ms=round_trip_ms,
         )
         size_ratio = max(limit_bytes / batch.size_bytes, _MIN_REQUEST_LIMIT / len(batch.requests))
         self._transfer_cost_limit_ms = batch.cost_ms * size_ratio
 
     def _is_yielding(self, now_ms: float) -> bool:
-        return now_ms < next(reversed(self.yield_times_ms.values()), -math.inf)
+        return now_ms < next(reversed(self._yield_times_ms.values()), -math.inf)
 
     def _take_deferred_requests(self, log_time_ms: float) -> list[Request]:
-        """Try the latest few, in case the estimate is stale. Drop those that nothing can save."""
+        """Try the latest few, in case the estimate is stale. Drop those about to expire."""
         min_deadline_ms = log_time_ms + min(self.min_duration_ms, _BATCH_INTERVAL_MS)
         deferred = [item for item in self._deferred_requests if item.deadline_ms > min_deadline_ms]
         requests, cost_ms = [], 0.0

@@ -17,7 +17,8 @@ from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES
 TIMEOUT_MARGIN_MS: Final = 8.0
 # A task's shortest time to live.
 MIN_TTL_MS: Final = 3_000
-# A node may be this much slower than the reference core before its time counts as queueing.
+# How much slower than expected a node, a task or a batch may be, as on a CPU without VNNI. Hence
+# it is also the factor by which timeouts back off and the background yields.
 MAX_SLOWDOWN: Final = 4
 SAMPLE_COUNT: Final = 3
 # What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,

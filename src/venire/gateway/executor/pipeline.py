@@ -146,7 +146,7 @@ class Pipeline:
         stage = self._stages[assignment.segments.start, assignment.input_root]
         if not isinstance(reply, Claim) or not (roots := self._store_outputs(assignment, reply)):
             if was_awaited:
-                self._detector.record_refusal(worker, now_ms)
+                self._detector.record_decline(worker, now_ms)
             return True
         if not stage.signatures:
             reply_time_ms = now_ms - assignment.start_time_ms
@@ -162,8 +162,8 @@ class Pipeline:
             stage = self._stages[stage.segment_index + 1, root]
         return True
 
-    def expire_workers(self, *, cutoff_ms: float, now_ms: float) -> bool:
-        """Stop awaiting the workers that were late at `cutoff_ms`. Return whether there are any."""
+    def expire_workers(self, *, cutoff_ms: float, now_ms: float) -> None:
+        """Stop awaiting the workers that had timed out at `cutoff_ms`."""
         expired = [
             item
             for item in self._assignments.values()
@@ -178,7 +178,6 @@ class Pipeline:
         self._timeout_count += any(
             not self._stages[item.segments.start, item.input_root].signatures for item in expired
         )
-        return bool(expired)
 
     def _build_claim(self, stage: _Stage, output_root: bytes, worker: NodeRecord) -> SegmentClaim:
         execution = Execution(

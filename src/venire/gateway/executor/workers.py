@@ -1,4 +1,4 @@
-"""Chooses workers: one with a good record, and one newcomer that competes for its position."""
+"""Chooses workers: one with a good record, and one candidate that competes for its position."""
 
 from collections import deque
 from collections.abc import Container, Iterator
@@ -36,14 +36,14 @@ class WorkerPool:
         workers: list[NodeRecord] = []
         for index in range(worker_count):
             proven = () if index else self._random.sample(self._proven, len(self._proven))
-            for node in chain(proven, self._iterate_newcomers()):
+            for node in chain(proven, self._iterate_candidates()):
                 is_new = node not in unusable and node not in workers
                 if is_new and node.is_member and node.is_eligible(model_id):
                     workers.append(node)
                     break
         return workers
 
-    def _iterate_newcomers(self) -> Iterator[NodeRecord]:
+    def _iterate_candidates(self) -> Iterator[NodeRecord]:
         while self._candidates:
             yield self._candidates.pop()
         members = self._detector.list_members(NodeState.ELIGIBLE)
