@@ -49,7 +49,7 @@ def test_repeated_loss_of_49_percent_costs_seconds_each_time(network, is_silent)
         for node in absent:
             network.send_reply(node.public_key, Decline(0))
             network.connect_node(node)
-        apply_load(network, duration_s=2)
+        apply_load(network, duration_s=4)
         assert network.count_eligible_nodes() == 100
 
 

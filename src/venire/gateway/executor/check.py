@@ -66,6 +66,15 @@ class Check:
         # distant as any member, and a new connection to it needs a round trip.
         self._cached_nodes: set[NodeRecord] = set()
         self._cache_delay_ms = (self._round_trip_count + 1) * detector.round_trip_ms
+        self._lossless_cached_ms = (
+            self._slow_node_delay_ms
+            + self._cache_delay_ms
+            + latency.compute_timeout_ms(
+                expected_service_ms,
+                round_trip_ms=detector.round_trip_ms,
+                round_trip_count=self._round_trip_count,
+            )
+        )
         # Unverified signatures, by the output roots of the task's segments.
         self._votes: dict[tuple[bytes, ...], dict[NodeRecord, bytes]] = {self._claimed_roots: {}}
         # The size of the first request, and the count and longest service time of the replies
@@ -147,6 +156,9 @@ class Check:
             self._add_sample(node, now_ms - ask_time_ms)
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)
+            # A cached task's timeout can hide a lost packet, which spares should cover.
+            if node in self._cached_nodes and now_ms - ask_time_ms > self._lossless_cached_ms:
+                self._detector.record_missing_votes(1)
         # The plan counted on this vote for the leading roots, which may have changed.
         self._needs_members |= len(self._votes) > 1 or not self._awaited
         return reply
