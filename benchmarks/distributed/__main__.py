@@ -34,6 +34,7 @@ from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Phase, Schedule
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
+from venire.cluster.settings import count_light_gateways
 from venire.model.weights import DEFAULT_MODEL_PATH
 
 _START_DELAY_S = 4.0
@@ -85,6 +86,9 @@ class MachineRun:
         )
         click.echo(f"The warm-up starts at Unix time {schedule.start_time_s:.1f}.", err=True)
         client = load_client_config(self.cluster.config_path)
+        # Clients use the light gateways if there are any, as docs/gateway.md recommends.
+        light_count = count_light_gateways(len(client.gateway_urls))
+        client = msgspec.structs.replace(client, gateway_urls=client.gateway_urls[-light_count:])
         parts = [
             partial(run_load, client, workload, schedule, self._get_load_directory(index))
             for index in self._machine.list_indices("load")

@@ -144,3 +144,14 @@ def test_long_call_logs_its_last_error_once(caplog, latency_s, cause):
     with pytest.raises(UnavailableError):
         run_in_virtual_time(run_call())
     assert caplog.messages == [f"No reply yet; timing out after 20 s.{cause}"]
+
+
+def test_gaps_between_slow_batches_cause_few_hedges():
+    class BatchingEndpoint(FakeEndpoint):
+        async def fetch_value(self, *arguments):
+            """Batches end every 0.9 s, at a phase of `latency_s`."""
+            await asyncio.sleep(0.9 - (asyncio.get_running_loop().time() - self.latency_s) % 0.9)
+
+    endpoints = [BatchingEndpoint(phase_s) for phase_s in (0, 0.3, 0.6)]
+    run_in_virtual_time(measure_latencies_s(GatewayPool(endpoints), 600))
+    assert sum(endpoint.call_count for endpoint in endpoints) < 1.05 * 600

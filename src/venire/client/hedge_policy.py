@@ -21,6 +21,8 @@ _HEDGE_BURST_SIZE: Final = 32
 _LATENESS_FACTOR: Final = 3
 _MIN_LATENESS_S: Final = 0.05
 _MAX_LATENESS_S: Final = 3.0
+# The weight of a call in the moving average of the latency.
+_LATENCY_GAIN: Final = 1 / 16
 
 
 class HedgePolicy(Generic[Gateway]):
@@ -34,7 +36,7 @@ class HedgePolicy(Generic[Gateway]):
         self._silence_timeout_s = silence_timeout_s
         self._hedge_delay_s = hedge_delay_s
         self._response_times_s = dict.fromkeys(gateways, 0.0)
-        self._lateness_s = 0.0
+        self._lateness_s = self._mean_latency_s = 0.0
         self._budget = TokenBucket(tokens_per_second=_HEDGES_PER_SECOND, capacity=_HEDGE_BURST_SIZE)
 
     def record_response(self, gateway: Gateway, now_s: float) -> None:
@@ -42,13 +44,16 @@ class HedgePolicy(Generic[Gateway]):
         self._response_times_s[gateway] = now_s
 
     def record_latency(self, latency_s: float) -> None:
+        self._mean_latency_s += _LATENCY_GAIN * (latency_s - self._mean_latency_s)
         lateness_s = max(_LATENESS_FACTOR * latency_s, _MIN_LATENESS_S)
         self._lateness_s = min(lateness_s, self._lateness_s or _MAX_LATENESS_S)
 
     def compute_failure_time_s(self, gateway: Gateway, start_time_s: float) -> float:
         """Return when a call that began at `start_time_s` is late and `gateway` is silent."""
         silence_start_time_s = max(start_time_s, self._response_times_s[gateway])
-        return max(start_time_s + self._lateness_s, silence_start_time_s + self._silence_timeout_s)
+        # Answers come in batches, so a live gateway can be silent for as long as a call takes.
+        silence_s = max(self._silence_timeout_s, min(2 * self._mean_latency_s, _MAX_LATENESS_S))
+        return max(start_time_s + self._lateness_s, silence_start_time_s + silence_s)
 
     def compute_hedge_time_s(
         self, gateway: Gateway, *, start_time_s: float, send_time_s: float

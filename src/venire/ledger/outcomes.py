@@ -20,6 +20,7 @@ from venire.protocol.requests import compute_certified_leaf, compute_refused_lea
 
 # Replies are assembled within a few rounds of their outcome.
 _CACHED_ROW_COUNT: Final = 64
+_CACHED_OUTCOME_COUNT: Final = 16_384
 
 
 class OutcomeIndex:
@@ -28,6 +29,7 @@ class OutcomeIndex:
         # By request key. Only `RequestRegistry` changes these two.
         self.pending: dict[bytes, PendingRequest] = {}
         self.open_outcomes: dict[bytes, Outcome] = {}
+        self._recent_outcomes: dict[bytes, Outcome] = {}
         self._get_round_outcomes = lru_cache(_CACHED_ROW_COUNT)(self._load_round_outcomes)
         self.get_accept = lru_cache(_CACHED_ROW_COUNT)(self._load_accept)
 
@@ -35,9 +37,16 @@ class OutcomeIndex:
         row = (
             self.pending.get(request_key)
             or self.open_outcomes.get(request_key)
+            or self._recent_outcomes.get(request_key)
             or self._tables.outcomes.get(request_key)
         )
         return self._get_round_outcomes(row)[request_key] if isinstance(row, int) else row
+
+    def cache_open_outcomes(self) -> None:
+        """Keep the outcomes of the round that has just been completed, for their replies."""
+        if len(self._recent_outcomes) > _CACHED_OUTCOME_COUNT:
+            self._recent_outcomes.clear()
+        self._recent_outcomes |= self.open_outcomes
 
     def compute_leaves(self, round_number: int) -> list[bytes]:
         """Return the leaves of the `outcomes_root` of a completed round of version 2."""

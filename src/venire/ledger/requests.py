@@ -24,6 +24,7 @@ class RequestRegistry:
         self._accept_times = tables.open_accepts
         self._outcomes = tables.outcomes
         self._counters = counters
+        self._index = index
         self.get_state = index.get_state
         # By request key. Read-only for callers.
         self.pending = index.pending
@@ -61,6 +62,7 @@ class RequestRegistry:
         """Write the rows of the round that has just been counted."""
         if rules_version > 1:
             self._outcomes.put_many(self._open_outcomes, self._counters.round)
+            self._index.cache_open_outcomes()
             return
         for key, outcome in self._open_outcomes.items():
             self._outcomes[key] = outcome
