@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Sequence
 from functools import partial
 from statistics import median_low
 from typing import Final
@@ -11,7 +12,7 @@ from venire.errors import VenireError
 from venire.node.session import Session
 from venire.protocol.messages import BlobReference, CacheMiss
 from venire.transport.blob_client import BlobClient, BodyHandler, CacheConnection
-from venire.transport.blobs import decrypt_blob, format_blob_path, parse_cache_url
+from venire.transport.blobs import CacheUrl, decrypt_blob, format_blob_path, parse_cache_url
 from venire.transport.messaging import PeerError
 
 # TCP sends this much in its first round trip, and doubles that in each further one.
@@ -22,6 +23,17 @@ _TIMEOUT_MARGIN_MS: Final = 60
 _MIN_BYTES_PER_MS: Final = 1_250
 # Recent fetches that took longer than expected extend the timeout. This bounds a sample.
 _MAX_DELAY_MS: Final = 500
+
+
+def _resolve_urls(session: Session, cache_indices: Sequence[int]) -> list[CacheUrl]:
+    if max(cache_indices, default=-1) >= len(session.cache_urls):
+        raise PeerError(f"{cache_indices=} exceed the list of caches")
+    return [parse_cache_url(session.cache_urls[index]) for index in cache_indices]
+
+
+def connect_caches(client: BlobClient, session: Session, cache_indices: Sequence[int]) -> None:
+    for url in _resolve_urls(session, cache_indices):
+        client.open_connection(url)
 
 
 class BlobFetch:
@@ -38,11 +50,7 @@ class BlobFetch:
         reference: BlobReference,
         handle_plaintext: BodyHandler,
     ) -> None:
-        if max(reference.cache_indices) >= len(session.cache_urls):
-            raise PeerError(f"cache_indices={reference.cache_indices} exceed the list of caches")
-        self._urls = [
-            parse_cache_url(session.cache_urls[index]) for index in reference.cache_indices
-        ]
+        self._urls = _resolve_urls(session, reference.cache_indices)
         self._client = client
         self._session = session
         self._reference = reference

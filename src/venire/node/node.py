@@ -16,7 +16,7 @@ from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
 from venire.node.execution import TaskResult, sign_result
-from venire.node.fetching import BlobFetch
+from venire.node.fetching import BlobFetch, connect_caches
 from venire.node.limits import UsageMeter
 from venire.node.runner import TaskRunner
 from venire.node.session import Session
@@ -168,6 +168,8 @@ class Node:
                 self._cache.store_blob(path, message.data, ttl_s=message.ttl_ms / 1000)
             case messages.Echo():
                 session.send_message(message)
+            case messages.ConnectCaches() if not self.report.pause_reason:
+                connect_caches(self._blob_client, session, message.cache_indices)
             case messages.CacheList():
                 session.cache_urls = message.urls
             case messages.Revocations():

@@ -39,6 +39,8 @@ MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + MAX_METADATA_SIZE_BY
 # receiver of a larger message closes the connection.
 MAX_TASK_DATA_SIZE_BYTES: Final = 16 * 1024 * 1024
 MAX_TASK_SIZE_BYTES: Final = MAX_TASK_DATA_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
+# Per node, for all gateways together. Beyond it, the least recently used connection is closed.
+MAX_CACHE_CONNECTION_COUNT: Final = 96
 MODEL_CHUNK_SIZE_BYTES: Final = 256 * 1024
 
 KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
@@ -78,6 +80,12 @@ class Revocations(Message, frozen=True):
 
 class CacheList(Message, frozen=True):
     urls: Annotated[tuple[str, ...], Meta(max_length=MAX_CACHE_COUNT)]
+
+
+class ConnectCaches(Message, frozen=True):
+    """The caches that the next tasks are likely to name. An open connection saves a round trip."""
+
+    cache_indices: Annotated[tuple[Uint, ...], Meta(max_length=MAX_CACHE_CONNECTION_COUNT)]
 
 
 class BlobReference(Struct, frozen=True, array_like=True, kw_only=True, gc=False):
@@ -221,6 +229,7 @@ GatewayMessage: TypeAlias = (
     | CompressedTask
     | CachedTask
     | CacheList
+    | ConnectCaches
     | Revocations
     | StoreBlob
     | Echo

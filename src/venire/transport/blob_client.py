@@ -14,16 +14,16 @@ from typing import Final, TypeAlias, cast
 
 import httptools
 
-from venire.transport.blobs import CacheUrl
+from venire.protocol.messages import MAX_CACHE_CONNECTION_COUNT
+from venire.transport.blobs import DESCRIPTION_PATH, CacheUrl
 from venire.transport.tcp import connect_tcp
 from venire.transport.tls_stream import connect_tls
 
 # Receives the body of a successful response, or None after any failure.
 BodyHandler: TypeAlias = Callable[[bytes | None], None]
 
-# An open connection saves a round trip. Beyond these bounds, the least recently used is closed.
-_MAX_IDLE_CONNECTION_COUNT: Final = 64
 MAX_IDLE_TIME_S: Final = 120.0
+_CONNECT_TIMEOUT_S: Final = 5.0
 _MAX_HEADER_SIZE_BYTES: Final = 16 * 1024
 
 _get_tls_context: Final = cache(ssl.create_default_context)
@@ -151,6 +151,17 @@ class BlobClient:
         connection.start_request(request.encode(), max_size_bytes, handle_body)
         return connection
 
+    def open_connection(self, url: CacheUrl) -> None:
+        """Open an idle connection to `url`, or refresh one that would soon expire."""
+        idle = self.idle_connections.get(url)
+        if idle is None or _read_time_s() - idle.idle_since_s > MAX_IDLE_TIME_S / 2:
+            connection = self.start_request(
+                url, DESCRIPTION_PATH, lambda body: timer.cancel(), max_size_bytes=0
+            )
+            timer: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
+                _CONNECT_TIMEOUT_S, connection.abort
+            )
+
     async def fetch_body(
         self, url: CacheUrl, path: str, *, max_size_bytes: int, timeout_s: float, headers: str = ""
     ) -> bytes | None:
@@ -168,7 +179,7 @@ class BlobClient:
     def add_idle_connection(self, url: CacheUrl, connection: CacheConnection) -> None:
         if url in self.idle_connections:
             self.idle_connections[url].abort()
-        elif len(self.idle_connections) == _MAX_IDLE_CONNECTION_COUNT:
+        elif len(self.idle_connections) == MAX_CACHE_CONNECTION_COUNT:
             next(iter(self.idle_connections.values())).abort()
         connection.idle_since_s = _read_time_s()
         self.idle_connections[url] = connection

@@ -154,6 +154,7 @@ class BlobServer:
             if blob.remaining_request_count <= 0:
                 self._remove_blob(path)
         elif path == DESCRIPTION_PATH:
+            self.mark_active(connection)
             connection.send_response(self._description)
         else:
             self._waiters.setdefault(path, {})[connection] = asyncio.get_running_loop().call_later(

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -112,6 +113,12 @@ class CachePool:
             elif cache.task_end_time_s <= now_s + max_backlog_s:
                 busy_caches.append(cache)
         yield from sorted(busy_caches, key=lambda cache: cache.task_end_time_s)
+
+    def list_working_set(self, *, idle_time_s: float, max_count: int) -> list[Cache]:
+        """Return the caches that recently had a task, and those that would replace a few."""
+        cutoff_s, caches = time.monotonic() - idle_time_s, list(self.iterate_usable_caches())
+        used_count = sum(cache.task_end_time_s > cutoff_s for cache in caches)
+        return caches[: min(math.ceil(used_count * 1.5), max_count)]
 
     def record_miss(self, cache: Cache) -> None:
         now_s = time.monotonic()

@@ -1,7 +1,9 @@
 """Sends the executor's tasks to nodes, directly or as references to caches: docs/caches.md."""
 
 import asyncio
+import math
 import time
+from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -35,6 +37,9 @@ _MAX_BACKLOG_S: Final = 0.25
 _MIN_BLOB_SIZE_BYTES: Final = 1024
 # New references to a blob are sent for this long. Caches hold it for a task's time to live more.
 _REFERENCE_TIME_S: Final = 3.0
+# Each node that is this distant is told once per interval which caches to stay connected to.
+_MIN_CONNECT_ROUND_TRIP_MS: Final = 25
+_CONNECT_INTERVAL_S: Final = 8.0
 
 
 class Delivery(NamedTuple):
@@ -50,12 +55,14 @@ class _TaskBlob:
     expiry_s: float
     publication: Publication | None = None
     unreported_size_bytes: int = 0
+    reserved_count: int = 0  # Further recipients for which the caches' time is already reserved.
 
 
 @dataclass(slots=True)
 class _Fallback:
     """The task that each node may still fetch from the gateway, once."""
 
+    size_bytes: int
     expiry_s: float = 0.0
     tasks: dict[Link, Task] = field(default_factory=dict)
 
@@ -71,6 +78,10 @@ class TaskSender:
         self._model_server = ModelServer(config.model_directory, self._publisher, self._uplink)
         self._blobs: dict[Task, _TaskBlob] = {}
         self._fallbacks: dict[int, _Fallback] = {}  # By task ID.
+        self._fallback_queue: deque[tuple[Link, Task, _Fallback]] = deque()
+        # Until when each node has a task that bypassed the caches at the executor's request.
+        self._bypass_expiries_s: dict[Link, float] = {}
+        self._links_to_connect: list[Link] = []
         self._informed_links: set[Link] = set()  # Those that have the list of caches.
         self._relays: set[RelayConnection] = set()
         self._counts = {
@@ -109,7 +120,7 @@ class TaskSender:
     def send_task(
         self, task: Task, public_keys: Iterable[bytes], direct_keys: Collection[bytes] = ()
     ) -> Delivery:
-        """Send `task` to the connected `public_keys`, bypassing the caches for `direct_keys`."""
+        """Send `task` to the connected `public_keys`, if possible directly to `direct_keys`."""
         links = list(filter(None, map(self._links.get, public_keys)))
         size_bytes, cached_links = 0, list[Link]()
         if self._epoch.policy.caches and task.draw:
@@ -137,9 +148,8 @@ class TaskSender:
             case messages.FetchTask():
                 fallback = self._fallbacks.get(message.task_id)
                 if fallback and (task := fallback.tasks.pop(link, None)):
-                    self._counts["fallback_tasks"] += 1
-                    # The time that the caches took must not expire the task.
-                    self._send_directly(replace(task, sent_ms=read_clock_ms()), [link])
+                    self._fallback_queue.append((link, task, fallback))
+                    self._send_fallback_tasks()
             case messages.FetchModel():
                 self._send_cache_list([link])
                 self._model_server.handle_query(link, message)
@@ -148,6 +158,7 @@ class TaskSender:
                 self._model_server.handle_ready(link)
             case None:
                 self._informed_links.discard(link)
+                self._bypass_expiries_s.pop(link, None)
                 self._uplink.handle_close(link)
                 self._model_server.remove_link(link)
         return isinstance(message, messages.DeliveryMessage)
@@ -160,6 +171,36 @@ class TaskSender:
                 self._uplink.send_echoes(self._links.values())
             _remove_expired_items(self._blobs)
             _remove_expired_items(self._fallbacks)
+            self._send_fallback_tasks()
+            if self._fallbacks:
+                self._announce_working_set()
+
+    def _send_fallback_tasks(self) -> None:
+        """A congested uplink makes caches late, so unlimited fallback would sustain congestion."""
+        while self._fallback_queue:
+            link, task, fallback = self._fallback_queue[0]
+            if read_clock_ms() < task.sent_ms + task.ttl_ms:
+                if not self._uplink.count_affordable_copies(fallback.size_bytes):
+                    return
+                self._counts["fallback_tasks"] += 1
+                # The time that the caches took must not expire the task at its node.
+                self._send_directly(replace(task, sent_ms=read_clock_ms()), [link])
+            self._fallback_queue.popleft()
+
+    def _announce_working_set(self) -> None:
+        """Address the nodes in rotation, which spreads their handshakes over the interval."""
+        self._links_to_connect = self._links_to_connect or list(self._informed_links)
+        count = math.ceil(len(self._informed_links) * CONTROL_INTERVAL_S / _CONNECT_INTERVAL_S)
+        links, self._links_to_connect = (
+            self._links_to_connect[:count],
+            self._links_to_connect[count:],
+        )
+        if links := [link for link in links if link.round_trip_ms >= _MIN_CONNECT_ROUND_TRIP_MS]:
+            caches = self._pool.list_working_set(
+                idle_time_s=_CONNECT_INTERVAL_S,
+                max_count=messages.MAX_CACHE_CONNECTION_COUNT // len(self._epoch.policy.gateways),
+            )
+            deliver_message(messages.ConnectCaches(tuple(cache.index for cache in caches)), links)
 
     def _update_caches(self) -> None:
         policy = self._epoch.policy
@@ -209,16 +250,18 @@ class TaskSender:
             not caches
             and cached_count > 2 * _MIN_CACHE_COUNT
             and len(blob.data) >= _MIN_BLOB_SIZE_BYTES
-            and (caches := self._reserve_caches(len(blob.data), cached_count, task.ttl_ms / 1000))
+            and (caches := self._choose_caches(len(blob.data), cached_count, task.ttl_ms / 1000))
         ):
             ttl_s = _REFERENCE_TIME_S + task.ttl_ms / 1000
             blob.publication = self._publisher.publish_blob(blob.data, caches, ttl_s=ttl_s)
             blob.unreported_size_bytes += len(caches) * len(blob.data)
+            blob.reserved_count = cached_count
+            _reserve_cache_time(caches, cached_count * len(blob.data))
         return blob, caches, direct_count if caches else recipient_count
 
-    def _reserve_caches(self, size_bytes: int, recipient_count: int, ttl_s: float) -> list[Cache]:
+    def _choose_caches(self, size_bytes: int, recipient_count: int, ttl_s: float) -> list[Cache]:
         """Prefer the first idle caches, and then those with the shortest backlog."""
-        now_s, total_size_bytes = time.monotonic(), size_bytes * recipient_count
+        total_size_bytes = size_bytes * recipient_count
         max_count = max(_MIN_CACHE_COUNT, recipient_count // _MIN_RECIPIENTS_PER_CACHE)
         caches: list[Cache] = []
         for cache in self._pool.iterate_available_caches(max_backlog_s=_MAX_BACKLOG_S):
@@ -230,29 +273,32 @@ class TaskSender:
                 len(caches) >= _MIN_CACHE_COUNT and total_size_bytes < rate * _TARGET_SERVICE_TIME_S
             ):
                 break
-        for cache in caches:
-            service_time_s = total_size_bytes / len(caches) / cache.bytes_per_s
-            cache.task_end_time_s = max(cache.task_end_time_s, now_s) + service_time_s
         return caches
 
     def _send_through_caches(
         self, task: Task, links: list[Link], direct_keys: Collection[bytes]
     ) -> tuple[int, list[Link]]:
         """Send references to some of `links`. Return the bytes sent, and those links."""
-        links = [
-            link
-            for link in links
-            if link in self._informed_links and link.join.public_key not in direct_keys
-        ]
+        links = [link for link in links if link in self._informed_links]
         if not links:
             return 0, []
         blob, caches, direct_count = self._plan_delivery(task, len(links))
+        # One outstanding direct task suffices to judge a node, and only a free uplink can judge it.
+        now_s, expiries_s = time.monotonic(), self._bypass_expiries_s
+        bypass_links = [
+            link
+            for link in links
+            if link.join.public_key in direct_keys and expiries_s.get(link, 0) < now_s
+        ][: self._uplink.count_affordable_copies(len(blob.data))]
+        expiries_s.update(dict.fromkeys(bypass_links, now_s + _REFERENCE_TIME_S))
         # A cache costs a further round trip, so the most distant nodes are served directly.
-        links.sort(key=lambda link: link.round_trip_ms)
-        del links[len(links) - direct_count :]
+        links.sort(key=lambda link: (link in bypass_links, link.round_trip_ms))
+        del links[len(links) - max(direct_count, len(bypass_links)) :]
         size_bytes, blob.unreported_size_bytes = blob.unreported_size_bytes, 0
         if not links or blob.publication is None:
             return size_bytes, []
+        _reserve_cache_time(caches, max(len(links) - blob.reserved_count, 0) * len(blob.data))
+        blob.reserved_count = max(blob.reserved_count - len(links), 0)
         for index in range(len(caches)):
             # A node keeps its position, so it needs connections to only a part of the caches.
             group = [link for link in links if link.join.public_key[-1] % len(caches) == index]
@@ -263,13 +309,19 @@ class TaskSender:
             )
             deliver_frame(frame, group)
             size_bytes += len(frame) * len(group)
-        fallback = self._fallbacks.pop(task.task_id, None) or _Fallback()
+        fallback = self._fallbacks.pop(task.task_id, None) or _Fallback(len(blob.data))
         fallback.tasks.update(dict.fromkeys(links, task))
         fallback.expiry_s = time.monotonic() + _REFERENCE_TIME_S + task.ttl_ms / 1000
         self._fallbacks[task.task_id] = fallback
         self._uplink.charge_task(len(blob.data), recipient_count=len(links), direct_count=0)
         self._counts["cached_tasks"] += len(links)
         return size_bytes, links
+
+
+def _reserve_cache_time(caches: Sequence[Cache], total_size_bytes: int) -> None:
+    for cache in caches:
+        service_time_s = total_size_bytes / len(caches) / cache.bytes_per_s
+        cache.task_end_time_s = max(cache.task_end_time_s, time.monotonic()) + service_time_s
 
 
 def _remove_expired_items(items: dict[Any, _TaskBlob] | dict[Any, _Fallback]) -> None:

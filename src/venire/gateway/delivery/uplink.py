@@ -50,6 +50,10 @@ class Uplink:
         affordable_count = (limit - self._task_rate) / size_bytes
         return int(max(0, min(recipient_count, share * recipient_count, affordable_count)))
 
+    def count_affordable_copies(self, size_bytes: int) -> int:
+        """Return how many copies the uplink has room for, whatever the budget."""
+        return max(math.ceil((self._limit_bytes_per_s - self._task_rate) / size_bytes), 0)
+
     def charge_task(self, size_bytes: int, *, recipient_count: int, direct_count: int) -> None:
         self._demand_rate += size_bytes * recipient_count
         self._task_rate += size_bytes * direct_count
@@ -91,13 +95,14 @@ class Uplink:
     def update_limit(self) -> None:
         """Call this every CONTROL_INTERVAL_S."""
         now_s, limit = time.monotonic(), self._limit_bytes_per_s
+        rate = self._task_rate + self._model_rate
         if len(self._delays_ms) == _SAMPLE_COUNT:
             # A queue delays every echo, unlike slow or dishonest nodes.
             if sorted(self._delays_ms)[_SAMPLE_COUNT // 3] > _TARGET_DELAY_MS:
-                limit = _DECREASE_FACTOR * min(limit, self._task_rate + self._model_rate)
+                limit = _DECREASE_FACTOR * min(limit, max(rate, limit / 2))
                 self._decrease_time_s = now_s
                 self._delays_ms.clear()
-            elif limit < 4 * (self._demand_rate + self._model_rate):
+            elif limit < max(2 * rate, _INITIAL_BYTES_PER_S):
                 limit *= 1 + min(_GROWTH_PER_SECOND * (now_s - self._decrease_time_s), _MAX_GROWTH)
         self._limit_bytes_per_s = max(limit, _MIN_BYTES_PER_S)
         self._demand_rate *= _DECAY_FACTOR
