@@ -4,7 +4,7 @@ import pytest
 
 from tests.delivery.harness import Network
 from tests.support.fakes import FakeEngine
-from venire.gateway.delivery import caches
+from venire.gateway.delivery import caches, sender
 from venire.node import engines, fetching
 from venire.runtime import cancel_tasks
 
@@ -17,6 +17,7 @@ async def network(tmp_path, monkeypatch):
     monkeypatch.setattr(fetching, "_TIMEOUT_MARGIN_MS", 30_000)
     monkeypatch.setattr(caches, "_MIN_BACKOFF_S", 600)
     monkeypatch.setattr(caches, "_COUNT_DECAY_FACTOR", 1)
+    monkeypatch.setattr(sender, "_CONNECT_INTERVAL_S", 600)
     asyncio.get_running_loop().set_exception_handler(lambda loop, context: errors.append(context))
     network = Network(tmp_path)
     yield network

@@ -1,5 +1,6 @@
 """Tasks reach every node, directly or through caches, whatever the caches do."""
 
+import asyncio
 import shutil
 import subprocess
 from pathlib import Path
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from tests.delivery.harness import list_keys, wait_until
 from tests.support.fakes import FakeEngine
 from tests.support.ports import allocate_address
+from venire.gateway.delivery.uplink import Uplink
 from venire.node import fetching
 from venire.node.execution import run_task
 from venire.protocol.messages import CacheMiss, FetchTask
@@ -39,7 +41,7 @@ async def test_caches_carry_the_task_and_see_only_ciphertext(network):
     delivery = await network.run_task(nodes, task, direct_nodes=nodes[:1])
     assert sorted(delivery.cached_keys) == sorted(list_keys(nodes[1:]))
     sent_bytes = network.relay.sent_bytes - start_bytes
-    assert 3 * TASK_SIZE_BYTES < delivery.size_bytes <= sent_bytes < 4 * TASK_SIZE_BYTES
+    assert 3 * TASK_SIZE_BYTES < sent_bytes < 4 * TASK_SIZE_BYTES
     assert len(responses) == 15
     # Compression alone would leave random texts intact.
     assert not any(text[:16] in responses[0] for text in task.inputs)
@@ -110,6 +112,27 @@ async def test_gateway_repeats_a_task_once_and_only_to_its_recipients(network):
     assert (network.relay.sent_bytes - start_bytes) // TASK_SIZE_BYTES == 1
 
 
+async def test_fallback_and_bypass_wait_for_room_on_the_uplink(network, monkeypatch):
+    network.start_gateway()
+    nodes, [cache] = await network.add_nodes(6), await network.add_caches(1)
+    cache.alter_response = FAULTS["corrupt"]
+    with monkeypatch.context() as patch:
+        patch.setattr(Uplink, "count_affordable_copies", lambda uplink, size_bytes: 0)
+        run = asyncio.create_task(network.run_task(nodes, direct_nodes=nodes))
+        await wait_until(lambda: network.message_counts[FetchTask] == 6)
+        assert network.sender.get_counts()["direct_tasks"] == 0
+    assert len((await run).cached_keys) == network.sender.get_counts()["fallback_tasks"] == 6
+
+
+async def test_distant_node_connects_to_the_caches_in_use_before_its_first_task(network):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(8), await network.add_caches(2)
+    network.links[list_keys(nodes)[0]].round_trip_ms = 100
+    await network.run_task(nodes[2:])
+    await wait_until(lambda: len(nodes[0]._blob_client.idle_connections) == 2)
+    assert not nodes[1]._blob_client.idle_connections
+
+
 async def test_largest_task_and_a_large_claim_arrive_whole(network):
     network.start_gateway()
     nodes = await network.add_nodes(2)
@@ -136,7 +159,9 @@ async def test_version_1_node_gets_concatenated_inputs_directly_and_no_span(netw
     task = network.build_task(text_size=1536, segment_index=2, input_segment_index=2)
     assert len((await network.run_task(nodes, task)).cached_keys) == 7
     assert [item.inputs for item in tasks] == [b"".join(task.inputs)]
-    assert network.sender.send_task(replace(task, segment_count=2), [old_key]).size_bytes == 0
+    sent_bytes = network.relay.sent_bytes
+    network.sender.send_task(replace(task, segment_count=2), [old_key])
+    assert network.relay.sent_bytes == sent_bytes
 
 
 @pytest.mark.skipif(not shutil.which("nginx"), reason="needs nginx")

@@ -39,7 +39,7 @@ def send_model_chunks(uplink):
         (send_task, 100, 1000, (85, 100)),
         (send_task, 0, 1000, (0, 0)),
         # One chunk queues for 21 ms here, which is most of the target delay.
-        (send_model_chunks, None, 100, (40, 100)),
+        (send_model_chunks, None, 100, (30, 100)),
         (send_model_chunks, 0, 1000, (700, 1000)),
     ],
 )

@@ -20,7 +20,7 @@ from venire.transport.blobs import (
 @pytest.fixture
 async def server(monkeypatch):
     monkeypatch.setattr(blob_server, "MISS_TIMEOUT_S", 0)
-    server = blob_server.BlobServer(CacheDescription(1, 50), count_sent_bytes=lambda size: None)
+    server = blob_server.BlobServer(CacheDescription(1, 50))
     server.url = parse_cache_url(f"http://{allocate_address()}")
     task = asyncio.create_task(server.serve_address(server.url.authority))
     await asyncio.sleep(0)

@@ -89,7 +89,7 @@ class Node:
         upload_mbit_s = config.bandwidth_limit_mbit_s or _DEFAULT_CACHE_UPLOAD_MBIT_S
         self._cache = BlobServer(
             CacheDescription(1, upload_mbit_s, self.identity.join.public_key),
-            count_sent_bytes=self.meter.charge_sent_bytes,
+            charge_sent_bytes=self.meter.charge_sent_bytes,
             is_paused=self._is_refusing_work,
             send_blob=self.send_blob,
         )

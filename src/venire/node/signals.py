@@ -3,7 +3,7 @@
 import signal
 from typing import Final
 
-# Leaves the network for good. SIGTERM only stops the process, which may start again later.
+# Leaves the roster. SIGTERM only stops the process, which may start again later.
 LEAVE_SIGNAL: Final = signal.SIGUSR1
 # Writes the status file now.
 STATUS_SIGNAL: Final = signal.SIGUSR2

@@ -84,7 +84,8 @@ class BlobConnection(asyncio.Protocol):
     def send_response(self, response: bytes) -> None:
         if not self.transport.is_closing():
             self._is_awaiting_response = False
-            self._server.count_sent_bytes(len(response))
+            self._server.sent_bytes += len(response)
+            self._server.charge_sent_bytes(len(response))
             self.transport.write(response)
             if not self._is_persistent:
                 self.transport.close()
@@ -95,12 +96,13 @@ class BlobServer:
         self,
         description: CacheDescription,
         *,
-        count_sent_bytes: Callable[[int], None],
+        charge_sent_bytes: Callable[[int], None] = lambda size_bytes: None,
         is_paused: Callable[[], object] = lambda: False,
         send_blob: Callable[[BlobConnection, bytes], None] = BlobConnection.send_response,
     ) -> None:
         self._description = encode_response(HTTPStatus.OK, msgspec.json.encode(description))
-        self.count_sent_bytes = count_sent_bytes
+        self.sent_bytes = 0
+        self.charge_sent_bytes = charge_sent_bytes
         self._is_paused = is_paused
         self._send_blob = send_blob
         self._blobs: dict[str, _Blob] = {}

@@ -42,8 +42,7 @@ class Publisher:
     def __init__(self, config: GatewayConfig, links: Mapping[bytes, Link]) -> None:
         self._config = config
         self._client = BlobClient(allows_private_addresses=True)
-        self._origin = BlobServer(_ORIGIN_DESCRIPTION, count_sent_bytes=self._add_origin_bytes)
-        self.origin_bytes = 0
+        self.origin = BlobServer(_ORIGIN_DESCRIPTION)
         self._tasks = BackgroundTasks()
         self._publications: dict[bytes, Publication] = {}  # By digest.
         self.pool = CachePool(links, self._client, has_origin=bool(config.origin_listen_address))
@@ -51,7 +50,7 @@ class Publisher:
     async def run(self) -> None:
         coroutines = [self._tasks.run(), self.pool.run()]
         if address := self._config.origin_listen_address:
-            coroutines.append(self._origin.serve_address(address))
+            coroutines.append(self.origin.serve_address(address))
         try:
             await run_together(*coroutines)
         finally:
@@ -68,7 +67,7 @@ class Publisher:
         if pulling_caches := [cache for cache in caches if not self.pool.get_link(cache)]:
             path = format_blob_path(self._config.name, digest)
             max_count = _MAX_PULLS_PER_CACHE * len(pulling_caches)
-            self._origin.store_blob(path, data, ttl_s=ttl_s, max_request_count=max_count)
+            self.origin.store_blob(path, data, ttl_s=ttl_s, max_request_count=max_count)
             for cache in pulling_caches:
                 # A cache answers a range request by pulling the whole blob.
                 prefetch = self._client.fetch_body(
@@ -112,6 +111,3 @@ class Publisher:
         publication = self._publications.get(digest)
         if publication and (cache := publication.first_caches.pop(link, None)):
             self.pool.record_miss(cache)
-
-    def _add_origin_bytes(self, size_bytes: int) -> None:
-        self.origin_bytes += size_bytes

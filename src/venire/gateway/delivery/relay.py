@@ -253,7 +253,7 @@ class Relay(ProcessConnection[RelayCommand]):
             self._claim_size_bytes += len(message.outputs)
         self._events.append((link_id, message))
         delay_s = self._next_flush_time_s - self._loop.time()
-        # A request waits for six claims in series, but for its votes only once.
+        # A batch has only two claims, so they are forwarded at once.
         if isinstance(message, messages.Claim) or (len(self._events) == 1 and delay_s <= 0):
             self._loop.call_soon(self._flush_events)
         elif len(self._events) == 1:

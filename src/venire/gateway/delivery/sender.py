@@ -43,7 +43,6 @@ _CONNECT_INTERVAL_S: Final = 8.0
 
 
 class Delivery(NamedTuple):
-    size_bytes: int  # What the task put on the uplink, including its copies for caches.
     cached_keys: Sequence[bytes]  # The nodes that must fetch the inputs from a cache.
 
 
@@ -54,7 +53,6 @@ class _TaskBlob:
     data: bytes
     expiry_s: float
     publication: Publication | None = None
-    unreported_size_bytes: int = 0
     reserved_count: int = 0  # Further recipients for which the caches' time is already reserved.
 
 
@@ -81,6 +79,7 @@ class TaskSender:
         self._fallback_queue: deque[tuple[Link, Task, _Fallback]] = deque()
         # Until when each node has a task that bypassed the caches at the executor's request.
         self._bypass_expiries_s: dict[Link, float] = {}
+        self._are_echoes_due = False
         self._links_to_connect: list[Link] = []
         self._informed_links: set[Link] = set()  # Those that have the list of caches.
         self._relays: set[RelayConnection] = set()
@@ -109,7 +108,9 @@ class TaskSender:
 
     def get_counts(self) -> dict[str, int]:
         """Return the totals of `GatewayStatus.delivery_counts`."""
-        sent_bytes = self._publisher.origin_bytes + sum(relay.sent_bytes for relay in self._relays)
+        sent_bytes = self._publisher.origin.sent_bytes + sum(
+            relay.sent_bytes for relay in self._relays
+        )
         return {"sent_bytes": sent_bytes, **self._counts}
 
     def prepare_inputs(self, task: Task, recipient_count: int) -> None:
@@ -122,16 +123,20 @@ class TaskSender:
     ) -> Delivery:
         """Send `task` to the connected `public_keys`, if possible directly to `direct_keys`."""
         links = list(filter(None, map(self._links.get, public_keys)))
-        size_bytes, cached_links = 0, list[Link]()
+        cached_links: list[Link] = []
         if self._epoch.policy.caches and task.draw:
-            size_bytes, cached_links = self._send_through_caches(task, links, direct_keys)
+            cached_links = self._send_through_caches(task, links, direct_keys)
+            if self._are_echoes_due:
+                # Echoes right behind a batch's tasks see the queue that its burst has built.
+                self._are_echoes_due = False
+                asyncio.get_running_loop().call_soon(self._uplink.send_echoes, self._links.values())
             cached_set = set(cached_links)
             links = [link for link in links if link not in cached_set]
-        size_bytes += self._send_directly(task, [link for link in links if link.version > 1])
+        self._send_directly(task, [link for link in links if link.version > 1])
         old_links = [link for link in links if link.version <= 1]
         if old_links and (old_task := _convert_to_version_1(task)):
-            size_bytes += self._send_directly(old_task, old_links)
-        return Delivery(size_bytes, [link.join.public_key for link in cached_links])
+            self._send_directly(old_task, old_links)
+        return Delivery([link.join.public_key for link in cached_links])
 
     def handle_message(self, link: Link, message: messages.NodeMessage | None) -> bool:
         """Observe every event of a link, and return whether it concerns only this sender."""
@@ -167,7 +172,8 @@ class TaskSender:
         while True:
             await asyncio.sleep(CONTROL_INTERVAL_S)
             self._uplink.update_limit()
-            if self._epoch.policy.caches or self._model_server.has_downloads():
+            self._are_echoes_due = True
+            if self._model_server.has_downloads():
                 self._uplink.send_echoes(self._links.values())
             _remove_expired_items(self._blobs)
             _remove_expired_items(self._fallbacks)
@@ -216,14 +222,13 @@ class TaskSender:
             self._informed_links.update(links)
             deliver_message(messages.CacheList(self._epoch.policy.caches), links)
 
-    def _send_directly(self, task: Task, links: Sequence[Link]) -> int:
+    def _send_directly(self, task: Task, links: Sequence[Link]) -> None:
         if not links:
-            return 0
+            return
         frame = encode_message(compress_task(task))
         deliver_frame(frame, links, max_reply_size_bytes=self._compute_max_reply_size(task))
         self._uplink.charge_task(len(frame), recipient_count=len(links), direct_count=len(links))
         self._counts["direct_tasks"] += len(links)
-        return len(frame) * len(links)
 
     def _compute_max_reply_size(self, task: Task) -> int:
         manifest = self._epoch.manifests.get(task.model_id)
@@ -254,7 +259,6 @@ class TaskSender:
         ):
             ttl_s = _REFERENCE_TIME_S + task.ttl_ms / 1000
             blob.publication = self._publisher.publish_blob(blob.data, caches, ttl_s=ttl_s)
-            blob.unreported_size_bytes += len(caches) * len(blob.data)
             blob.reserved_count = cached_count
             _reserve_cache_time(caches, cached_count * len(blob.data))
         return blob, caches, direct_count if caches else recipient_count
@@ -277,11 +281,11 @@ class TaskSender:
 
     def _send_through_caches(
         self, task: Task, links: list[Link], direct_keys: Collection[bytes]
-    ) -> tuple[int, list[Link]]:
-        """Send references to some of `links`. Return the bytes sent, and those links."""
+    ) -> list[Link]:
+        """Send references to some of `links`, and return those."""
         links = [link for link in links if link in self._informed_links]
         if not links:
-            return 0, []
+            return []
         blob, caches, direct_count = self._plan_delivery(task, len(links))
         # One outstanding direct task suffices to judge a node, and only a free uplink can judge it.
         now_s, expiries_s = time.monotonic(), self._bypass_expiries_s
@@ -294,9 +298,8 @@ class TaskSender:
         # A cache costs a further round trip, so the most distant nodes are served directly.
         links.sort(key=lambda link: (link in bypass_links, link.round_trip_ms))
         del links[len(links) - max(direct_count, len(bypass_links)) :]
-        size_bytes, blob.unreported_size_bytes = blob.unreported_size_bytes, 0
         if not links or blob.publication is None:
-            return size_bytes, []
+            return []
         _reserve_cache_time(caches, max(len(links) - blob.reserved_count, 0) * len(blob.data))
         blob.reserved_count = max(blob.reserved_count - len(links), 0)
         for index in range(len(caches)):
@@ -308,14 +311,13 @@ class TaskSender:
                 messages.CachedTask(task.task_id, task.sent_ms, task.ttl_ms, task.draw, reference)
             )
             deliver_frame(frame, group)
-            size_bytes += len(frame) * len(group)
         fallback = self._fallbacks.pop(task.task_id, None) or _Fallback(len(blob.data))
         fallback.tasks.update(dict.fromkeys(links, task))
         fallback.expiry_s = time.monotonic() + _REFERENCE_TIME_S + task.ttl_ms / 1000
         self._fallbacks[task.task_id] = fallback
         self._uplink.charge_task(len(blob.data), recipient_count=len(links), direct_count=0)
         self._counts["cached_tasks"] += len(links)
-        return size_bytes, links
+        return links
 
 
 def _reserve_cache_time(caches: Sequence[Cache], total_size_bytes: int) -> None:
