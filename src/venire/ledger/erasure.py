@@ -6,7 +6,7 @@ function of the ledger's state, so a catch-up may apply these steps after many r
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import cache
 from typing import NamedTuple
 
@@ -59,31 +59,42 @@ class Erasures:
     def get_dropped_mask(self, position: int) -> int:
         return decode_mask(self._tables.dropped_items.get(position) or b"")
 
-    def count_used_items(self, runs: Sequence[OutcomeRun]) -> Counter[int]:
-        """Return, by log position, a lower bound of the items that `runs` refer to."""
-        used_counts: Counter[int] = Counter()
-        for run in runs:
-            used_counts[run.accept_position] += run.request_count
-            if not self.get_dropped_mask(run.accept_position):
-                used_counts[run.settle_position] += run.request_count
-        return used_counts
+    def compute_used_masks(
+        self, payload_changes: Sequence[PayloadChange], runs: Sequence[OutcomeRun]
+    ) -> dict[int, int]:
+        """Return, by position, the items in use of the round that has just been applied."""
+        masks, pending = {change.position: 0 for change in payload_changes}, self._outcomes.pending
+        for _, position, entry, _ in payload_changes:
+            if isinstance(entry, Accept):
+                for request in map(pending.get, entry.request_keys):
+                    if request and request.accept_position == position:
+                        masks[position] |= 1 << request.accept_index
+        for position, index, settle_position, leaf_index, request_count in runs:
+            run_mask = (1 << request_count) - 1
+            if position in masks:
+                masks[position] |= run_mask << index
+            if settle_position:
+                erased_mask = self.get_dropped_mask(position) >> index
+                masks[settle_position] |= (run_mask & ~erased_mask) << leaf_index
+        return masks
 
     def apply_rounds(
         self,
         payload_changes: Sequence[PayloadChange],
-        used_counts: Mapping[int, int],
-        count_pending: Callable[[int], int],
+        used_masks: Mapping[int, int],
         *,
         pruned_position: int,
     ) -> None:
-        """Apply completed rounds of version 2. `used_counts` may be too low, which costs time."""
+        """Apply completed rounds of version 2. An entry without a used mask is looked up."""
         for round_number, position, entry, payload in payload_changes:
             if isinstance(entry, Erase):
                 self._erase_requests(entry)
             elif isinstance(entry, Reseal):
                 if pruned_position < entry.position < position:
                     self._reseal_payload(entry, payload, source=position, round_number=round_number)
-            elif used_counts[position] + count_pending(position) < len(entry.request_keys):
+            elif position in used_masks:
+                self._drop_items(position, entry, ~used_masks[position])
+            else:
                 self.drop_unused_items(position)
 
     def drop_pruned_outputs(self, round_number: int, *, pruned_position: int) -> None:
@@ -175,8 +186,9 @@ class Erasures:
 
     def _drop_items(self, position: int, entry: Accept | Settle, mask: int) -> int:
         """Return the mask of the items that were not dropped before."""
-        old_mask = self.get_dropped_mask(position)
-        if new_mask := mask & ~old_mask & _get_full_mask(entry):
+        mask &= _get_full_mask(entry)
+        old_mask = mask and self.get_dropped_mask(position)
+        if new_mask := mask & ~old_mask:
             self._tables.dropped_items[position] = encode_mask(old_mask | new_mask)
             self._has_buffered_deletions = True
             self._rewrite_payload(position, entry)

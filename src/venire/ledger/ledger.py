@@ -239,9 +239,8 @@ class Ledger:
         for position in closed_accepts.intersection(self.requests.open_accepts):
             del tables.open_accepts[position]
         self.requests.reload_pending(open_positions)
-        self._apply_erasures(
-            round_range.payload_changes, round_range.used_counts, self.header.rules_version
-        )
+        used_masks = dict.fromkeys(round_range.fully_used_positions, -1)
+        self._apply_erasures(round_range.payload_changes, used_masks, self.header.rules_version)
         tables.write_signature(counters.round, round_range.last_signature, with_round=True)
         return CompletedRound(
             self.header, logged_entries, (), list(self.requests.pending), finished_keys
@@ -286,7 +285,7 @@ class Ledger:
     def _apply_erasures(
         self,
         payload_changes: list[PayloadChange],
-        used_counts: Mapping[int, int],
+        used_masks: Mapping[int, int],
         rules_version: int,
     ) -> None:
         for round_number, position, entry, payload in payload_changes:
@@ -296,8 +295,7 @@ class Ledger:
         if rules_version > 1:
             self.erasures.apply_rounds(
                 payload_changes,
-                used_counts,
-                self.requests.count_pending,
+                used_masks,
                 pruned_position=self.get_pruned_position(),
             )
         self.erasures.finish_round()
@@ -458,8 +456,8 @@ class Ledger:
                 del self._outcome_trees[next(iter(self._outcome_trees))]
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
-        used_counts = self.erasures.count_used_items(effects.outcome_runs)
-        self._apply_erasures(self._payload_changes, used_counts, header.rules_version)
+        used_masks = self.erasures.compute_used_masks(self._payload_changes, effects.outcome_runs)
+        self._apply_erasures(self._payload_changes, used_masks, header.rules_version)
         completed = CompletedRound(
             header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)
         )

@@ -35,7 +35,8 @@ class RoundRange(Struct, array_like=True):
     closed_accepts: set[int] = set()
     # Those that may drop items or leave a gap.
     payload_changes: list[PayloadChange] = []
-    used_counts: dict[int, int] = {}
+    # The positions among them of entries whose items are all in use.
+    fully_used_positions: list[int] = []
 
 
 def split_rounds(
@@ -89,9 +90,11 @@ def split_rounds(
         or used_counts[payload_change.position] < len(payload_change.entry.request_keys)
         or get_absent_mask(payload_change.entry, payload_change.payload)
     ]
-    result.used_counts = {
-        item.position: used_counts[item.position] for item in result.payload_changes
-    }
+    result.fully_used_positions = [
+        position
+        for _, position, entry, _ in result.payload_changes
+        if isinstance(entry, Accept | Settle) and used_counts[position] == len(entry.request_keys)
+    ]
     return result, tables.list_changes()
 
 

@@ -88,10 +88,6 @@ class RequestRegistry:
         """Return the log position of the first `Accept` that still has a pending request."""
         return next(iter(self.open_accepts), None)
 
-    def count_pending(self, accept_position: int) -> int:
-        open_accept = self.open_accepts.get(accept_position)
-        return open_accept.pending_count if open_accept else 0
-
     def count_pending_by_model(self) -> Counter[bytes]:
         counts: Counter[bytes] = Counter()
         for open_accept in self.open_accepts.values():
