@@ -24,28 +24,28 @@ def is_certified(gateway, request):
 
 async def try_rebinding(gateway):
     """Yield (description, whether it succeeded), as do the other attempts."""
-    victim = await gateway.bind_request(gateway.create_request("victim"))
+    target = await gateway.bind_request(gateway.create_request("target"))
     for name, fields in (
         ("text", {"text": b"Another text."}),
         ("tenant", {"tenant_id": b"\1" * 16}),
     ):
-        other = await gateway.bind_request(gateway.create_request("victim", **fields))
+        other = await gateway.bind_request(gateway.create_request("target", **fields))
         settle, payload = await gateway.build_settlement(*await draw_committees(gateway, other))
         relabeled = replace(
-            settle, request_keys=(victim.key,), input_commitments=(victim.input_commitment,)
+            settle, request_keys=(target.key,), input_commitments=(target.input_commitment,)
         )
         await gateway.append_entry(relabeled, payload)
-        yield f"relabel the evidence of another {name}", is_certified(gateway, victim)
+        yield f"relabel the evidence of another {name}", is_certified(gateway, target)
         assert (await gateway.append_entry(settle, payload)).is_valid
-        yield f"settle another {name} under a bound ID", is_certified(gateway, victim)
-    settle, payload = await gateway.build_settlement(*await draw_committees(gateway, victim))
+        yield f"settle another {name} under a bound ID", is_certified(gateway, target)
+    settle, payload = await gateway.build_settlement(*await draw_committees(gateway, target))
     await gateway.append_entry(settle, payload)
-    reply, certified_count = gateway.get_reply(victim), gateway.ledger.counters.certified_count
+    reply, certified_count = gateway.get_reply(target), gateway.ledger.counters.certified_count
     yield "control: settle the bound text", gateway.find_verification_error(reply) is None
     yield "repeat that settlement", (await gateway.append_entry(settle, payload)).is_valid
-    await gateway.bind_request(victim)
-    assert (await gateway.settle_attempt(*await draw_committees(gateway, victim))).is_valid
-    state = gateway.get_reply(victim), gateway.ledger.counters.certified_count
+    await gateway.bind_request(target)
+    assert (await gateway.settle_attempt(*await draw_committees(gateway, target))).is_valid
+    state = gateway.get_reply(target), gateway.ledger.counters.certified_count
     yield "accept and settle the ID again", state != (reply, certified_count)
 
 

@@ -83,3 +83,34 @@ the quota.
 - `Replica` holds both following and catch-up.
 - `model/datasets.py` chooses a CSV delimiter from the header, which the manual promises.
 - `venire review` prints no cause while it retries an unreachable network, by default for 10 s.
+
+## Review of 0.2.0
+
+This review read all of `gateway`, `ledger`, `replica`, `signer`, `node`, `client` and `analysis`, parts of
+`protocol` and `deploy`, and the manual without its performance and fault pages. The rest was only searched for
+names and dead code. The duplicate detector reported 143 pairs, and its first 40 were imports, signatures,
+field lists and lines that only have the same shape. Vulture found one dead method.
+
+| Finding | Now |
+| --- | --- |
+| `gateway/` had 28 top-level modules, so the request path was hard to see | `monitoring/` and `tenancy/`; the eraser and the payload reader are in `store/` |
+| `Gateway` passed itself to its frontend connections and its feed, and a lambda to the eraser | `CallRouter`, and a loop that calls the eraser |
+| New requests were built by a function of the takeover module | `store/inputs.py` |
+| Three tests for a listed gateway, and two for an erased request | `Policy.has_gateway`, `PayloadReader.require_unerased` |
+| Tenants were also "accounts", a lane was also a frontend's queue, and two modules were `budgets` | `TenantDirectory`, `_OperationQueue`, `cpu_budget`, `memory_budget` |
+| The dashboard had its own words for two node states | It uses the failure detector's |
+| `Arrival` and the benchmark `waits` did not say what they are | `PayloadChange`, `benchmarks.commands` |
+| The compression dictionary shared ten runs of 10 or more words with the benchmark texts | Phrases of at most 7 words |
+
+`gateway/` has no shared context object and uses no private attribute of aiohttp.
+
+### Left in 0.2.0
+
+- The aim was under 25 scheduling constants, against 75 before. The executor and its driver have 35
+  named ones, and about 45 lines with an unnamed factor. Caches, the uplink and takeover have their own.
+- `BatchVerifier` in the relay takes a callback per signature. `Health` writes its store's `is_serving`,
+  and the feed writes the follower's `light_statuses`.
+- The node, `PeerMesh` and a light gateway's `Sources` each reconcile their dialing tasks in four lines.
+- `Ledger` both applies entries and installs the rounds of a catch-up.
+- HTTP 410 is `PrunedError` for every kind of erasure, because the client's class is public.
+- `gateway.secret` has no version field: it is the concatenation of 32-byte generations.

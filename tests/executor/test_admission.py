@@ -59,9 +59,12 @@ def test_backlogged_tenants_are_served_in_proportion_to_their_weights(network):
 
 
 def test_deadline_that_no_load_could_meet_is_refused_rather_than_rejected(network):
-    steady, impatient = Load(requests_per_second=50), Load(requests_per_second=5, deadline_ms=1)
-    network.apply_load(steady, impatient, duration_s=2)
-    assert impatient.rejected_count == 0
+    steady, short_deadline = (
+        Load(requests_per_second=50),
+        Load(requests_per_second=5, deadline_ms=1),
+    )
+    network.apply_load(steady, short_deadline, duration_s=2)
+    assert short_deadline.rejected_count == 0
 
 
 def test_batches_grow_with_the_load(network):

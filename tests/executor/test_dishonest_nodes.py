@@ -167,8 +167,8 @@ def test_5_percent_absence_causes_no_redraw_and_at_most_45_asks(create_network):
 def test_memory_does_not_grow_with_requests_and_churn(create_network):
     def count_objects_after_churn():
         for _ in range(10):
-            network.remove_nodes(leavers := network.nodes[:5])
-            for node in leavers:
+            network.remove_nodes(leaving_nodes := network.nodes[:5])
+            for node in leaving_nodes:
                 network.executor.detector.remove_connection(node.public_key)
             network.add_nodes(5)
             apply_load(network, duration_s=1)

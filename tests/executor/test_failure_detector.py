@@ -95,13 +95,13 @@ def test_node_that_withdraws_its_models_returns_without_back_off(network):
 def test_failing_cache_excludes_no_node(network):
     def drop_cached_tasks(effect):
         if isinstance(effect, SendTask):
-            cached_keys = victim_keys.intersection(effect.public_keys) - set(effect.direct_keys)
+            cached_keys = target_keys.intersection(effect.public_keys) - set(effect.direct_keys)
             network.executor.handle_cached_delivery(effect.task.task_id, cached_keys)
             effect.public_keys[:] = [key for key in effect.public_keys if key not in cached_keys]
             eligible_counts.add(network.count_eligible_nodes())
         return True
 
-    victim_keys, eligible_counts = {node.public_key for node in network.nodes[:20]}, set()
+    target_keys, eligible_counts = {node.public_key for node in network.nodes[:20]}, set()
     network.filter_effect = drop_cached_tasks
     apply_load(network, duration_s=3)
     assert eligible_counts == {100}

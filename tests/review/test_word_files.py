@@ -124,7 +124,7 @@ HIDDEN_STYLES = "".join(
         build_style("Draft", "table"),
     ]
 )
-SHOWN = '<w:vanish w:val="0"/>'
+VISIBLE = '<w:vanish w:val="0"/>'
 
 
 @pytest.mark.parametrize(
@@ -152,9 +152,9 @@ def test_styles_decide_whether_text_is_hidden(
     run_style, paragraph_style, table_style, other_styles, is_hidden
 ):
     runs = [
-        build_run("Supplier shall ", SHOWN),
+        build_run("Supplier shall ", VISIBLE),
         build_run("not ", f'<w:rStyle w:val="{run_style}"/>'),
-        build_run("be liable.", SHOWN),
+        build_run("be liable.", VISIBLE),
     ]
     row = build_row(
         f'<w:p><w:pPr><w:pStyle w:val="{paragraph_style}"/></w:pPr>{"".join(runs)}</w:p>'

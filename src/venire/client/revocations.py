@@ -35,12 +35,12 @@ class RevocationCheckingConnector(ShieldedConnector):
         self._fetch_tasks: list[asyncio.Task[None]] = []
         self._refresh_time_s = -math.inf
         self._reply_count = 0
-        self._is_informed = asyncio.Event()
+        self._first_refresh_event = asyncio.Event()
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         if time.monotonic() >= self._refresh_time_s + REFRESH_INTERVAL_S:
             self._start_refresh()
-        await self._is_informed.wait()
+        await self._first_refresh_event.wait()
         connection = await super().connect(*arguments, **options)
         if connection.transport and self._revocations.is_revoked_peer(connection.transport):
             connection.close()
@@ -59,7 +59,7 @@ class RevocationCheckingConnector(ShieldedConnector):
 
     async def _wait_for_fetches(self, tasks: list[asyncio.Task[None]]) -> None:
         await asyncio.wait(tasks, timeout=_FIRST_REFRESH_TIMEOUT_S)
-        self._is_informed.set()
+        self._first_refresh_event.set()
 
     async def _fetch_revocations(self, url: str) -> None:
         """The request carries no API key. If the file is read-only, the set stays in memory."""
@@ -83,5 +83,5 @@ class RevocationCheckingConnector(ShieldedConnector):
                 self._revocations.merge_pem(fields.get("pem", ""))
                 self._reply_count += 1
                 if self._reply_count > 1:
-                    self._is_informed.set()
+                    self._first_refresh_event.set()
                 self._revocations.synchronize_file()

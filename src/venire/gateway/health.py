@@ -38,7 +38,7 @@ class Health:
         }
         self._store.is_serving = bool(self.served_model_ids)
         # If no gateway can do better, requests are still bound, and end in provable refusals.
-        self._is_last_resort = self._store.is_current() and not self._serving_peers
+        self._admits_while_not_serving = self._store.is_current() and not self._serving_peers
 
     def start_draining(self) -> None:
         """Let admitted requests finish, and send new ones to other gateways."""
@@ -56,7 +56,7 @@ class Health:
             return "the gateway is shutting down"
         if model_id not in self.serving_errors:
             return f"the policy does not list the model {model_id.hex()}"
-        return None if self._is_last_resort else self.serving_errors[model_id]
+        return None if self._admits_while_not_serving else self.serving_errors[model_id]
 
     def find_model_error(self, model_id: bytes) -> str | None:
         """Return why a request for `model_id` would not be certified."""

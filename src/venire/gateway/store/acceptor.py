@@ -48,7 +48,7 @@ class Acceptor:
         self._size_bytes = 0
         self._model_id = b""
         self._timer: asyncio.TimerHandle | None = None
-        self._is_urgent = False
+        self._has_waiting_client = False
         self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue()
 
     def add_request(self, request: Request) -> None:
@@ -69,8 +69,8 @@ class Acceptor:
         return await self._appends.get()
 
     def flush_soon(self, request_key: bytes) -> None:
-        if request_key in self._group and not self._is_urgent:
-            self._is_urgent = True
+        if request_key in self._group and not self._has_waiting_client:
+            self._has_waiting_client = True
             self._set_timer(_ACKNOWLEDGEMENT_DELAY_S)
 
     def flush(self) -> None:
@@ -78,7 +78,7 @@ class Acceptor:
             self._timer.cancel()
         if self._group:
             self._tasks.start(self._append_requests(list(self._group.values())))
-            self._group, self._size_bytes, self._is_urgent = {}, 0, False
+            self._group, self._size_bytes, self._has_waiting_client = {}, 0, False
 
     def _set_timer(self, delay_s: float) -> None:
         if self._timer is not None:
