@@ -5,6 +5,7 @@ import asyncio
 from tests.simulation.clients import TENANT
 from venire.gateway.driver import Driver
 from venire.gateway.messages import GetLogHead
+from venire.gateway.requests import RequestService
 from venire.gateway.store.public_log import PublicLog
 from venire.protocol.messages import Task
 
@@ -65,3 +66,17 @@ def test_defect_in_an_operation_fails_only_that_call(cluster, clients, monkeypat
     assert "see its log" in str(call.exception())
     assert "ZeroDivisionError" in cluster.loop.errors.pop()
     assert clients.wait_for_service(timeout_s=1)
+
+
+def test_submission_that_waited_out_half_of_its_deadline_is_shed(cluster, clients, monkeypatch):
+    def delay_call(*arguments):
+        cluster.loop.call_later(0.6, handle_call, *arguments)
+
+    gateway, handle_call = cluster.machines["gateway-0"], RequestService.handle_call
+    monkeypatch.setattr(RequestService, "handle_call", delay_call)
+    operations = [
+        clients.start_operation(gateway, str(deadline_ms), "text", deadline_ms=deadline_ms)
+        for deadline_ms in (1_000, 2_000)
+    ]
+    clients.wait_for_results(operations)
+    assert [item.get_status() for item in operations] == ["OverloadedError", "certified"]

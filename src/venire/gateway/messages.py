@@ -49,6 +49,7 @@ class Submit(Message, frozen=True):
     model_id: bytes
     timeout_ms: int
     is_bulk: bool
+    arrival_time_ms: float  # By the monotonic clock, which all processes of a machine share.
 
 
 class Cancel(Message, frozen=True):

@@ -8,8 +8,9 @@ import math
 import time
 from collections import OrderedDict
 from collections.abc import Iterable
-from typing import TypeAlias
+from typing import Final, TypeAlias
 
+from venire.clock import read_clock_ms
 from venire.gateway import errors
 from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.driver import Driver
@@ -21,6 +22,9 @@ from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request, commit_
 from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.runtime import BackgroundTasks, run_together
+
+# A submission is shed once half of its deadline, and at least this long, has passed unadmitted.
+_MIN_QUEUE_TIMEOUT_MS: Final = 250
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
 
@@ -88,11 +92,14 @@ class RequestService:
         text, is_bulk = read.text or b"", submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
         if error := self._health.find_admission_error(submit.model_id):
             raise errors.UnavailableError(error)
+        queued_ms = int(read_clock_ms() - submit.arrival_time_ms)
+        if queued_ms > max(submit.timeout_ms / 2, _MIN_QUEUE_TIMEOUT_MS):
+            raise errors.OverloadedError("the gateway's queue is full")
         delay_ms = self._driver.compute_retry_delay_ms(
             tenant_id=read.tenant_id,
             model_id=submit.model_id,
             text_size_bytes=len(text),
-            timeout_ms=submit.timeout_ms,
+            timeout_ms=submit.timeout_ms - queued_ms,
             is_bulk=is_bulk,
         )
         if delay_ms is not None:
@@ -107,7 +114,7 @@ class RequestService:
             commit_input(self._keyring, read.request_key, text),
             tenant_id=read.tenant_id,
             model_id=submit.model_id,
-            deadline_ms=self._store.estimate_log_time_ms() + submit.timeout_ms,
+            deadline_ms=self._store.estimate_log_time_ms() + submit.timeout_ms - queued_ms,
             is_bulk=is_bulk,
         )
         self._unappended[request.key] = {}

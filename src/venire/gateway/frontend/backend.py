@@ -138,7 +138,9 @@ class Backend(ProcessConnection[_Incoming]):
 
     def _queue_call(self, call: messages.Call) -> None:
         if not self._calls:
-            self._loop.call_later(max(0, self._flush_time_s - self._loop.time()), self._flush_calls)
+            # A lone caller has nobody to share a message with.
+            delay_s = self._flush_time_s - self._loop.time() if len(self._mailboxes) > 1 else 0
+            self._loop.call_later(max(0, delay_s), self._flush_calls)
         self._calls.append(call)
 
     def _flush_calls(self) -> None:

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
+from venire.clock import read_clock_ms
 from venire.errors import VenireError
 from venire.gateway.errors import OverloadedError, UnavailableError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
@@ -218,7 +219,7 @@ class RequestClient:
         timeout_ms = value.deadline_ms or (
             DEFAULT_BULK_DEADLINE_MS if is_bulk else DEFAULT_DEADLINE_MS
         )
-        submit = Submit(read, model_id, timeout_ms, is_bulk)
+        submit = Submit(read, model_id, timeout_ms, is_bulk, read_clock_ms())
         return _Item(index, value.request_id, value.text, submit)
 
 
