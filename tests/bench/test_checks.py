@@ -78,7 +78,7 @@ def test_log_differences_are_detected(network):
     assert compare_logs(rounds, epochs) == compare_logs(rounds[:2], epochs[:1]) == []
     altered_round = replace(rounds[1], entries=())
     assert compare_logs([rounds[0], altered_round], epochs) == ["b and a differ at round 2"]
-    altered_epoch = replace(epochs[1], added_keys=())
+    altered_epoch = replace(epochs[1], added_keys=(), added_indices=())
     assert compare_logs(rounds, [epochs[0], altered_epoch]) == ["b and a differ at epoch 1"]
     assert compare_logs(rounds[:1], epochs) == ["the log of b ends at round 1, before last_round=2"]
 
