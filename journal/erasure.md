@@ -45,6 +45,11 @@ A purge flushes every column family, which deletes the write-ahead log, and comp
 upper levels into the last. It keeps no list of keys, so a crash loses nothing: a start purges again.
 Payloads have their own column family, or each purge would also rewrite the index.
 
+The first purge was one compaction of all keys, and passed every test on small stores. On 2 GB of
+payloads it rewrote 2 GB in 5.5 s for one request, because the flushed file spans the old tombstone and
+the newest payload. With one level above the last, and one call per file, it rewrites 15 MiB in 0.2 s.
+A hundred scattered requests take 1 GB and 7 s.
+
 ## Signers keep payloads
 
 With payloads on three gateways only, a minority crash plus one lost disk is survivable only if the
