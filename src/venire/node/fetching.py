@@ -19,7 +19,7 @@ from venire.transport.messaging import PeerError
 _INITIAL_WINDOW_SIZE_BYTES: Final = 14_000
 # A fetch may take this much longer than its round trips, plus its size at 10 Mbit/s.
 _TIMEOUT_FACTOR: Final = 1.25
-_TIMEOUT_MARGIN_MS: Final = 60
+_TIMEOUT_MARGIN_MS: Final = 150
 _MIN_BYTES_PER_MS: Final = 1_250
 # Recent fetches that took longer than expected extend the timeout. This bounds a sample.
 _MAX_DELAY_MS: Final = 500

@@ -13,6 +13,7 @@ from typing import Final
 import msgspec
 
 from venire.gateway.delivery.links import Link
+from venire.protocol.messages import MAX_CACHE_CONNECTION_COUNT
 from venire.transport.blob_client import BlobClient
 from venire.transport.blobs import (
     DESCRIPTION_PATH,
@@ -30,6 +31,8 @@ _MAX_CHECKS_PER_INTERVAL: Final = 64
 _CHECK_TIMEOUT_S: Final = 2.0
 _DESCRIPTION_LIFETIME_S: Final = 60.0
 _UNREACHABLE_RETRY_S: Final = 2.0
+# A cache that is used again as soon as it is idle has no capacity left for its partner's misses.
+_IDLE_TIME_S: Final = 0.15
 # Dishonest nodes can report misses of a good cache, so the threshold is twice their share.
 _MAX_MISS_SHARE: Final = 0.4
 _MIN_MISS_COUNT: Final = 8
@@ -66,12 +69,13 @@ class CachePool:
         self._links = links
         self._client = client
         self._has_origin = has_origin
-        self._gateway_count = 1
+        self._gateway_count = self._max_set_size = 1
         self._caches: list[Cache] = []  # In order of preference.
 
     def set_urls(self, urls: Sequence[str], *, gateway_index: int, gateway_count: int) -> None:
         previous, self._caches = {cache.url: cache for cache in self._caches}, []
         self._gateway_count = gateway_count
+        self._max_set_size = MAX_CACHE_CONNECTION_COUNT // gateway_count
         # The order of the list may follow the caches' locations, and their hashes do not.
         indexed_urls = sorted(enumerate(urls), key=lambda item: sha256(item[1].encode()).digest())
         for rank, (index, text) in enumerate(indexed_urls):
@@ -104,21 +108,29 @@ class CachePool:
         """The order is stable, so that nodes can reuse their connections to the first caches."""
         return filter(self.is_usable, self._caches)
 
-    def iterate_available_caches(self, *, max_backlog_s: float) -> Iterator[Cache]:
-        """Yield the idle caches in order of preference, and then the others in order of backlog."""
-        now_s, busy_caches = time.monotonic(), []
-        for cache in self.iterate_usable_caches():
-            if cache.task_end_time_s <= now_s:
-                yield cache
-            elif cache.task_end_time_s <= now_s + max_backlog_s:
-                busy_caches.append(cache)
-        yield from sorted(busy_caches, key=lambda cache: cache.task_end_time_s)
+    def iterate_available_caches(
+        self, size_bytes: float, *, max_backlog_s: float
+    ) -> Iterator[Cache]:
+        """Yield the caches in the order in which they could deliver `size_bytes`.
 
-    def list_working_set(self, *, idle_time_s: float, max_count: int) -> list[Cache]:
-        """Return the caches that recently had a task, and those that would replace a few."""
+        Nodes are connected only to the first caches, so the others count as having a backlog.
+        """
+        now_s, delays_s = time.monotonic(), {}
+        for rank, cache in enumerate(self.iterate_usable_caches()):
+            backlog_s = max(cache.task_end_time_s - now_s, -_IDLE_TIME_S)
+            is_connected = rank < self._max_set_size
+            if is_connected and cache.is_assigned and backlog_s == -_IDLE_TIME_S:
+                yield cache
+            elif backlog_s <= max_backlog_s:
+                delay_s = backlog_s + size_bytes / cache.bytes_per_s + cache.round_trip_ms / 1000
+                delays_s[cache] = delay_s if is_connected else delay_s + max_backlog_s
+        yield from sorted(delays_s, key=delays_s.__getitem__)
+
+    def list_working_set(self, *, idle_time_s: float) -> list[Cache]:
+        """Return the caches that recently had a task, and half as many replacements."""
         cutoff_s, caches = time.monotonic() - idle_time_s, list(self.iterate_usable_caches())
         used_count = sum(cache.task_end_time_s > cutoff_s for cache in caches)
-        return caches[: min(math.ceil(used_count * 1.5), max_count)]
+        return caches[: min(math.ceil(used_count * 1.5), self._max_set_size)]
 
     def record_miss(self, cache: Cache) -> None:
         now_s = time.monotonic()

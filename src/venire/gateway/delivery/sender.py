@@ -202,10 +202,7 @@ class TaskSender:
             self._links_to_connect[count:],
         )
         if links := [link for link in links if link.round_trip_ms >= _MIN_CONNECT_ROUND_TRIP_MS]:
-            caches = self._pool.list_working_set(
-                idle_time_s=_CONNECT_INTERVAL_S,
-                max_count=messages.MAX_CACHE_CONNECTION_COUNT // len(self._epoch.policy.gateways),
-            )
+            caches = self._pool.list_working_set(idle_time_s=_CONNECT_INTERVAL_S)
             deliver_message(messages.ConnectCaches(tuple(cache.index for cache in caches)), links)
 
     def _update_caches(self) -> None:
@@ -268,7 +265,9 @@ class TaskSender:
         total_size_bytes = size_bytes * recipient_count
         max_count = max(_MIN_CACHE_COUNT, recipient_count // _MIN_RECIPIENTS_PER_CACHE)
         caches: list[Cache] = []
-        for cache in self._pool.iterate_available_caches(max_backlog_s=_MAX_BACKLOG_S):
+        for cache in self._pool.iterate_available_caches(
+            total_size_bytes / max_count, max_backlog_s=_MAX_BACKLOG_S
+        ):
             if total_size_bytes / max_count / cache.bytes_per_s > ttl_s / 2:
                 continue
             caches.append(cache)

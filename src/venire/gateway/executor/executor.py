@@ -270,14 +270,20 @@ class Executor:
                 max(item.deadline_ms - item.arrival_time_ms for item in batch.requests)
                 - self._log_clock_offset_ms
             )
+            round_trip_ms = self.detector.round_trip_ms
+            # Timeouts and extensions add round trips to every running batch, without adding load.
+            transit_factor = 1 + 2 * MAX_SLOWDOWN * round_trip_ms / max(times.total_ms, 1.0)
             sample = CongestionSample(
                 lane.model_id,
                 start_time_ms=batch.start_time_ms,
                 cost_ms=batch.cost_ms * self._epoch.policy.get_span(lane.model_id),
-                vote_ms=times.vote_ms,
+                # The network's jitter is no sign of a queue.
+                vote_ms=max(times.vote_ms - round_trip_ms / 4, 0.0),
                 share=lane.batches[batch],
                 deadline_share=times.total_ms / max(timeout_ms, MIN_TTL_MS / 3),
-                is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms),
+                is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms)
+                or (lane.compute_occupancy() - lane.batches[batch]) * transit_factor
+                > self.window.size,
             )
             self.window.record_batch(sample, now_ms)
         lane.remove_batch(batch)

@@ -196,7 +196,8 @@ class Lane:
                 pool_ms + batch.requests[0].is_bulk * round_trip_ms,
                 MAX_SLOWDOWN * _BATCH_INTERVAL_MS,
             ),
-            round_trip_ms=round_trip_ms,
+            # Both the claim and the checkers' tasks take each further round trip.
+            round_trip_ms=2 * round_trip_ms,
         )
         size_ratio = max(limit_bytes / batch.size_bytes, _MIN_REQUEST_LIMIT / len(batch.requests))
         self._transfer_cost_limit_ms = batch.cost_ms * size_ratio
