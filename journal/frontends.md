@@ -19,3 +19,23 @@ a declared `Content-Length` reserved, so 32 stalled uploads made `/metrics` answ
 | Stalled uploads | Reserve memory on arrival, one budget per public route, and evict the oldest stalled call. | A separate budget for monitoring alone. The same uploads would still have blocked the operator's revocations. |
 
 The rejected options were judged by reasoning, not measured.
+
+## Measurements
+
+`python -m benchmarks.interfaces --duration 5` on three 8-core machines, each running 3 gateways, 5 signers,
+10 nodes and the clients. Ranges cover the three. Old and new ran one after the other on the same machines, over
+plain HTTP. "New" also has the new executor, ledger and store, so no change was measured alone.
+
+| Workload | Results/s, 747e526 | New | Main loops' µs per result, 747e526 | New | Frontends' µs |
+| --- | --- | --- | --- | --- | --- |
+| Single requests | 1,427 to 1,488 | 1,721 to 2,102 | 859 to 923 | 567 to 685 | 228 to 272 |
+| Bulk | 1,945 to 2,464 | 2,573 to 3,089 | 491 to 600 | 483 to 542 | 64 to 67 |
+| tritonclient | 1,961 to 2,311 | 2,554 to 3,284 | 497 to 565 | 429 to 527 | 62 to 73 |
+| Polls of one answer | 16,438 to 20,922 | 12,164 to 17,887 | 131 to 167 | 78 to 114 | 170 to 231 |
+
+A poll now costs about twice the CPU in all, in exchange for a bound on its share of the main loop.
+
+Under a flood of bulk items with 1 s deadlines, the first version gave only 280 to 480 rejections a second, against
+30,000 before, and a fifth of the items got neither an answer nor 429. The likely cause is that they waited in the
+budgeted queue, which their deadline did not count. A submission now carries its arrival time and is shed at half
+of its deadline.

@@ -23,3 +23,21 @@ a subscriber's finished keys.
 
 A light gateway cannot read a text back from the log. If an append seems to fail and then binds, it reports
 the entry as abandoned, and a ledger gateway takes it over.
+
+## On 32 machines
+
+10,000 nodes, `withhold`, one run each, timed for 25 or 30 s from the moment the dishonest nodes turn.
+
+| Change | Offered a minute | Certified | Finding |
+| --- | --- | --- | --- |
+| 12 gateways, 3 with a ledger, clients use all | 330,000 | 284,000 | A ledger gateway's loop was 94% busy, a light one's 49%. Clients repeated about a quarter of their requests. |
+| 3 + 12 gateways, clients use the light ones; silence timeout from latency; recent outcomes cached; 14 node machines | 450,000 | 343,000 | Repeats fell to about an eighth. Ledger loops 65 to 80%. A node machine had 6.9 of 8 cores busy or stolen. |
+| The same, with full batches of 6 instead of 16 task overheads | 450,000 | 342,000 | p50 1.4 s instead of 2.2 s. Not adopted: no more answers. |
+
+The repeats were a feedback loop. Answers come in batches, a gap of 0.5 s between two counted as silence, and hedges
+from a silent gateway have no budget. Each cost a connection and a duplicate `Accept`, whose clean-up took 22% of a
+signer's samples. In a virtual-time test with batches every 0.9 s, the new timeout alone lowers the extra calls
+from 62% to under 5%.
+
+Gateways asked 53 checkers per segment, against 36 on 2,500 nodes. Each finds the 2,000 silent nodes only through its
+own 2.4 batches a second, so a larger pool takes longer to learn, and saturates meanwhile.

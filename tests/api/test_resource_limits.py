@@ -4,7 +4,6 @@ import asyncio
 import socket
 import ssl
 import time
-from collections import Counter
 from contextlib import AsyncExitStack, suppress
 from random import Random
 from types import SimpleNamespace
@@ -18,6 +17,7 @@ from venire.gateway.frontend import calls, connections, memory_budget, router
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.server import open_api_sockets
+from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.tenants import create_api_key, list_tenants
 from venire.runtime import cancel_tasks
 from venire.transport.authority import create_authority, issue_tls_files
@@ -50,7 +50,9 @@ class LimitedServer:
             calls.Route("POST", "/large", lambda call: calls.send_body(call, LARGE_BODY, {}), ""),
         ]
         backend = SimpleNamespace(authenticator=Authenticator(list_tenants(self._tenants_path)))
-        server = connections.HttpServer(router.Router(routes, backend, Counter()))
+        server = connections.HttpServer(
+            router.Router(routes, backend, ResponseCounts(1).get_counter(0))
+        )
         sockets = open_api_sockets("127.0.0.1:0", is_https=False)
         self._address = sockets[0].getsockname()
         task = asyncio.create_task(server.run(sockets, self.https and self.https.context))
