@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from tests.support.commands import invoke_command
+from tests.system.helpers import fetch_status
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
 from venire.node.status import read_status
@@ -47,6 +48,7 @@ def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
 
     assert report["phases"][0]["requests"]["certified_share"] == 1
     assert report["check_counts"]["offenders_evicted"] == report["check_counts"]["offenders"] >= 3
+    assert fetch_status(cluster.config_path).node_state_counts["quarantined"] >= 1
     assert report["nodes"]["min_vote_count"] > 0
     statuses = {node.strategy: read_status(node.data_directory).status for node in nodes}
     del statuses["mixed"]

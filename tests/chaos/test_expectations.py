@@ -50,12 +50,22 @@ def test_acknowledgment_during_an_outage_is_detected(history, start_s, expected)
     assert is_met("outage", requests=[history.build_request()]) == expected
 
 
+@pytest.mark.parametrize(("retry_s", "is_selected"), [(9.0, True), (10.0, False)])
+def test_rejected_request_belongs_to_the_window_of_its_retry(history, retry_s, is_selected):
+    history.add_post(429).add_post(202, PENDING, start_s=retry_s)
+    observed = Observations([history.build_request()], (), ())
+    assert bool(observed.select_requests(Expectation("refusal", "", 0.0, 10.0))) == is_selected
+
+
 @pytest.mark.parametrize(
     ("kind", "path", "expected_status", "wrong_status"),
     [
         ("ready", "/readyz", 200, 503),
         ("unready", "/readyz", 503, 200),
         ("live", "/healthz", 200, 0),
+        ("model ready", "/v2/models/venire/ready", 200, 503),
+        ("model unready", "/v2/models/venire/ready", 503, 200),
+        ("monitoring", "/metrics", 200, 429),
     ],
 )
 def test_wrong_or_missing_probe_is_detected(kind, path, expected_status, wrong_status):

@@ -15,6 +15,7 @@ from venire.cluster.launcher import LocalCluster
 def test_scenario_violates_no_promise(tmp_path, name):
     report = json.loads(run_chaos("run", name, "--output", tmp_path, "--json"))
     assert not any(report["violations"].values())
+    assert {"durability", "key privacy", "sanctions", "recovery"} <= report["violations"].keys()
     assert report["counts"]["certified"] > 0
     if name == "gateway-steps":
         assert len(report["measurements"]) == len(STEPS) == 7

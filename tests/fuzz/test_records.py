@@ -43,7 +43,7 @@ def test_mutated_record_is_applied_without_error_and_fails_its_signature(seed):
     ledger = Ledger(log.keys.genesis, MemoryStore())
     for position, record in enumerate(list(log.records), start=1):
         original, payload = decode_record(record)
-        for _ in range(0 if isinstance(original, Malformed) else 40):
+        for _ in range(0 if isinstance(original, Malformed) else 50):
             mutant = mutate_record(record, random)
             entry, mutant_payload = decode_record(mutant)
             seen_types.add(type(entry))

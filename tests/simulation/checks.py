@@ -14,6 +14,7 @@ from tests.support.network import TENANT_ID
 from tests.support.signed_log import is_valid_entry
 from tests.support.store import MemoryStore
 from venire.gateway.errors import ConflictError, UnknownRequestError
+from venire.gateway.executor.failure_detector import NodeState
 from venire.gateway.executor.request import Request
 from venire.ledger.ledger import Ledger
 from venire.ledger.outcomes import OutcomeIndex
@@ -177,7 +178,7 @@ def check_agreement(cluster, history):
 
 
 def check_sanctions(cluster, history):
-    """No honest node is evicted or banned."""
+    """No honest node is evicted, banned or quarantined."""
     nodes = cluster.list_machines("node")
     honest_names = {item.node_keys.public_key: item.name for item in nodes if not item.strategy}
     for _, logged in _read_latest_tables(cluster).entries.scan():
@@ -185,6 +186,10 @@ def check_sanctions(cluster, history):
             for key in entry.public_keys if isinstance(entry, Ban) else [entry.public_key]:
                 if key in honest_names:
                     yield f"{type(entry).__name__} at {logged.position} names {honest_names[key]}"
+    for process, gateway in cluster.gateways.items():
+        for record in gateway.driver.executor.detector.list_members(NodeState.QUARANTINED):
+            if record.public_key in honest_names:
+                yield f"{process.name} quarantined {honest_names[record.public_key]}"
 
 
 def list_reachable_objects(root):

@@ -9,7 +9,7 @@ from tests.simulation import scenario
 from tests.simulation.scenario import Scenario, run_scenario
 from tests.simulation.storage import DiskStore
 from venire.gateway.executor.executor import Executor
-from venire.gateway.executor.failure_detector import FailureDetector
+from venire.gateway.executor.failure_detector import FailureDetector, NodeState
 from venire.gateway.messages import Answer
 from venire.gateway.requests import RequestService
 from venire.gateway.store.answers import AnswerReader
@@ -125,6 +125,16 @@ def test_liveness_detects_a_detector_that_ignores_reconnections(wrap_method):
 
     wrap_method(FailureDetector, "remove_connection", quarantine_node)
     assert_detected("liveness", "after the last fault", "crash_nodes", faults_per_second=5.0)
+
+
+def test_sanctions_detect_the_quarantine_of_an_honest_node(wrap_method):
+    def quarantine_one_node(original, detector, record, now_ms, **options):
+        original(detector, record, now_ms, **options)
+        if not detector.list_members(NodeState.QUARANTINED):
+            detector.quarantine_node(record, now_ms)
+
+    wrap_method(FailureDetector, "record_message", quarantine_one_node)
+    assert_detected("sanctions", "quarantined", duration_s=0.5)
 
 
 def test_memory_detects_retained_replies(wrap_method):

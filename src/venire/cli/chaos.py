@@ -94,6 +94,9 @@ def run_scenarios(
     lost-disks          Restart each role from an old and from an empty disk.
     dead-learner        Kill a log member while it rejoins, then wipe another.
     noisy-tenant        Overload with large texts, then with short deadlines.
+    light-overload      Overload 12 gateways, of which 9 are light.
+    light-gateways      Fail light gateways and their sources.
+    failing-caches      Run dishonest caches, then kill and pause every cache.
     stalled-uploads     Hold anonymous uploads open.
     clock-jumps         Shift wall clocks. Needs libfaketime.
     wrong-start-clocks  Start each signer 100 days ahead. Needs libfaketime.

@@ -18,6 +18,8 @@ class Requirements:
     measures_resources: bool = False
     is_https: bool = False
     has_distant_nodes: bool = False
+    # With caches, the gateways have no budget for direct delivery.
+    cache_count: int = 0
     gateway_count: int = 3
     log_member_count: int = 3
 
@@ -46,4 +48,8 @@ SCENARIOS: Final = {
     "stalled-uploads": Requirements(is_https=True),
     "wrong-start-clocks": Requirements(has_fake_clocks=True),
     "distant-nodes": Requirements(is_https=True, has_distant_nodes=True, gateway_count=5),
+    "light-gateways": Requirements(gateway_count=12),
+    "light-overload": Requirements(strategy=None, has_fault_mix=False, gateway_count=12),
+    # Nodes that only delay are never evicted, so their caches stay listed.
+    "failing-caches": Requirements(strategy="delay", has_fault_mix=False, cache_count=10),
 }

@@ -1,0 +1,16 @@
+from collections import Counter
+
+from tests.executor.test_dishonest_nodes import apply_load
+from venire.gateway.executor.effects import SendTask
+
+
+def test_silent_node_gets_only_one_probe_per_4_seconds(create_network):
+    network = create_network(100)
+    network.set_behavior(silent_nodes := network.nodes[:20], network.withhold_reply)
+    apply_load(network, duration_s=5)
+    network.effects.clear()
+    for _ in range(16):
+        network.submit("text")
+        network.run_for(500)
+    counts = Counter(key for effect in network.list_effects(SendTask) for key in effect.public_keys)
+    assert {counts[node.public_key] for node in silent_nodes} == {2}
