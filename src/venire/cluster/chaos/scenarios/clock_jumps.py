@@ -23,14 +23,14 @@ def run_scenario(trial: Trial) -> None:
         with injector.shift_clocks(*minority, offset_s=offset_s):
             with injector.kill_processes(*minority):
                 pass
-            # A signer that starts with a wrong clock must stay out of service.
-            trial.wait_until_ready(exempt_names=trial.signers[:2])
+            # A signer whose clock is behind adopts log time. One that is ahead must not be ready.
+            trial.wait_until_ready(exempt_names=trial.signers[:2] if offset_s > 0 else ())
             start_s = trial.clock.measure_offset()
             _observe_shift(
                 trial, minority, offset_s, "1 gateway and 2 signers restart with a clock"
             )
             trial.add_expectation(
-                "unready", "signers with a wrong clock", start_s, trial.signers[:2]
+                "unready" if offset_s > 0 else "ready", f"{offset_s=}", start_s, trial.signers[:2]
             )
         with injector.kill_processes(*minority):
             pass
