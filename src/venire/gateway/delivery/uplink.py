@@ -99,7 +99,9 @@ class Uplink:
         if len(self._delays_ms) == _SAMPLE_COUNT:
             # A queue delays every echo, unlike slow or dishonest nodes.
             if sorted(self._delays_ms)[_SAMPLE_COUNT // 3] > _TARGET_DELAY_MS:
-                limit = _DECREASE_FACTOR * min(limit, max(rate, limit / 2))
+                # If direct delivery is far below its limit, the queue has another cause.
+                if rate > limit / 3:
+                    limit = _DECREASE_FACTOR * min(limit, max(rate, limit / 2))
                 self._decrease_time_s = now_s
                 self._delays_ms.clear()
             elif limit < max(2 * rate, _INITIAL_BYTES_PER_S):

@@ -109,6 +109,8 @@ class FailureDetector:
         self._excluded_keys: dict[bytes, set[bytes]] = {}  # By model ID.
         self._epoch = epoch
         self._roster = epoch.indices.keys()
+        # After a cached task's timeout: when the node's probe times out, or None until it is sent.
+        self._probe_deadlines_ms: dict[NodeRecord, float | None] = {}
         self._readmission_credit = 0.0
         self._random = random
         self._sweep_time_ms = self._heartbeat_time_ms = now_ms + _BASE_BACKOFF_MS
@@ -202,6 +204,7 @@ class FailureDetector:
         A paused node answers its tasks in order, so skipping to a probe counts twice.
         """
         self._heartbeat_time_ms, self._unanswered_heartbeat_count = now_ms + _BASE_BACKOFF_MS, 0
+        self._probe_deadlines_ms.pop(record, None)
         if record.penalty_time_ms is not None:
             self._apply_penalty(record, now_ms, weight=1 + is_probe_reply)
             self._update_state(record)
@@ -234,7 +237,11 @@ class FailureDetector:
             self._update_state(record)
 
     def record_cached_timeout(self, record: NodeRecord) -> None:
-        """A cache may be the cause, and must not be able to exclude a node."""
+        """A cache may be the cause, and must not be able to exclude a node.
+
+        A probe exposes a silent node sooner than its next direct task, and with fewer bytes.
+        """
+        self._probe_deadlines_ms.setdefault(record, None)
         record.direct_task_count = record.next_direct_task_count
         record.next_direct_task_count = min(2 * record.direct_task_count, VOTES_PER_PENALTY)
 
@@ -278,6 +285,15 @@ class FailureDetector:
         records = [record for record in suspected if record.probe_time_ms <= now_ms]
         for record in records:
             record.probe_time_ms = now_ms + _MAX_PROBE_INTERVAL_MS
+        for record, deadline_ms in list(self._probe_deadlines_ms.items()):
+            timeout_ms = _BASE_BACKOFF_MS / 4 + 3 * self.get_round_trip_ms(record)
+            if record.state is not NodeState.ELIGIBLE:
+                del self._probe_deadlines_ms[record]
+            elif deadline_ms is None:
+                self._probe_deadlines_ms[record] = now_ms + timeout_ms
+                records.append(record)
+            elif deadline_ms <= now_ms:
+                self.record_timeout(record, timeout_ms=timeout_ms, is_at_fault=False, now_ms=now_ms)
         if now_ms >= self._heartbeat_time_ms and (
             eligible := self.list_members(NodeState.ELIGIBLE)
         ):
