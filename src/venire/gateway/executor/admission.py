@@ -38,9 +38,10 @@ class _RecentCost:
 
 @dataclass(slots=True)
 class _Tenant:
-    # The memory of its requests without an outcome, and the cost of the interactive ones.
+    # The memory of its open requests, and the cost and count of the interactive ones.
     size_bytes: int = 0
     cost_ms: float = 0.0
+    request_count: int = 0
     # Its interactive requests, admitted or not.
     offered: _RecentCost = field(default_factory=_RecentCost)
     # The part of its deadline in which that cost must be served, at the measured throughput.
@@ -53,9 +54,9 @@ class _Tenant:
         weight = cost_ms / max(self.cost_ms, cost_ms)
         if latency_ms > 4 * remaining_ms:
             self.deadline_share = max(self.deadline_share * math.exp(-weight), 1 / 16)
-        elif self.is_overloaded() or self.deadline_share < 1 / 2:
+        else:
             weight /= 2 if latency_ms < remaining_ms else 8
-            self.deadline_share = min(self.deadline_share * math.exp(weight), 1.0)
+            self.deadline_share = min(self.deadline_share * math.exp(weight), 1 / 2)
 
     def compute_safety_factor(self) -> float:
         """Return by how much to overestimate a batch's duration: up to 2 after missed deadlines."""
@@ -123,10 +124,10 @@ class Admission:
             if tenant.cost_ms > 2 * TASK_OVERHEAD_MS and self._has_high_demand(tenant, lane):
                 # Durations lag behind a surge, so it may only grow with the measured throughput.
                 # Less work than a task's overhead would not finish sooner.
-                excess_ms = (
-                    lane.estimate_drain_ms(tenant.cost_ms, now_ms)
-                    - tenant.deadline_share * timeout_ms
+                drain_ms = lane.estimate_drain_ms(
+                    tenant.cost_ms, now_ms, request_cost_ms=tenant.cost_ms / tenant.request_count
                 )
+                excess_ms = drain_ms - tenant.deadline_share * timeout_ms
                 max_wait_ms = min(max_wait_ms, wait_ms - excess_ms)
         if tenant.size_bytes + self._size_bytes < _MAX_SIZE_BYTES and (
             wait_ms <= max_wait_ms
@@ -195,6 +196,7 @@ class Admission:
         tenant = self._tenants[request.tenant_id]
         size_bytes = sign * (len(request.text) + _REQUEST_SIZE_BYTES)
         tenant.cost_ms += sign * request.cost_ms * (not request.is_bulk)
+        tenant.request_count += sign * (not request.is_bulk)
         tenant.size_bytes += size_bytes
         self._size_bytes += size_bytes
 

@@ -46,9 +46,10 @@ class Lane:
         self._yield_times_ms: dict[bytes, float] = {}
         self.min_duration_ms = self._transfer_cost_limit_ms = math.inf
         self._last_cost_ms, self._last_start_ms = 0.0, -math.inf
-        # The cost of each recent batch, and the time for which the lane was busy until its end.
-        self._work_samples: deque[tuple[float, float]] = deque(maxlen=3 * SAMPLE_COUNT)
-        self._last_end_ms, self._time_per_cost = -math.inf, 0.0
+        # Each recent batch's cost and size, and the lane's busy time since the previous one.
+        self._work_samples: deque[tuple[float, int, float]] = deque(maxlen=3 * SAMPLE_COUNT)
+        self._last_end_ms = -math.inf
+        self._work_totals = (0.0, 0.0, 0.0)
         self._deferred_requests: list[Request] = []
 
     def get_window_size(self, now_ms: float) -> float:
@@ -86,13 +87,21 @@ class Lane:
         age_ms = now_ms - next(reversed(self.batches)).start_time_ms
         return abs(self.estimates.batch_service.median_ms - age_ms) + duration_ms
 
-    def estimate_drain_ms(self, cost_ms: float, now_ms: float) -> float:
-        """Return the time to serve requests of `cost_ms` at the lane's recent throughput."""
-        time_per_cost = self._time_per_cost or (self._foreground or self)._time_per_cost
+    def estimate_drain_ms(
+        self, cost_ms: float, now_ms: float, *, request_cost_ms: float = math.inf
+    ) -> float:
+        """Return the time to serve requests of `cost_ms` in all at the lane's recent throughput.
+
+        Costs are upper bounds, so a recent request counts for no more than `request_cost_ms`.
+        """
+        lane = self if self._work_samples else self._foreground or self
         limit_ms = self.get_cost_limit_ms(now_ms)
-        if not time_per_cost:
+        if not lane._work_samples:
             return cost_ms / limit_ms * self.estimate_duration_ms(limit_ms)
-        return cost_ms * (1 + TASK_OVERHEAD_MS / limit_ms) * time_per_cost
+        work_ms, request_count, busy_ms = lane._work_totals
+        work_ms = min(work_ms, request_count * request_cost_ms)
+        work_ms += len(lane._work_samples) * TASK_OVERHEAD_MS
+        return cost_ms * (1 + TASK_OVERHEAD_MS / limit_ms) * busy_ms / work_ms
 
     def is_batch_due(self, now_ms: float, *, gateway_count: int, is_pool_shared: bool) -> bool:
         """Return whether to start a batch if the window allows it.
@@ -112,7 +121,8 @@ class Lane:
         if self.queue.cost_ms >= self.get_cost_limit_ms(now_ms):
             return True
         # A few callers may all be waiting for their answers, so a light load is paced less.
-        load_share = 1.0 if is_pool_shared else min(self._last_cost_ms / TASK_OVERHEAD_MS * 3, 1.0)
+        is_loaded = is_pool_shared or bool(self.batches)
+        load_share = 1.0 if is_loaded else min(self._last_cost_ms / TASK_OVERHEAD_MS * 3, 1.0)
         interval_ms = load_share * _BATCH_INTERVAL_MS * math.sqrt(gateway_count)
         if now_ms - self._last_start_ms < interval_ms or (
             self.is_background and now_ms - self.queue.get_first_arrival_ms() < _BATCH_INTERVAL_MS
@@ -173,10 +183,10 @@ class Lane:
         self, batch: Batch, times: BatchTimes, *, round_trip_ms: float, now_ms: float
     ) -> None:
         busy_ms = min(now_ms - self._last_end_ms, times.total_ms)
-        self._work_samples.append((batch.cost_ms + TASK_OVERHEAD_MS, busy_ms))
+        self._work_samples.append((batch.cost_ms, len(batch.requests), busy_ms))
         self._last_end_ms = now_ms
-        work_ms, busy_ms = map(math.fsum, zip(*self._work_samples, strict=True))
-        self._time_per_cost = busy_ms / work_ms
+        cost_ms, request_count, busy_ms = map(math.fsum, zip(*self._work_samples, strict=True))
+        self._work_totals = (cost_ms, request_count, busy_ms)
         estimates = self.estimates
         self.min_duration_ms = min(self.min_duration_ms, times.total_ms)
         for estimate, duration_ms in (
