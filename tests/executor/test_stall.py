@@ -3,7 +3,7 @@
 import pytest
 
 from tests.executor.stalls import LoadedCluster, count_certified
-from venire.gateway.errors import UnavailableError
+from venire.gateway.errors import OverloadedError, UnavailableError
 from venire.gateway.executor.effects import AppendEntry
 from venire.protocol.entries import Commit
 
@@ -40,6 +40,22 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
         cluster.apply_load(duration_s=0.5)
         assert count_certified(operations) == len(operations)
         assert cluster.list_eligible_counts() == [20] * 3
+
+
+def test_surge_that_misses_its_deadlines_gets_429_and_can_retry_its_ids():
+    with LoadedCluster(node_count=10) as cluster:
+        gateway, clients = cluster.machines["gateway-0"], cluster.clients
+        with cluster.starve_nodes(task_time_s=0.1):
+            operations = [
+                clients.start_operation(gateway, f"surge-{index}", "text", deadline_ms=1_000)
+                for index in range(150)
+            ]
+            cluster.loop.run_for(15)
+        shed = [item for item in operations if item.error is OverloadedError]
+        assert len(shed) >= 130 and any(item.end_s - item.start_s > 0.5 for item in shed)
+        retries = [clients.start_operation(gateway, item.request_id, "other") for item in shed[:5]]
+        clients.wait_for_results(retries)
+        assert count_certified(retries) == 5 and cluster.loop.errors == []
 
 
 def test_idle_gateways_notice_that_every_node_pauses_and_resumes():

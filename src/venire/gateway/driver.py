@@ -16,7 +16,7 @@ from venire.gateway.executor.request import Request
 from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.registrar import Registrar
 from venire.protocol import messages
-from venire.protocol.entries import Commit, Entry
+from venire.protocol.entries import Commit, Entry, Settle
 from venire.protocol.epochs import Epoch
 from venire.replica.processes import ProcessPool
 from venire.runtime import BackgroundTasks, run_together
@@ -30,6 +30,8 @@ class EntryLog(Protocol):
 
 
 class AcceptBuffer(Protocol):
+    def flush_deferred_requests(self, request_keys: Iterable[bytes]) -> None: ...
+
     def flush(self) -> None: ...
 
 
@@ -90,6 +92,15 @@ class Driver:
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
         self.executor.admission.remove_requests(request_keys)
+
+    def is_at_risk(self, request: Request, timeout_ms: float) -> bool:
+        return self.executor.admission.is_at_risk(request, timeout_ms)
+
+    def shed_request(self, request: Request) -> None:
+        """Remove `request`, and count it as a missed deadline."""
+        self.executor.admission.finish_requests(
+            [request.key], log_time_ms=request.deadline_ms, now_ms=read_clock_ms()
+        )
 
     def is_stalled(self) -> bool:
         return self.executor.is_stalled(now_ms=read_clock_ms())
@@ -171,7 +182,9 @@ class Driver:
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():
-                    if isinstance(effect.entry, Commit):
+                    if isinstance(effect.entry, Settle):
+                        self._acceptor.flush_deferred_requests(effect.entry.request_keys)
+                    elif isinstance(effect.entry, Commit):
                         # The Accept shares the log write of the Commit.
                         self._acceptor.flush()
                     self._tasks.start(self._append_entry(effect))

@@ -1,6 +1,6 @@
 """Admits submissions, hands them to the acceptor and the executor, and passes reads to the store.
 
-A call costs no task, future or timer here: the frontends hold those.
+A call costs no task or future here: the frontends hold those.
 """
 
 import asyncio
@@ -14,6 +14,7 @@ from venire.clock import read_clock_ms
 from venire.gateway import errors
 from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.driver import Driver
+from venire.gateway.executor.request import Request
 from venire.gateway.health import Health
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Caller, Cancel, Failure, Read, Submit
@@ -25,6 +26,8 @@ from venire.runtime import BackgroundTasks, run_together
 
 # A submission is shed once half of its deadline, and at least this long, has passed unadmitted.
 _MIN_QUEUE_TIMEOUT_MS: Final = 250
+# The rest of a deferred request's deadline is left for the log to settle it.
+_DEFERRAL_DEADLINE_SHARE: Final = 0.9
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
 
@@ -118,9 +121,23 @@ class RequestService:
             is_bulk=is_bulk,
         )
         self._unappended[request.key] = {}
-        self._acceptor.add_request(request)
         self._driver.add_request(request)
+        if read.is_waiting and self._driver.is_at_risk(request, submit.timeout_ms):
+            self._acceptor.defer_request(request)
+            delay_s = _DEFERRAL_DEADLINE_SHARE * (submit.timeout_ms - queued_ms) / 1000
+            asyncio.get_running_loop().call_later(delay_s, self._shed_deferred_request, request)
+        else:
+            self._acceptor.add_request(request)
         return True
+
+    def _shed_deferred_request(self, request: Request) -> None:
+        """Answer 429 rather than bind a request that could only be refused."""
+        if not self._acceptor.withdraw_request(request) or request.key not in self._unappended:
+            return
+        self._driver.shed_request(request)
+        error = errors.OverloadedError("the gateway could not finish the request in time")
+        for caller, call_id in self._unappended.pop(request.key):
+            caller.send_result(Failure.from_error(call_id, error))
 
     def _start_lease(self, tenant_id: bytes) -> dict[CallKey, Submit]:
         if tenant_id not in self._leases:

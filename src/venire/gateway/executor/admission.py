@@ -170,6 +170,20 @@ class Admission:
             for backlog_request in lane.queue.take_tenant_requests(tenant_id):
                 background.queue.push(backlog_request)
 
+    def is_at_risk(self, request: Request, timeout_ms: float) -> bool:
+        """Return whether the tenant's own load may make the added `request` miss its deadline.
+
+        The estimates at the start of a surge can be wrong by an order of magnitude.
+        """
+        tenant = self._tenants[request.tenant_id]
+        if request.is_bulk or request.key not in self.requests:
+            return False
+        lane = self._select_lane(tenant, request.model_id, is_bulk=False)
+        return lane.is_background or (
+            tenant.cost_ms - request.cost_ms > TASK_OVERHEAD_MS
+            and 16 * lane.estimate_drain_ms(tenant.cost_ms, request.arrival_time_ms) > timeout_ms
+        )
+
     def finish_requests(
         self, request_keys: Iterable[bytes], *, log_time_ms: int, now_ms: float
     ) -> None:

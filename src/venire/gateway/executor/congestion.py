@@ -11,9 +11,9 @@ from typing import Final, NamedTuple
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_timeout_ms
 from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS
 
-# In full batches. The lower bound keeps the overhead below a fifth of a task's cost, and the
-# upper one bounds the activations in memory.
-MIN_WINDOW_SIZE: Final = 1 / 4
+# In full batches. The gateways share the lower bound, which keeps batches efficient. The upper one
+# bounds the activations in memory.
+_MIN_NETWORK_WINDOW_SIZE: Final = 3 / 4
 _MAX_WINDOW_SIZE: Final = 64
 # One batch keeps the nodes busy while another waits for its workers, a timeout or the log.
 _NORMAL_WINDOW_SIZE: Final = 2.0
@@ -38,13 +38,17 @@ class CongestionSample(NamedTuple):
 
 
 class CongestionWindow:
-    def __init__(self) -> None:
+    def __init__(self, gateway_count: int) -> None:
+        self.set_gateway_count(gateway_count)
         self.size = self._size_before_decrease = _NORMAL_WINDOW_SIZE
         # By model ID: the service time per cost without queueing.
         self._base_ratios: dict[bytes, float] = {}
         self._min_vote_ms = math.inf
         self.is_queueing = False
         self._decrease_time_ms = -math.inf
+
+    def set_gateway_count(self, gateway_count: int) -> None:
+        self.min_size = _MIN_NETWORK_WINDOW_SIZE / max(gateway_count, 3)
 
     def is_congested(self) -> bool:
         return self.size < _NORMAL_WINDOW_SIZE
@@ -56,7 +60,7 @@ class CongestionWindow:
         """A batch that started before the last decrease reports the same congestion."""
         if start_time_ms >= self._decrease_time_ms:
             self._decrease_time_ms, self._size_before_decrease = now_ms, self.size
-        self.size = max(min(self.size, self._size_before_decrease / divisor), MIN_WINDOW_SIZE)
+        self.size = max(min(self.size, self._size_before_decrease / divisor), self.min_size)
 
     def record_batch(self, sample: CongestionSample, now_ms: float) -> None:
         vote_ms, share = sample.vote_ms, sample.share

@@ -51,7 +51,7 @@ class Executor:
         self._epoch = epoch
         self._dishonest_count = 0
         self.detector = FailureDetector(epoch, random, now_ms)
-        self.window = CongestionWindow()
+        self.window = CongestionWindow(len(epoch.policy.gateways))
         self.admission = Admission(self.window)
         self.admission.set_models(epoch.manifests)
         self._workers = WorkerPool(self.detector, random)
@@ -105,6 +105,7 @@ class Executor:
             self._epoch, self._dishonest_count = epoch, header.dishonest_count
             self.detector.set_epoch(epoch, dishonest_count=header.dishonest_count)
             self.admission.set_models(epoch.manifests)
+            self.window.set_gateway_count(len(epoch.policy.gateways))
         self._log_clock_offset_ms = header.time_ms - now_ms
         self.admission.finish_requests(
             summary.finished_keys, log_time_ms=header.time_ms, now_ms=now_ms

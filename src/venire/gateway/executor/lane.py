@@ -6,7 +6,6 @@ from typing import Final
 
 from venire.gateway.executor.batch import Batch, BatchTimes
 from venire.gateway.executor.congestion import (
-    MIN_WINDOW_SIZE,
     CongestionWindow,
     compute_window_share,
 )
@@ -56,7 +55,7 @@ class Lane:
         """The background uses a quarter of the window while the foreground has traffic."""
         size = self._window.size
         if self._is_yielding(now_ms):
-            return max(size / MAX_SLOWDOWN, MIN_WINDOW_SIZE)
+            return max(size / MAX_SLOWDOWN, self._window.min_size)
         return size
 
     def has_room(self, occupancy: float, now_ms: float) -> bool:
@@ -197,15 +196,9 @@ class Lane:
         ):
             estimate.add_sample(cost_ms=batch.cost_ms, duration_ms=duration_ms)
         # A larger batch is not worth more round trips than the service time that it shares. Only a
-        # part of the pool's time counts, because larger batches do not relieve an uplink.
-        pool_ms = estimates.claim.median_ms + 2 * estimates.vote.median_ms
-        log_ms = max(estimates.batch_service.median_ms - pool_ms, 0)
+        # part of that time counts, because larger batches relieve neither an uplink nor a cache.
         limit_bytes = compute_transfer_limit_bytes(
-            duration_ms=log_ms
-            + min(
-                pool_ms + batch.requests[0].is_bulk * round_trip_ms,
-                MAX_SLOWDOWN * _BATCH_INTERVAL_MS,
-            ),
+            duration_ms=min(estimates.batch_service.median_ms, MAX_SLOWDOWN * _BATCH_INTERVAL_MS),
             # Both the claim and the checkers' tasks take each further round trip.
             round_trip_ms=2 * round_trip_ms,
         )

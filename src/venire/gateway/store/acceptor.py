@@ -1,7 +1,7 @@
 """Groups new requests into `Accept` entries."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 from venire.gateway.executor.request import Request
@@ -45,6 +45,7 @@ class Acceptor:
         self._keyring = keyring
         self._tasks = tasks
         self._group: dict[bytes, Request] = {}
+        self._deferred: dict[bytes, Request] = {}
         self._size_bytes = 0
         self._model_id = b""
         self._timer: asyncio.TimerHandle | None = None
@@ -64,11 +65,30 @@ class Acceptor:
         self._group[request.key] = request
         self._size_bytes += len(request.text)
 
+    def defer_request(self, request: Request) -> None:
+        """Leave `request` unbound until its batch settles or a client needs an acknowledgment."""
+        self._deferred[request.key] = request
+
+    def withdraw_request(self, request: Request) -> bool:
+        """Drop `request` if it is still deferred, and return whether it was."""
+        is_deferred = self._deferred.get(request.key) is request
+        if is_deferred:
+            del self._deferred[request.key]
+        return is_deferred
+
+    def flush_deferred_requests(self, request_keys: Iterable[bytes]) -> None:
+        if deferred_keys := [key for key in request_keys if key in self._deferred]:
+            for key in deferred_keys:
+                self.add_request(self._deferred.pop(key))
+            self.flush()
+
     async def wait_for_append(self) -> tuple[Sequence[bytes], bool]:
         """Return the keys of the next entry whose append ends, and whether it was confirmed."""
         return await self._appends.get()
 
     def flush_soon(self, request_key: bytes) -> None:
+        if request := self._deferred.pop(request_key, None):
+            self.add_request(request)
         if request_key in self._group and not self._has_waiting_client:
             self._has_waiting_client = True
             self._set_timer(_ACKNOWLEDGEMENT_DELAY_S)
