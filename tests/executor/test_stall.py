@@ -48,11 +48,11 @@ def test_surge_that_misses_its_deadlines_gets_429_and_can_retry_its_ids():
         with cluster.starve_nodes(task_time_s=0.1):
             operations = [
                 clients.start_operation(gateway, f"surge-{index}", "text", deadline_ms=1_000)
-                for index in range(150)
+                for index in range(300)
             ]
             cluster.loop.run_for(15)
         shed = [item for item in operations if item.error is OverloadedError]
-        assert len(shed) >= 130 and any(item.end_s - item.start_s > 0.5 for item in shed)
+        assert len(shed) >= 260 and any(item.end_s - item.start_s > 0.5 for item in shed)
         retries = [clients.start_operation(gateway, item.request_id, "other") for item in shed[:5]]
         clients.wait_for_results(retries)
         assert count_certified(retries) == 5 and cluster.loop.errors == []
