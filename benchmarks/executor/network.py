@@ -79,7 +79,7 @@ class ModeledNetwork:
         admission = self.random.choice(self.executors).admission
         fields = {"tenant_id": tenant_id, "model_id": MODEL_ID, "is_bulk": is_bulk}
         if admission.compute_retry_delay_ms(
-            text_size_bytes=text_size, timeout_ms=timeout_ms, weight=1, now_ms=now_ms, **fields
+            text_size_bytes=text_size, timeout_ms=timeout_ms, now_ms=now_ms, **fields
         ):
             self.results.append((tenant_id, now_ms, "rejected", 0))
             return

@@ -49,13 +49,13 @@ def test_recovery_from_overload_takes_under_5_seconds(network):
     assert max(load.latencies_ms) < 500
 
 
-def test_backlogged_tenants_are_served_in_proportion_to_their_weights(network):
+def test_backlogged_tenants_are_served_equally_whatever_they_offer(network):
     light = Load(requests_per_second=1_000)
-    heavy = Load(requests_per_second=1_000, tenant_id=OTHER_TENANT_ID, weight=3)
+    heavy = Load(requests_per_second=4_000, tenant_id=OTHER_TENANT_ID)
     for _ in range(2):
         light.latencies_ms, heavy.latencies_ms = [], []
         network.apply_load(light, heavy, duration_s=4)
-    assert len(heavy.latencies_ms) / len(light.latencies_ms) == pytest.approx(3, rel=0.25)
+    assert len(heavy.latencies_ms) / len(light.latencies_ms) == pytest.approx(1, rel=0.25)
 
 
 def test_deadline_that_no_load_could_meet_is_refused_rather_than_rejected(network):

@@ -21,7 +21,6 @@ class Load:
     text: str = "text"
     deadline_ms: int = 10_000
     is_bulk: bool = False
-    weight: float = 1.0
     latencies_ms: list = field(default_factory=list)  # Of the certified requests.
     refused_count: int = 0
     rejected_count: int = 0
@@ -85,7 +84,7 @@ class TimedNetwork(InMemoryNetwork):
 
     def _offer_request(self, load):
         admission = self.executor.admission
-        fields = {"tenant_id": load.tenant_id, "is_bulk": load.is_bulk, "weight": load.weight}
+        fields = {"tenant_id": load.tenant_id, "is_bulk": load.is_bulk}
         if admission.compute_retry_delay_ms(
             model_id=self.keys.model_id,
             text_size_bytes=len(load.text),

@@ -69,7 +69,6 @@ class Driver:
         text_size_bytes: int,
         timeout_ms: float,
         is_bulk: bool,
-        weight: float = 1.0,
     ) -> float | None:
         """Return None to admit a request, or else how long its client should wait."""
         return self.executor.admission.compute_retry_delay_ms(
@@ -78,7 +77,6 @@ class Driver:
             text_size_bytes=text_size_bytes,
             timeout_ms=timeout_ms,
             is_bulk=is_bulk,
-            weight=weight,
             now_ms=read_clock_ms(),
         )
 

@@ -97,7 +97,6 @@ class Admission:
         text_size_bytes: int,
         timeout_ms: float,
         is_bulk: bool,
-        weight: float,
         now_ms: float,
     ) -> float | None:
         """Return None to admit a request, or else how long its client should wait."""
@@ -109,7 +108,7 @@ class Admission:
         lane = self._select_lane(tenant, model_id, is_bulk=is_bulk)
         own_cost_ms = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=is_bulk)
         # The other tenants are served meanwhile, and those in the background refill their queues.
-        other_cost_ms = (own_cost_ms + cost_ms) * lane.queue.sum_other_weights(tenant_id) / weight
+        other_cost_ms = (own_cost_ms + cost_ms) * lane.queue.count_other_tenants(tenant_id)
         if not lane.is_background:
             other_cost_ms = min(other_cost_ms, lane.queue.cost_ms - own_cost_ms)
         cost_ahead_ms = own_cost_ms + other_cost_ms

@@ -1,4 +1,4 @@
-"""Weighted fair queueing of requests by tenant and cost."""
+"""Fair queueing of requests by tenant and cost."""
 
 import heapq
 from collections.abc import Iterable
@@ -12,9 +12,8 @@ from venire.gateway.executor.request import Request
 class _Flow:
     """One tenant's requests: bulk last, and otherwise earliest deadline first."""
 
-    # The cost served so far, divided by the weight. The flow with the least is served next.
+    # The cost served so far. The flow with the least is served next.
     virtual_time: float
-    weight: float = 1.0
     # Removal is lazy, so the heap also holds entries that are no longer queued.
     heap: list[tuple[bool, int, int, Request]] = field(default_factory=list)
     request_count: int = 0
@@ -46,8 +45,8 @@ class FairQueue:
             return flow.cost_ms
         return 0.0 if self._peek_flow(flow).is_bulk else flow.cost_ms - flow.bulk_cost_ms
 
-    def sum_other_weights(self, tenant_id: bytes) -> float:
-        return sum([flow.weight for key, flow in self._flows.items() if key != tenant_id])
+    def count_other_tenants(self, tenant_id: bytes) -> int:
+        return len(self._flows) - (tenant_id in self._flows)
 
     def push(self, request: Request) -> None:
         flow = self._flows.get(request.tenant_id)
@@ -55,7 +54,6 @@ class FairQueue:
             flow = self._flows[request.tenant_id] = _Flow(self._virtual_time)
         self._requests[request] = sequence = next(self._sequence)
         heapq.heappush(flow.heap, (request.is_bulk, request.deadline_ms, sequence, request))
-        flow.weight = request.weight
         self._add_cost(flow, request, 1)
 
     def discard(self, request: Request) -> None:
@@ -87,7 +85,7 @@ class FairQueue:
             yield (request := self._peek_flow(flow))
             heapq.heappop(flow.heap)
             self.discard(request)
-            flow.virtual_time += request.cost_ms / flow.weight
+            flow.virtual_time += request.cost_ms
             if flow.request_count:
                 heapq.heapreplace(flows, (flow.virtual_time, index, flow))
             else:

@@ -26,7 +26,6 @@ class Request:
     deadline_ms: int  # In log time.
     tenant_id: bytes = b""
     is_bulk: bool = False
-    weight: float = 1.0  # The tenant's share of the capacity, relative to other tenants.
     # The executor sets these fields.
     arrival_time_ms: float = 0.0
     cost_ms: float = 0.0
