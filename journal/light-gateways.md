@@ -30,7 +30,7 @@ the entry as abandoned, and a ledger gateway takes it over.
 
 | Change | Offered a minute | Certified | Finding |
 | --- | --- | --- | --- |
-| 12 gateways, 3 with a ledger, clients use all | 330,000 | 284,000 | A ledger gateway's loop was 94% busy, a light one's 49%. Clients repeated about a quarter of their requests. |
+| 12 gateways, 3 with a ledger, clients use all | 330,000 | 284,000 | A ledger gateway's loop was 94% busy, a light one's 49%. Clients repeated about a third of their requests. |
 | 3 + 12 gateways, clients use the light ones; silence timeout from latency; recent outcomes cached; 14 node machines | 450,000 | 343,000 | Repeats fell to about an eighth. Ledger loops 65 to 80%. A node machine had 6.9 of 8 cores busy or stolen. |
 | The same, with full batches of 6 instead of 16 task overheads | 450,000 | 342,000 | p50 1.4 s instead of 2.2 s. Not adopted: no more answers. |
 

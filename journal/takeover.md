@@ -30,6 +30,10 @@ failure detector. Only the chosen option was built.
 | One of 4 gateways dies, two survivors partitioned | Over half never run | All 23 acknowledged requests certified 3 s after the kill. The other 37 got 503, because the gateway noticed that it had no nodes. |
 | One gateway loses its nodes, 10 of 40 nodes crash | 503 for 11 s at the others | 200 of 200 certified there; longest gap 0.5 s |
 
+With 12 gateways and a saturated pool, a batch can take longer than the 3 s progress timeout, and gateways report
+stalls, so the first version could add duplicates to an overload. A live gateway's requests now wait for a multiple
+of the check durations in the log, which an idle successor can see too, and for the successor's congestion to end.
+
 ## Remaining limit
 
 A hostile origin or successor that keeps settling some of its requests can let others reach their deadline.

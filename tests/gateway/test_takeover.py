@@ -1,3 +1,5 @@
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -5,6 +7,7 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LOG_NAME
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.takeover import Takeover
+from venire.protocol.entries import Settle
 from venire.protocol.messages import Task
 
 
@@ -101,3 +104,19 @@ def test_gateway_that_falsely_reports_serving_is_passed_over(
     if hostile_index:
         gateways[0].process.crash()
     assert_all_certified(clients, gateways[2], wait_ms=6_000)
+
+
+def test_slow_pool_delays_the_takeover_from_a_live_gateway(cluster, clients, monkeypatch):
+    async def delay_settlement(follower, entry, payload=b""):
+        await asyncio.sleep(1.5 * isinstance(entry, Settle))
+        return await append_entry(follower, entry, payload)
+
+    (first, second, _), append_entry = cluster.list_machines("gateway"), Follower.append_entry
+    monkeypatch.setattr(Follower, "append_entry", delay_settlement)
+    for index in range(4):
+        clients.wait_for_results([clients.start_operation(second, f"slow-{index}", "text")])
+    submit_without_tasks(cluster, clients, first, deadline_ms=14_000)
+    cluster.loop.run_for(5)
+    assert not cluster.gateways[second.process].driver.requests
+    assert len(cluster.gateways[second.process].follower.ledger.requests.pending) == 12
+    assert_all_certified(clients, second, wait_ms=9_000)

@@ -263,6 +263,7 @@ class LedgerGateway(Gateway):
             await self._eraser.erase_expired_requests(self.tenant_directory.tenants)
 
     async def _adopt_requests(self) -> None:
+        window = self.driver.executor.window
         while True:
             await asyncio.sleep(_HEALTH_INTERVAL_S)
             if self.follower.is_current():
@@ -270,6 +271,9 @@ class LedgerGateway(Gateway):
                     self.driver.requests,
                     serving_reports=self.follower.get_serving_reports(),
                     served_model_ids=self._health.served_model_ids,
+                    is_congested=bool(self.driver.requests)
+                    and window.is_queueing
+                    and window.is_congested(),
                 ):
                     self.driver.add_request(request)
             else:

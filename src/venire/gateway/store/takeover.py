@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
+from statistics import median
 from typing import Final
 
 from venire.errors import VenireError
@@ -19,6 +20,7 @@ from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request
 from venire.ledger.ledger import CompletedRound, Ledger
 from venire.ledger.schema import PendingRequest
 from venire.protocol.entries import Accept, Settle
+from venire.protocol.limits import SETTLE_WINDOW_MS
 
 # An honest gateway reports its own stall. One that claims to be serving may settle nothing for
 # this share of the time to an entry's earliest deadline, within these bounds.
@@ -27,6 +29,10 @@ _MIN_PROGRESS_TIMEOUT_MS: Final = 3_000
 _MAX_PROGRESS_TIMEOUT_MS: Final = 60_000
 # For this long after an entry, a report of not serving may be older than the entry.
 _REPORT_DELAY_MS: Final = 300
+# A live gateway keeps its requests for this multiple of the time that the network's latest batches
+# took from commit to settlement. If the pool is slow for all, a duplicate only slows it further.
+_CHECK_DURATION_FACTOR: Final = 4
+_CHECK_SAMPLE_COUNT: Final = 5
 # Decrypting and queuing this many requests blocks the loop for about 10 ms.
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
 _MAX_INSPECTIONS_PER_CALL: Final = 512
@@ -58,6 +64,7 @@ class Takeover:
         self._rotation: deque[_OpenAccept] = deque()
         # By origin and owner: when a request of such an entry was last certified.
         self._progress_times_ms: dict[tuple[str, str], int] = {}
+        self._check_durations_ms = deque([0], maxlen=_CHECK_SAMPLE_COUNT)
         self._header = ledger.header
         self._is_stale = True
 
@@ -74,6 +81,8 @@ class Takeover:
                 self._add_accept(logged.position, entry)
             elif logged.is_valid and isinstance(entry, Settle):
                 self._record_progress(entry, header.time_ms)
+                expiry_ms = self._ledger.tables.settled_commits[logged.position].expiry_ms
+                self._check_durations_ms.append(header.time_ms + SETTLE_WINDOW_MS - expiry_ms)
         return [
             key
             for key in filter(scheduled.__contains__, completed.bound_keys)
@@ -95,6 +104,7 @@ class Takeover:
         *,
         serving_reports: Mapping[str, bool],
         served_model_ids: Collection[bytes],
+        is_congested: bool,
     ) -> list[Request]:
         """Return requests to add to `scheduled`. Call it periodically while the ledger is current.
 
@@ -105,12 +115,16 @@ class Takeover:
             if self._header.round < self._ledger.header.round:
                 return []
             self._load_accepts()
+        min_wait_ms = _CHECK_DURATION_FACTOR * median(self._check_durations_ms)
+        min_wait_ms = (
+            _MAX_PROGRESS_TIMEOUT_MS if is_congested else max(min_wait_ms, _REPORT_DELAY_MS)
+        )
         adopted: list[Request] = []
         pending_keys = self._ledger.requests.pending.keys()
         for _ in range(min(len(self._rotation), _MAX_INSPECTIONS_PER_CALL)):
             accept = self._rotation.popleft()
             if not pending_keys.isdisjoint(accept.request_keys):
-                self._advance_owner(accept, serving_reports, served_model_ids)
+                self._advance_owner(accept, serving_reports, served_model_ids, min_wait_ms)
                 if accept.owner != self._name:
                     self._rotation.append(accept)
                     continue
@@ -150,7 +164,11 @@ class Takeover:
                 self._progress_times_ms[accept.origin, accept.owner] = time_ms
 
     def _advance_owner(
-        self, accept: _OpenAccept, serving_reports: Mapping[str, bool], model_ids: Collection[bytes]
+        self,
+        accept: _OpenAccept,
+        serving_reports: Mapping[str, bool],
+        model_ids: Collection[bytes],
+        min_wait_ms: float,
     ) -> None:
         time_ms = self._header.time_ms
         if accept.model_id not in model_ids:
@@ -160,7 +178,7 @@ class Takeover:
         if (
             accept.owner == self._name
             or (is_serving and not self._has_timed_out(accept))
-            or (is_serving is False and time_ms < accept.assignment_time_ms + _REPORT_DELAY_MS)
+            or (is_serving is not None and time_ms < accept.assignment_time_ms + min_wait_ms)
         ):
             return
         succession = self._list_succession(accept)
