@@ -18,6 +18,8 @@ from venire.protocol.messages import Task, TaskReply, Vote
 
 # Tolerating one more failure takes about 3 more members, of about 35.
 _SPARE_COST_SHARE: Final = 0.085
+# More failures than this mean slow caches, which further spares would make slower still.
+_MAX_CACHED_FAILURE_RATE: Final = 1 / DISHONEST_DIVISOR
 # If a larger share of a committee is late, the likely cause is the pool or this gateway.
 _MAX_INDIVIDUAL_FAILURE_SHARE: Final = 2 / DISHONEST_DIVISOR
 
@@ -157,7 +159,11 @@ class Check:
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)
             # A cached task's timeout can hide a lost packet, which spares should cover.
-            if node in self._cached_nodes and now_ms - ask_time_ms > self._lossless_cached_ms:
+            if (
+                node in self._cached_nodes
+                and now_ms - ask_time_ms > self._lossless_cached_ms
+                and self._detector.failure_rate < _MAX_CACHED_FAILURE_RATE / 2
+            ):
                 self._detector.record_missing_votes(1)
         # The plan counted on this vote for the leading roots, which may have changed.
         self._needs_members |= len(self._votes) > 1 or not self._awaited
@@ -266,7 +272,8 @@ class Check:
         self._sample_ms = max(self._sample_ms, service_time_ms)
 
     def _record_failures(self, failure_count: int) -> None:
-        self._detector.record_missing_votes(failure_count)
+        if not self._cached_nodes or self._detector.failure_rate < _MAX_CACHED_FAILURE_RATE:
+            self._detector.record_missing_votes(failure_count)
         self._needs_members = True
 
     def _iterate_members(self) -> Iterator[NodeRecord]:
