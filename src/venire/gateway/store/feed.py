@@ -12,6 +12,7 @@ from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import RoundUpdate
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.takeover import Takeover
+from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.entries import Accept, Commit, Evict, LoggedEntry, PutRecord, Settle
 from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import SignedHeader
@@ -214,15 +215,13 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         )
 
     def _list_unbound_keys(self, entries: list[LoggedEntry]) -> list[bytes]:
-        pending = self._follower.ledger.requests.pending
+        get_state = self._follower.ledger.requests.get_state
         return [
             key
             for logged in entries
             if isinstance(entry := logged.entry, Accept)
             for key, commitment in zip(entry.request_keys, entry.input_commitments, strict=True)
-            if (state := pending.get(key)) is None
-            or (state.gateway, state.input_commitment, state.model_id)
-            != (self._name, commitment, entry.model_id)
+            if not _is_bound_by(get_state(key), logged.position, entry, commitment)
         ]
 
     def _flush_results(self) -> None:
@@ -232,3 +231,16 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
     def _send_or_abort(self, message: feed.LedgerMessage) -> None:
         if not self.send_message(message):
             self.abort()
+
+
+def _is_bound_by(
+    state: PendingRequest | Outcome | None, position: int, entry: Accept, commitment: bytes
+) -> bool:
+    """An equal binding by the same gateway also counts while it is pending."""
+    if isinstance(state, PendingRequest):
+        return (state.gateway, state.input_commitment, state.model_id) == (
+            entry.gateway,
+            commitment,
+            entry.model_id,
+        )
+    return state is not None and state.accept_position == position

@@ -57,7 +57,7 @@ class FeedRound(Message, frozen=True, kw_only=True):
     # The subscriber's own entries, and evictions.
     entries: list[LoggedEntry]
     commitments: tuple[bytes, ...]
-    # The keys of its `Accept` entries that are not pending under them.
+    # The keys of its `Accept` entries that those entries did not bind.
     unbound_keys: list[bytes]
     # Its requests that got an outcome. A source that has just started may omit some.
     finished_keys: list[bytes]
