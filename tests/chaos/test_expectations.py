@@ -36,6 +36,12 @@ def test_timed_requests_are_compared_with_the_limit(kind, end_s, is_certified, e
     assert is_met(kind, operations=operations) == expected
 
 
+def test_overload_recovery_is_compared_with_the_warm_up():
+    operations = [Operation(-1.0, -0.9, "warm-up", True), *[Operation(6.0, 9.0, "slow", True)] * 3]
+    assert is_met("delay", operations=operations)
+    assert not is_met("overload recovery", operations=operations)
+
+
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_refusal_and_takeover_need_opposite_outcomes(history, answer, refusal, is_refused):
     history.add_post(202, PENDING).add_final_reads(refusal if is_refused else answer)

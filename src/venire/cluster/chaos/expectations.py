@@ -1,5 +1,6 @@
 """One checker per promise that depends on the faults in force. An empty window is a violation."""
 
+import math
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from typing import Final, NamedTuple
 
 from venire.cluster.chaos.history import (
     MODEL_READINESS_PATH,
+    WARM_UP_S,
     Expectation,
     ExpectationKind,
     Operation,
@@ -58,12 +60,16 @@ def check_service(observed: Observations, window: Expectation) -> Verdict:
     )
 
 
-def check_delay(observed: Observations, window: Expectation) -> Verdict:
-    """The delay is the highest latency in `window` minus the median of the whole run."""
+def check_delay(
+    observed: Observations, window: Expectation, *, baseline_end_s: float = math.inf
+) -> Verdict:
+    """The delay is the highest latency in `window` minus the median before `baseline_end_s`."""
     service = check_service(observed, window)
     if not service.is_met:
         return service
-    median_s = statistics.median(item.end_s - item.start_s for item in observed.operations)
+    median_s = statistics.median(
+        item.end_s - item.start_s for item in observed.operations if item.start_s < baseline_end_s
+    )
     latency_s = max(item.end_s - item.start_s for item in observed.select_operations(window))
     delay_s = latency_s - median_s
     return Verdict(delay_s <= MAX_DELAY_S, f"{service.measurement}, delay {delay_s:.2f} s")
@@ -123,6 +129,8 @@ EXPECTATION_CHECKERS: Final[
 ] = {
     "service": check_service,
     "delay": check_delay,
+    # An overload raises the median of the whole run.
+    "overload recovery": partial(check_delay, baseline_end_s=WARM_UP_S),
     "resumption": check_resumption,
     "refusal": check_refusal,
     "takeover": check_takeover,

@@ -20,9 +20,12 @@ MODEL_READINESS_PATH: Final = "/v2/models/venire/ready"
 GENESIS_NAME: Final = "genesis.json"
 # The replies of one interval share batches, whose evidence one process then verifies once.
 CHUNK_INTERVAL_S: Final = 2
+# A scenario starts after this much load.
+WARM_UP_S: Final = 5.0
 
 ExpectationKind: TypeAlias = Literal[
     "delay",
+    "overload recovery",
     "resumption",
     "service",
     "refusal",

@@ -64,7 +64,7 @@ def observe_overload(trial: Trial, label: str, config: LoadConfig, rate_per_minu
 
     description = f"from {_RECOVERY.duration_s:.0f} s after the overload by {label}"
     recovered_s = start_s + START_DELAY_S + overload.duration_s + _RECOVERY.duration_s
-    trial.add_expectation("delay", description, recovered_s)
+    trial.add_expectation("overload recovery", description, recovered_s)
     if recovered_counts.keys() != {Outcome.CERTIFIED}:
         failures.append(f"{description}, that tenant had {_format_counts(recovered_counts)}")
     trial.wait_for_recovery()

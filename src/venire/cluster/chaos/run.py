@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from threading import Event
-from typing import Final
 
 from venire.client.config import load_client_config
 from venire.cluster.bench.faults import FaultConfig, FaultMix
@@ -19,7 +18,7 @@ from venire.cluster.bench.results import Result, save_result
 from venire.cluster.bench.schedule import Phase, Schedule
 from venire.cluster.chaos.delay import delay_node_connections
 from venire.cluster.chaos.health import get_probe_url
-from venire.cluster.chaos.history import Clock
+from venire.cluster.chaos.history import WARM_UP_S, Clock
 from venire.cluster.chaos.injector import Injector, find_faketime_library
 from venire.cluster.chaos.load import START_DELAY_S, LoadConfig, record_load
 from venire.cluster.chaos.namespaces import Firewall, Namespaces
@@ -30,8 +29,6 @@ from venire.cluster.chaos.trial import RecoveryError, Trial, list_names
 from venire.cluster.launcher import LocalCluster
 from venire.gateway.tenants import create_api_key
 from venire.log.etcd.install import find_or_install_etcd
-
-_WARM_UP_S: Final = 5.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -132,7 +129,7 @@ def _list_monitors(
     functions: list[Callable[[Event], Result]] = []
     if requirements.has_fault_mix:
         phases = (
-            Phase(name="warm-up", duration_s=_WARM_UP_S, rate_per_minute=0),
+            Phase(name="warm-up", duration_s=WARM_UP_S, rate_per_minute=0),
             Phase(name="faults", duration_s=math.inf, rate_per_minute=0),
         )
         schedule = Schedule(start_time_s=time.time() + START_DELAY_S, phases=phases)
@@ -154,7 +151,7 @@ def _run_trial(
         try:
             recording = executor.submit(record_load, trial.load, abort)
             futures = [executor.submit(monitor, stop) for monitor in monitors]
-            time.sleep(START_DELAY_S + _WARM_UP_S)
+            time.sleep(START_DELAY_S + WARM_UP_S)
             try:
                 run_scenario(trial)
                 trial.wait_until_ready()
