@@ -87,7 +87,10 @@ class Uplink:
     def handle_echo(self, link: Link) -> None:
         sent_s = self._echo_times_s.pop(link, None)
         if sent_s is not None and sent_s > self._decrease_time_s:
-            self._delays_ms.append(1000 * (time.monotonic() - sent_s) - link.round_trip_ms)
+            # The jitter of a long route alone can exceed the target delay.
+            jitter_ms = max(link.round_trip_ms / 4 - _TARGET_DELAY_MS, 0)
+            delay_ms = 1000 * (time.monotonic() - sent_s) - link.round_trip_ms
+            self._delays_ms.append(delay_ms - jitter_ms)
 
     def handle_close(self, link: Link) -> None:
         self._echo_times_s.pop(link, None)
