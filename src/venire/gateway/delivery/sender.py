@@ -62,6 +62,7 @@ class _Fallback:
 
     size_bytes: int
     expiry_s: float = 0.0
+    request_count: int = 0
     tasks: dict[Link, Task] = field(default_factory=dict)
 
 
@@ -153,6 +154,7 @@ class TaskSender:
             case messages.FetchTask():
                 fallback = self._fallbacks.get(message.task_id)
                 if fallback and (task := fallback.tasks.pop(link, None)):
+                    fallback.request_count += 1
                     self._fallback_queue.append((link, task, fallback))
                     self._send_fallback_tasks()
             case messages.FetchModel():
@@ -177,6 +179,9 @@ class TaskSender:
                 self._uplink.send_echoes(self._links.values())
             _remove_expired_items(self._blobs)
             _remove_expired_items(self._fallbacks)
+            # Spares cover a few members, but not a committee whose caches have all failed.
+            queue = sorted(self._fallback_queue, key=lambda item: -item[2].request_count)
+            self._fallback_queue = deque(queue)
             self._send_fallback_tasks()
             if self._fallbacks:
                 self._announce_working_set()
