@@ -178,9 +178,10 @@ class Admission:
         if request.is_bulk or request.key not in self.requests:
             return False
         lane = self._select_lane(tenant, request.model_id, is_bulk=False)
+        drain_ms = lane.estimate_drain_ms(tenant.cost_ms, request.arrival_time_ms)
         return lane.is_background or (
             tenant.cost_ms - request.cost_ms > TASK_OVERHEAD_MS
-            and 16 * lane.estimate_drain_ms(tenant.cost_ms, request.arrival_time_ms) > timeout_ms
+            and (16 * drain_ms > timeout_ms or self._window.is_in_slow_start())
         )
 
     def finish_requests(

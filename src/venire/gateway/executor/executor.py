@@ -282,6 +282,7 @@ class Executor:
                 vote_ms=max(times.vote_ms - round_trip_ms / 4, 0.0),
                 share=lane.batches[batch],
                 deadline_share=times.total_ms / max(timeout_ms, MIN_TTL_MS / 3),
+                occupancy=sum(item.compute_occupancy() for item in self.admission.lanes.values()),
                 is_limited=lane.queue.cost_ms >= lane.get_cost_limit_ms(now_ms)
                 or (lane.compute_occupancy() - lane.batches[batch]) * transit_factor
                 > self.window.size,

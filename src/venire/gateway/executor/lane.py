@@ -7,16 +7,19 @@ from typing import Final
 from venire.gateway.executor.batch import Batch, BatchTimes
 from venire.gateway.executor.congestion import (
     CongestionWindow,
+    compute_cost_limit_ms,
+    compute_idle_time_ms,
     compute_window_share,
 )
 from venire.gateway.executor.fair_queue import FairQueue
 from venire.gateway.executor.latency import (
     MAX_SLOWDOWN,
+    MIN_TTL_MS,
     SAMPLE_COUNT,
     LatencyEstimates,
     compute_transfer_limit_bytes,
 )
-from venire.gateway.executor.request import FULL_BATCH_COST_MS, TASK_OVERHEAD_MS, Request
+from venire.gateway.executor.request import TASK_OVERHEAD_MS, Request
 from venire.protocol.limits import SEGMENT_COUNT
 
 # Between the partial batches of a network's only gateway. Every signer checks every batch, and
@@ -53,7 +56,7 @@ class Lane:
 
     def get_window_size(self, now_ms: float) -> float:
         """The background uses a quarter of the window while the foreground has traffic."""
-        size = self._window.size
+        size = self._window.get_usable_size()
         if self._is_yielding(now_ms):
             return max(size / MAX_SLOWDOWN, self._window.min_size)
         return size
@@ -64,7 +67,7 @@ class Lane:
         return not self.batches or (not is_restricted and occupancy < self.get_window_size(now_ms))
 
     def get_cost_limit_ms(self, now_ms: float) -> float:
-        limit_ms = FULL_BATCH_COST_MS * min(self.get_window_size(now_ms), 1.0)
+        limit_ms = compute_cost_limit_ms(self.get_window_size(now_ms))
         return min(limit_ms, self._transfer_cost_limit_ms)
 
     def compute_occupancy(self) -> float:
@@ -115,7 +118,10 @@ class Lane:
         total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         is_overdue = bool(ages_ms) and ages_ms[len(ages_ms) // 2] > 2 * total_ms
-        if is_overdue and len(ages_ms) > 1:
+        idle_ms = self.is_background * compute_idle_time_ms(self._window.size, total_ms)
+        if (is_overdue and len(ages_ms) > 1) or now_ms - self._last_end_ms < min(
+            idle_ms, MIN_TTL_MS
+        ):
             return False
         if self.queue.cost_ms >= self.get_cost_limit_ms(now_ms):
             return True
