@@ -62,6 +62,9 @@ worker a hedge. The serial path remains for nodes of version 1.
 - It then shrank once for every batch that reported the same queue, and needed over 10 s to recover. A
   modeled 500 Mbit/s uplink carried 214 Mbit/s. One decrease per congestion, with small batches, gave 355 to
   428. That still misses the goal of 90%.
+- With 12 gateways on two cores of nodes, the initial windows alone held 30 s of work. A lower minimum made it
+  worse: batches shrank from 22 to 8 requests at the same rate, and goodput from 280 to 100 a second. Hence
+  slow start, and pauses instead of smaller batches.
 
 ## Admission
 
