@@ -17,6 +17,9 @@ The first draft checked only epochs against the beacon. A source could then stat
 every request into an immediate refusal without the stall that triggers a change of source. Checking a
 header every 0.5 s costs two pairings a second instead of one per round.
 
+It also restarted its estimate of log time at each change of source. Under overload the first header was late, and
+30 requests were refused up to 2.3 s before their deadline. The estimate now continues across sources.
+
 The first feed reported no outcomes: a light gateway dropped requests at its own `Settle` or their deadline.
 Simulator seed 26 found one still executing requests after the others had finished them, so the feed now lists
 a subscriber's finished keys.

@@ -108,3 +108,22 @@ def test_request_bound_by_an_unconfirmed_append_is_taken_over(cluster, clients, 
     )
     operation = call_gateway(clients, light, "id", "text", deadline_ms=2_500)
     assert operation.get_status() == "certified"
+
+
+def test_late_round_from_a_new_source_does_not_shorten_deadlines(cluster, clients, monkeypatch):
+    def send_late(connection, message):
+        cluster.loop.call_later(isinstance(message, FeedRound), send_message, connection, message)
+        return True
+
+    (source, _, light), send_message = (
+        cluster.list_machines("gateway"),
+        _FeedConnection.send_message,
+    )
+    monkeypatch.setattr(_FeedConnection, "send_message", send_late)
+    store, times_ms = cluster.gateways[light.process]._store, []
+    source.process.crash()
+    for _ in range(100):
+        light.process.call_soon(lambda: times_ms.append(store.estimate_log_time_ms()))
+        cluster.loop.run_for(0.03)
+    assert len(times_ms) == 100
+    assert times_ms == sorted(times_ms)

@@ -108,8 +108,8 @@ class RemoteStore:
                 source.abort()
                 continue
             if source is not previous_source:
-                # Nothing that one source made up outlasts its subscription.
-                previous_source, self._records, self._log_clock = source, {}, RemoteClock()
+                # No record that one source made up outlasts its subscription.
+                previous_source, self._records = source, {}
             yield self._apply_round(message)
 
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
