@@ -151,7 +151,8 @@ async def lower_budget(cluster, gateway, budget):
     await gateway.append_entry(
         sign_policy(policy, network_id=ledger.network_id, operator_secret=secret)
     )
-    await gateway.follower.wait_until(lambda: ledger.membership.epoch.policy == policy)
+    # The registrar lags the ledger, and then sends a Directory that replaces any earlier one.
+    await gateway.follower.wait_until(lambda: gateway.registrar._epoch.policy == policy)
 
 
 async def report_attempts(*generators):
@@ -165,7 +166,7 @@ async def grind_naive_design(gateway, seeding):
     accepted_count = rejected_count = 0
     for _ in range(NAIVE_COMMIT_COUNT):
         attempt, seed = await grind_attempt(gateway, seeding)
-        ((_, draw),) = await gateway.commit_attempts([attempt])
+        draw = await gateway.commit_attempt(attempt)
         await gateway.settle_attempt(
             attempt, draw, last_ranks=find_weak_quorum(gateway, seed), seed=seed
         )

@@ -15,7 +15,7 @@ from venire.protocol.limits import SETTLE_WINDOW_MS
 
 async def draw_committees(gateway, request, *, is_forged=False, model_id=None):
     attempt = await gateway.execute_request(request, is_forged=is_forged, model_id=model_id)
-    return (await gateway.commit_attempts([attempt]))[0]
+    return attempt, await gateway.commit_attempt(attempt)
 
 
 def is_certified(gateway, request):

@@ -92,6 +92,8 @@ class HostileGateway:
         self.tasks = BackgroundTasks()
         self.registrar = LedgerRegistrar(self.follower, self.tasks)
         self.sender = TaskSender(config, self.registrar.links, self.ledger.membership.epoch)
+        # Model downloads need no pacing on loopback.
+        self.sender._uplink.reserve_model_chunk = lambda size_bytes, *, has_alternative: True
         self.dishonest_keys = set()
         self._excluded = b""
         self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()
@@ -227,6 +229,15 @@ class HostileGateway:
             for item, logged in zip(attempts, verdicts, strict=True)
             if logged.is_valid
         ]
+
+    async def commit_attempt(self, attempt):
+        """Return the draw. A commit beyond the budget is repeated in the next second."""
+        if not (pairs := await self.commit_attempts([attempt])):
+            second = self.ledger.time_ms // 1000
+            await self.follower.wait_until(lambda: self.ledger.time_ms // 1000 > second)
+            pairs = await self.commit_attempts([attempt])
+        ((_, draw),) = pairs
+        return draw
 
     def list_members(self, seed, segment_index=FORGED_SEGMENT, rank_count=None):
         return list(islice(self.eligible.rank_committee(Draw(**seed), segment_index), rank_count))
