@@ -154,9 +154,9 @@ class Admission:
         tenant.offered.add_cost(0.0 if request.is_bulk else request.cost_ms, now_ms)
         lane = self._select_lane(tenant, model_id, is_bulk=request.is_bulk)
         background = self.lanes[model_id, True]
-        # A backlog moves to the background, and sooner if it delays other tenants.
+        # A backlog is demoted, and sooner if it delays other tenants or the window is minimal.
         limit_ms = self._window.get_batch_cost_limit_ms()
-        if tenant.size_bytes < self._size_bytes:
+        if tenant.size_bytes < self._size_bytes or self._window.is_minimal():
             limit_ms /= MAX_SLOWDOWN
         has_backlog = lane.queue.get_tenant_cost_ms(tenant_id, includes_bulk=False) > limit_ms
         lane.queue.push(request)

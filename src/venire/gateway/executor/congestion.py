@@ -66,6 +66,9 @@ class CongestionWindow:
             _NORMAL_WINDOW_SIZE * (self.min_size / _MIN_BATCH_SHARE) ** 2, _MIN_BATCH_SHARE
         )
 
+    def is_minimal(self) -> bool:
+        return self.get_usable_size() <= _MIN_BATCH_SHARE
+
     def is_in_slow_start(self) -> bool:
         return self._validated_size < _NORMAL_WINDOW_SIZE
 

@@ -62,8 +62,10 @@ class Lane:
         return size
 
     def has_room(self, occupancy: float, now_ms: float) -> bool:
-        """A lane may always run one batch, and only one while it would delay the foreground."""
-        is_restricted = self._window.is_queueing and self._is_yielding(now_ms)
+        """A lane may always run one batch, and only one if it yields or the window is minimal."""
+        is_restricted = self._window.is_minimal() or (
+            self._window.is_queueing and self._is_yielding(now_ms)
+        )
         return not self.batches or (not is_restricted and occupancy < self.get_window_size(now_ms))
 
     def get_cost_limit_ms(self, now_ms: float) -> float:
