@@ -56,6 +56,16 @@ def test_acknowledgment_during_an_outage_is_detected(history, start_s, expected)
     assert is_met("outage", requests=[history.build_request()]) == expected
 
 
+@pytest.mark.parametrize(("retry_s", "expected"), [(9.0, "0 of 1"), (10.0, "0 of 0")])
+def test_refusal_is_required_of_requests_bound_in_the_window(history, answer, retry_s, expected):
+    history.add_post(503).add_post(200, answer, start_s=retry_s)
+    observed, window = (
+        Observations([history.build_request()], (), ()),
+        Expectation("refusal", "", 0.0, 10.0),
+    )
+    assert EXPECTATION_CHECKERS["refusal"](observed, window) == (False, f"{expected} refused")
+
+
 @pytest.mark.parametrize(("retry_s", "is_selected"), [(9.0, True), (10.0, False)])
 def test_rejected_request_belongs_to_the_window_of_its_retry(history, retry_s, is_selected):
     history.add_post(429).add_post(202, PENDING, start_s=retry_s)

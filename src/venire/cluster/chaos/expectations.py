@@ -87,11 +87,11 @@ def _check_outcomes(requests: Sequence[RequestHistory], expected_status: str) ->
 
 
 def check_refusal(observed: Observations, window: Expectation) -> Verdict:
-    """Bulk items are exempt, because their deadlines outlast the fault."""
+    """Bulk items, and requests that only a later retry binds, have deadlines beyond the fault."""
     requests = [
         request
         for request in observed.select_requests(window)
-        if request.is_acknowledged()
+        if any(call.start_s < window.end_s for call, _ in request.select_responses(200, 202, 409))
         and all((call.deadline_ms or 0) <= DEFAULT_DEADLINE_MS for call in request.calls)
     ]
     return _check_outcomes(requests, "refused")
