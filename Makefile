@@ -1,10 +1,8 @@
 PYTHON ?= python3
 CORE_COUNT := $(shell nproc)
-# A test worker also runs a cluster, and a fault scenario must have the cores to meet its deadlines.
+# Each worker also runs a cluster.
 TEST_WORKERS ?= $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
 CHAOS_WORKERS ?= $(shell echo $$(( ($(CORE_COUNT) + 15) / 16 )))
-# These limit latency or saturate two fixed cores, so they run alone.
-EXCLUSIVE_SCENARIOS := single-failure or noisy-tenant or light-overload
 BIN := .venv/bin
 UV_VERSION := 0.14.1
 
@@ -33,9 +31,10 @@ test: install
 	$(BIN)/lint-imports
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
 
+# A scenario needs the CPU to meet its requests' deadlines, so it runs alone.
 chaos: install
-	$(BIN)/pytest --numprocesses $(CHAOS_WORKERS) --dist worksteal tests/faults -k "not ($(EXCLUSIVE_SCENARIOS))"
-	$(BIN)/pytest tests/faults -k "$(EXCLUSIVE_SCENARIOS)"
+	$(BIN)/pytest --numprocesses $(CHAOS_WORKERS) --dist worksteal tests/faults --ignore tests/faults/test_scenarios.py
+	$(BIN)/pytest tests/faults/test_scenarios.py
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes --no-header \
