@@ -106,8 +106,8 @@ field lists and lines that only have the same shape. Vulture found one dead meth
 
 ### Left in 0.2.0
 
-- The aim was under 25 scheduling constants, against 75 before. The executor and its driver have 35
-  named ones, and about 45 lines with an unnamed factor. Caches, the uplink and takeover have their own.
+- The aim was under 25 scheduling constants, against 75 before. The executor and its driver have 38
+  named ones, and about 55 lines with an unnamed factor. Caches, the uplink and takeover have their own.
 - `BatchVerifier` in the relay takes a callback per signature. `Health` writes its store's `is_serving`,
   and the feed writes the follower's `light_statuses`.
 - The node, `PeerMesh` and a light gateway's `Sources` each reconcile their dialing tasks in four lines.
