@@ -115,6 +115,13 @@ def test_replayed_commit_does_not_cancel_its_batch(create_network):
     network.assert_certified([network.infer("text")])
 
 
+def test_round_that_is_delivered_twice_draws_once(create_network):
+    network = create_network()
+    network.log.round_listeners *= 2
+    network.assert_certified([network.infer("text")])
+    assert sum(bool(effect.task.draw) for effect in network.list_effects(SendTask)) == 6
+
+
 def test_batch_executes_again_if_its_workers_leave_before_the_draw(create_network):
     def replace_roster(effect):
         if is_append(effect, Commit) and network.nodes == first_nodes:

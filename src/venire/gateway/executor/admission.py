@@ -114,6 +114,7 @@ class Admission:
         cost_ahead_ms = own_cost_ms + other_cost_ms
         batch_cost_ms = min(cost_ahead_ms, lane.get_cost_limit_ms(now_ms))
         wait_ms = lane.estimate_drain_ms(cost_ahead_ms - batch_cost_ms, now_ms)
+        wait_ms += lane.estimate_pause_ms(now_ms)
         finish_ms = lane.estimate_finish_ms(max(batch_cost_ms, cost_ms), now_ms)
         # Half of the remaining time is a reserve for new tenants and for errors of the estimate.
         max_wait_ms = (timeout_ms - finish_ms * tenant.compute_safety_factor()) / 2

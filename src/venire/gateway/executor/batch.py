@@ -258,6 +258,8 @@ class Batch:
         """Start the checks. `epoch` is the one that `draw_round` pins."""
         commit = self._commit
         assert commit is not None
+        if commit.checks:  # The round was delivered again.
+            return []
         worker_keys = [claim.worker.public_key for claim in commit.claims]
         if not all(key in epoch.indices for key in worker_keys):
             self._commit = None

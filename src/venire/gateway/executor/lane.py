@@ -107,6 +107,12 @@ class Lane:
         work_ms += len(lane._work_samples) * TASK_OVERHEAD_MS
         return cost_ms * (1 + TASK_OVERHEAD_MS / limit_ms) * busy_ms / work_ms
 
+    def estimate_pause_ms(self, now_ms: float) -> float:
+        """Return how much longer a background lane idles because of a very small window."""
+        idle_ms = compute_idle_time_ms(self._window.size, self.estimates.batch_total.median_ms)
+        elapsed_ms = 0.0 if self.batches else now_ms - self._last_end_ms
+        return max(self.is_background * min(idle_ms, MIN_TTL_MS) - elapsed_ms, 0.0)
+
     def is_batch_due(self, now_ms: float, *, gateway_count: int, is_pool_shared: bool) -> bool:
         """Return whether to start a batch if the window allows it.
 
@@ -120,10 +126,7 @@ class Lane:
         total_ms = self.estimate_duration_ms(self.estimates.batch_total.median_cost_ms)
         ages_ms = [now_ms - batch.start_time_ms for batch in self.batches]
         is_overdue = bool(ages_ms) and ages_ms[len(ages_ms) // 2] > 2 * total_ms
-        idle_ms = self.is_background * compute_idle_time_ms(self._window.size, total_ms)
-        if (is_overdue and len(ages_ms) > 1) or now_ms - self._last_end_ms < min(
-            idle_ms, MIN_TTL_MS
-        ):
+        if (is_overdue and len(ages_ms) > 1) or self.estimate_pause_ms(now_ms):
             return False
         if self.queue.cost_ms >= self.get_cost_limit_ms(now_ms):
             return True
