@@ -73,6 +73,8 @@ Single runs under `benchmarks/wide_area.py` with one site, a 100 Mbit/s uplink a
 ## Open
 
 - Admission rejects requests for about 6 s when a fifth of the nodes and caches fail together.
+- With an unlimited uplink, 747e526 had a p99 of 830 ms and rejected nothing. It was not repeated on
+  these machines, so the executor's part in the worse figures is not separated from their network's.
 - Without caches on a small uplink, the congestion window reaches only about 40% of the link's capacity.
 - A cache that is late but still first is never excluded.
 - Caches are chosen near the gateway. One near each checker would save distant nodes a round trip.
