@@ -39,3 +39,4 @@ Under a flood of bulk items with 1 s deadlines, the first version gave only 280 
 30,000 before, and a fifth of the items got neither an answer nor 429. The likely cause is that they waited in the
 budgeted queue, which their deadline did not count. A submission now carries its arrival time and is shed at half
 of its deadline.
+That raised rejections to 47,000 to 52,000 a second, and about 0.1% of the items got neither result.

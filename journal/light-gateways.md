@@ -44,3 +44,8 @@ from 62% to under 5%.
 
 Gateways asked 53 checkers per segment, against 36 on 2,500 nodes. Each finds the 2,000 silent nodes only through its
 own 2.4 batches a second, so a larger pool takes longer to learn, and saturates meanwhile.
+
+Spreading the nodes over all 32 machines let 450,000 a minute pass once the silent nodes were known, at a p99 of
+2.3 s. The target of 450,000 within 1 s is missed, and so is version 1's 330,000, which had network-wide suspension
+and three tuned settings: 250,000 for 5 minutes had a p99 of 1,041 ms. Not tried: probing the whole pool after a
+wave of absences, and building a light gateway's certificates from its own batch instead of at its source.

@@ -9,7 +9,7 @@ def format_gateway(row: dict[str, float]) -> str:
     readiness = "ready" if row.get("is_ready") else "-"
     return (
         f"{readiness:>5} {row.get('serving_node_count', 0):5} "
-        f"{row['gateway']:4.1f} {row['gateway/relay']:4.1f} {row['sent_mbit']:4.0f}"
+        f"{row.get('gateway', 0):4.1f} {row.get('gateway/relay', 0):4.1f} {row['sent_mbit']:4.0f}"
     )
 
 
