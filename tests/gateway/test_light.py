@@ -127,3 +127,23 @@ def test_late_round_from_a_new_source_does_not_shorten_deadlines(cluster, client
         cluster.loop.run_for(0.03)
     assert len(times_ms) == 100
     assert times_ms == sorted(times_ms)
+
+
+def test_repeated_round_is_applied_once(cluster, clients, monkeypatch):
+    def send_twice(connection, message):
+        return all(
+            send_message(connection, message) for _ in range(1 + isinstance(message, FeedRound))
+        )
+
+    send_message, light = _FeedConnection.send_message, cluster.machines["gateway-2"]
+    positions, handle_round = [], cluster.gateways[light.process].driver.handle_round
+    monkeypatch.setattr(_FeedConnection, "send_message", send_twice)
+    monkeypatch.setattr(
+        cluster.gateways[light.process].driver,
+        "handle_round",
+        lambda summary: (
+            positions.extend(item.position for item in summary.entries) or handle_round(summary)
+        ),
+    )
+    assert call_gateway(clients, light, "id", "text").get_status() == "certified"
+    assert 0 < len(positions) == len(set(positions))

@@ -7,6 +7,8 @@ from collections import deque
 from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from venire.clock import RemoteClock
 from venire.config import ConfigError
 from venire.errors import VenireError
@@ -54,6 +56,7 @@ class RemoteStore:
         self._epoch = build_genesis_epoch(genesis.policy)
         self._records: dict[bytes, SharedRecord] = {}
         self._log_clock = RemoteClock()
+        self._applied_signatures: deque[bytes] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
         self._verified_time_ms = 0
         self._round_time_s = -math.inf
         self._can_append = False
@@ -175,6 +178,11 @@ class RemoteStore:
         self._sources.latest_round = header.round
         self._log_clock.add_reading(header.time_ms)
         self._records |= message.records
+        # A new source may repeat rounds. Unlike a round number, a signature cannot be predicted.
+        if message.signed_header.signature in self._applied_signatures:
+            message = replace(message, entries=[], unbound_keys=[], finished_keys=[])
+        elif message.entries:
+            self._applied_signatures.append(message.signed_header.signature)
         unbound_keys = set(message.unbound_keys)
         bound_keys: list[bytes] = []
         finished_keys = message.unbound_keys + message.finished_keys

@@ -20,9 +20,6 @@ from venire.protocol.limits import SETTLE_WINDOW_MS
 from venire.runtime import run_together
 from venire.transport.messaging import MessageConnection
 
-# A subscriber that changes its ledger gateway misses none of this many rounds: 2 s at the most
-# that the ledger cuts.
-_REPLAYED_ROUND_COUNT: Final = 1024
 # A round that does not concern the subscriber is sent only after this much log time.
 _IDLE_INTERVAL_MS: Final = 100
 
@@ -42,7 +39,7 @@ class FeedServer:
         self.reads = reads
         self.takeover = takeover
         self.handler = handler
-        self.rounds: deque[_IndexedRound] = deque(maxlen=_REPLAYED_ROUND_COUNT)
+        self.rounds: deque[_IndexedRound] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
         self._connections: dict[str, _FeedConnection] = {}
         # By commitment: its gateway, and the log time after which it cannot be settled.
         self._commits: OrderedDict[bytes, tuple[str | None, int]] = OrderedDict()

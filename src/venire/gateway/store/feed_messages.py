@@ -18,6 +18,9 @@ HEARTBEAT_INTERVAL_S: Final = 0.1
 # redialed, because a new connection recovers from a partition sooner than TCP's back-off.
 MAX_SILENT_INTERVAL_COUNT: Final = 5
 RECONNECT_INTERVAL_COUNT: Final = 30
+# A subscriber that changes its ledger gateway misses none of this many rounds: 2 s at the most
+# that the ledger cuts.
+REPLAYED_ROUND_COUNT: Final = 1024
 MAX_FEED_BUFFER_SIZE_BYTES: Final = 128 * 1024 * 1024
 
 
