@@ -40,3 +40,10 @@ Under a flood of bulk items with 1 s deadlines, the first version gave only 280 
 budgeted queue, which their deadline did not count. A submission now carries its arrival time and is shed at half
 of its deadline.
 That raised rejections to 47,000 to 52,000 a second, and about 0.1% of the items got neither result.
+
+## A paused frontend
+
+`single-failure` once had a delay of 1.73 s, against a limit of 1.5 s, while one frontend was paused.
+Its sibling kept answering, so the client took the gateway for slow and waited the full 1.5 s before
+its hedge. The wait is now twice the mean latency, from 0.5 to 1.5 s, within the same budget of ten
+hedges a second. Closing a stalled frontend's connections from the main process was not tried.

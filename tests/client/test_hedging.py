@@ -8,6 +8,7 @@ import pytest
 
 from venire.client.errors import UnavailableError
 from venire.client.failover import GatewayPool
+from venire.client.hedge_policy import HedgePolicy
 from venire.client.hedging import HedgedCall
 
 
@@ -155,3 +156,11 @@ def test_gaps_between_slow_batches_cause_few_hedges():
     endpoints = [BatchingEndpoint(phase_s) for phase_s in (0, 0.3, 0.6)]
     run_in_virtual_time(measure_latencies_s(GatewayPool(endpoints), 600))
     assert sum(endpoint.call_count for endpoint in endpoints) < 1.05 * 600
+
+
+def test_stalled_call_is_hedged_although_its_gateway_answers_others():
+    policy = HedgePolicy(["gateway"])
+    for _ in range(200):
+        policy.record_latency(0.1)
+    policy.record_response("gateway", 10.4)
+    assert policy.compute_hedge_time_s("gateway", start_time_s=10, send_time_s=10) == 10.5

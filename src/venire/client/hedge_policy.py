@@ -10,7 +10,7 @@ Gateway = TypeVar("Gateway")
 # Another gateway is called after this much silence. By then a live gateway has bound the
 # request, so the hedge causes no second execution.
 SILENCE_TIMEOUT_S: Final = 0.5
-# A gateway that answers other calls is merely slow, and early hedges would add to the overload.
+# A gateway that answers other calls may have a stalled frontend. A call waits at most this long.
 HEDGE_DELAY_S: Final = 1.5
 # A hedge needs another connection, and so often a TLS handshake that costs a gateway more than a
 # request. Without a limit, a network that is slow as a whole never recovers.
@@ -51,15 +51,17 @@ class HedgePolicy(Generic[Gateway]):
     def compute_failure_time_s(self, gateway: Gateway, start_time_s: float) -> float:
         """Return when a call that began at `start_time_s` is late and `gateway` is silent."""
         silence_start_time_s = max(start_time_s, self._response_times_s[gateway])
-        # Answers come in batches, so a live gateway can be silent for as long as a call takes.
-        silence_s = max(self._silence_timeout_s, min(2 * self._mean_latency_s, _MAX_LATENESS_S))
-        return max(start_time_s + self._lateness_s, silence_start_time_s + silence_s)
+        silence_end_time_s = silence_start_time_s + self._compute_silence_timeout_s()
+        return max(start_time_s + self._lateness_s, silence_end_time_s)
 
     def compute_hedge_time_s(
         self, gateway: Gateway, *, start_time_s: float, send_time_s: float
     ) -> float:
         """Return when a call's attempt, sent to `gateway` at `send_time_s`, is due for a hedge."""
-        slow_time_s = max(start_time_s + self._lateness_s, send_time_s + self._hedge_delay_s)
+        delay_s = self._hedge_delay_s
+        if self._mean_latency_s:
+            delay_s = min(delay_s, self._compute_silence_timeout_s())
+        slow_time_s = max(start_time_s + self._lateness_s, send_time_s + delay_s)
         return min(self.compute_failure_time_s(gateway, start_time_s), slow_time_s)
 
     def claim_attempt(self, awaited: Collection[Gateway], now_s: float) -> bool:
@@ -76,3 +78,7 @@ class HedgePolicy(Generic[Gateway]):
         if not awaited or (len(awaited) == 1 and answering and answering.isdisjoint(awaited)):
             return True
         return self._budget.take_token(now_s)
+
+    def _compute_silence_timeout_s(self) -> float:
+        """Answers come in batches, so a live gateway can be silent for as long as a call takes."""
+        return max(self._silence_timeout_s, min(2 * self._mean_latency_s, _MAX_LATENESS_S))
