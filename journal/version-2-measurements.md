@@ -9,14 +9,35 @@ commits, the comparison with version 1, and the figures of version 1.
 | --- | --- | --- |
 | `step` under each strategy, polling, `--varied` | `d86a905` | Zen 3, AVX2 |
 | `idle`, `crashes`, `bulk`, `burst`, `noisy-tenant`, `overload` | `97dfdbb` | Zen 3, AVX2 |
+| Steady load | `f6970cc` | Zen 3, AVX2 |
 
 During `crashes` and `idle`, the virtual CPUs waited 112 s in total for the host, against 1 to 16 s in
-the other groups of runs.
+the other groups of scenarios.
 
 Under `bad-signature`, the gateways' verifiers used 5.6 CPU ms per answer, against 1.2 to 2.1 under the
 other strategies, while only 21 of 32 cores were busy. That suggests that the verifiers are the limit,
 but the rejections were not traced. In the nine `step` runs, the network used 39 to 50 CPU ms per answer,
 of which gateways, signers and log used 11.5 to 18.8.
+
+## Comparison with version 1
+
+The versions alternated on one Zen 3 machine with AVX2 only, under `withhold` at 30,000 a minute for 20 s.
+Each ran its own benchmark, so only version 2 used HTTPS for the client API.
+
+| Run | Commit | Certified | p50, ms | p99, ms | Node CPU ms per answer | Operator CPU ms per answer | vCPU wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `747e526` | 95.0% | 1,982 | Infinite | 44.6 | 8.7 | 139 |
+| 2 | `f6970cc` | All | 324 | 912 | 30.9 | 14.3 | 77 |
+| 3 | `747e526` | 94.9% | 1,214 | Infinite | 42.5 | 8.7 | 47 |
+| 4 | `f6970cc` | All | 200 | 572 | 28.0 | 12.6 | 1 |
+| 5 | `747e526` | All | 866 | 2,017 | 42.2 | 9.0 | 1 |
+| 6 | `f6970cc` | All | 257 | 696 | 29.6 | 14.5 | 112, including the 5-minute run |
+
+Nodes use about 30% less CPU per answer, and the operator's processes 40 to 65% more. Version 1 was
+saturated, which probably enlarged its batches and lowered its cost per answer; batch sizes were not recorded.
+
+I expected 40,000 a minute to be sustained. Its p99 was 1,635 ms, and the four worst seconds were 39 to 42.
+No lower rate was run for 5 minutes.
 
 ## Version 1 with VNNI
 
