@@ -64,3 +64,18 @@ every range above U+FFFF before it rejects a character; matching the complement 
 
 ONNX Runtime's optimizer does not fuse the attention of our export. It does for
 `Xenova/all-MiniLM-L6-v2`, which was then slower: 13.4 against 12.0 ms at 77 tokens.
+
+## MiniLM-L6 on 4,000 nodes
+
+One 25 s run each at e5629dc, under `withhold`, on 32 cores with AVX2 only. The kernel's share is that of
+compiled code among the busy samples of `perf`. Running the model directly takes 21 CPU ms with AVX2, so
+at these rates the operator spends more than it would alone.
+
+| Span | Offered a minute | Certified | p50 | p99 | Kernel | Operator CPU per answer | Egress per answer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 600 | 99.6% | 0.66 s | 2.6 s | 49% | 354 ms | 6.5 MB |
+| 1 | 1,200 | 95.2% | 1.1 s | infinite | 64% | 187 ms | 6.9 MB |
+| 6 | 1,200 | 92.5% | 1.3 s | infinite | 81% | 151 ms | 25 kB |
+
+The rest got 429 although six or more cores were idle. Admission has changed since, and these runs have
+not been repeated.

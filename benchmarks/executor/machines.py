@@ -1,4 +1,4 @@
-"""Models of cores, links and nodes in virtual time, with the costs of docs/performance.md."""
+"""Models of cores, links and nodes in virtual time, with the costs of the journal."""
 
 import heapq
 import math

@@ -7,7 +7,7 @@ from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES, SE
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES
 
-# Costs are milliseconds per segment on a reference core, as measured in docs/performance.md.
+# Costs are milliseconds per segment on a reference core: see journal/version-2-measurements.md.
 # Only their ratios matter, because `latency` measures the real pool.
 TASK_OVERHEAD_MS: Final = 0.7
 _MACS_PER_MS: Final = 150e6
