@@ -15,7 +15,7 @@ current figures are in [docs/caches.md](../docs/caches.md#measurements).
 | Relays in the sites | About 25 kB | Not run | As direct, and every relay | A trusted machine on each local network |
 | **Caches** | 34 kB | 96% | 57 | Some reachable volunteers, or one nginx |
 
-The alternatives are `experiments/scale_out/{checkers_from_texts,site_relays}.py`, and ran at d86a905.
+The alternatives are `experiments/scale_out/{checkers_from_texts,site_relays}.py`, and ran at 3ec66e1.
 Site relays ran only under `benchmarks/wide_area.py`, with 300 nodes at 3,000/min on a saturated
 machine, where they and the caches both sent 9 to 10 Mbit/s. The relays certified every request there
 and the caches 77%. Recomputing cost the nodes less than caches with the shipped model (51 against

@@ -14,7 +14,7 @@ Cores are sums over three members.
 A monitor now uses only its own etcd, which forwards writes. It repeats a call when the leader's term
 changes. The two layers are `log/etcd/router.py` at 747e526.
 
-| | Two layers, 747e526 | One layer, 505ab5b |
+| | Two layers, 747e526 | One layer, 956b14e |
 | --- | --- | --- |
 | p50, ms | 5.3, 5.0, 5.3 | 5.5, 5.7, 5.2 |
 | p99, ms | 16, 11, 11 | 12, 12, 12 |

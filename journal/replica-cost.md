@@ -32,7 +32,7 @@ Seconds for a signer to become ready on a million answers in 101,000 rounds:
 
 | Design | Runs | CPU s of its loop |
 | --- | --- | --- |
-| The loop checks, replays and writes everything (88284d7) | 36.2, 28.2, 30.0 | 27 to 34 |
+| The loop checks, replays and writes everything (d7fe52f) | 36.2, 28.2, 30.0 | 27 to 34 |
 | Three verifiers check each range and write its table files | 14.9, 12.4, 11.5 | 8.5 to 10.5 |
 | The same, passing them the frames without copies | 14.4, 12.0, 11.6 | 8.1 to 9.3 |
 | With six verifiers | 11.8, 11.7 | 8.3 |

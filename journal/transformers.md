@@ -67,7 +67,7 @@ ONNX Runtime's optimizer does not fuse the attention of our export. It does for
 
 ## MiniLM-L6 on 4,000 nodes
 
-One 25 s run each at e5629dc, under `withhold`, on 32 cores with AVX2 only. The kernel's share is that of
+One 25 s run each at 8c2d92e, under `withhold`, on 32 cores with AVX2 only. The kernel's share is that of
 compiled code among the busy samples of `perf`. Running the model directly takes 21 CPU ms with AVX2, so
 at these rates the operator spends more than it would alone.
 

@@ -7,9 +7,9 @@ commits, the comparison with version 1, and the figures of version 1.
 
 | Runs | Commit | CPU |
 | --- | --- | --- |
-| `step` under each strategy, polling, `--varied` | `d86a905` | Zen 3, AVX2 |
-| `idle`, `crashes`, `bulk`, `burst`, `noisy-tenant`, `overload` | `97dfdbb` | Zen 3, AVX2 |
-| Steady load | `f6970cc` | Zen 3, AVX2 |
+| `step` under each strategy, polling, `--varied` | `3ec66e1` | Zen 3, AVX2 |
+| `idle`, `crashes`, `bulk`, `burst`, `noisy-tenant`, `overload` | `2ca2a71` | Zen 3, AVX2 |
+| Steady load | `972ba7c` | Zen 3, AVX2 |
 
 During `crashes` and `idle`, the virtual CPUs waited 112 s in total for the host, against 1 to 16 s in
 the other groups of scenarios.
@@ -27,11 +27,11 @@ Each ran its own benchmark, so only version 2 used HTTPS for the client API.
 | Run | Commit | Certified | p50, ms | p99, ms | Node CPU ms per answer | Operator CPU ms per answer | vCPU wait, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | `747e526` | 95.0% | 1,982 | Infinite | 44.6 | 8.7 | 139 |
-| 2 | `f6970cc` | All | 324 | 912 | 30.9 | 14.3 | 77 |
+| 2 | `972ba7c` | All | 324 | 912 | 30.9 | 14.3 | 77 |
 | 3 | `747e526` | 94.9% | 1,214 | Infinite | 42.5 | 8.7 | 47 |
-| 4 | `f6970cc` | All | 200 | 572 | 28.0 | 12.6 | 1 |
+| 4 | `972ba7c` | All | 200 | 572 | 28.0 | 12.6 | 1 |
 | 5 | `747e526` | All | 866 | 2,017 | 42.2 | 9.0 | 1 |
-| 6 | `f6970cc` | All | 257 | 696 | 29.6 | 14.5 | 112, including the 5-minute run |
+| 6 | `972ba7c` | All | 257 | 696 | 29.6 | 14.5 | 112, including the 5-minute run |
 
 Nodes use about 30% less CPU per answer, and the operator's processes 40 to 65% more. Version 1 was
 saturated, which probably enlarged its batches and lowered its cost per answer; batch sizes were not recorded.
