@@ -69,7 +69,7 @@ def test_network_resumes_from_its_disks_and_backups_and_upgrades(directory, requ
     assert certify_clause(cluster.config_path).certificate.version == 1
 
     run_command(f"admin policy upgrade --issued-invites 1 {CONFIG} --operator cluster/operator")
-    assert certify_clause(cluster.config_path).certificate.version == 2
+    assert certify_clause(cluster.config_path).certificate.version == 3
 
     # An empty disk must catch up across the change of rules.
     cluster.stop("gateway-1", "signer-1")

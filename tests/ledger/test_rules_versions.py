@@ -56,6 +56,22 @@ def test_members_that_left_under_version_1_count_after_the_switch(replaced_count
     assert log.ledger.header.dishonest_count == expected_size // 5
 
 
+@pytest.mark.parametrize("versions", [(3,), (2, 3)])
+def test_invite_that_is_revoked_in_the_round_of_the_switch_stays_revoked(versions):
+    log = create_log(rules_version=1)
+    node = log.nodes[0]
+    assert log.append_entry(log.keys.sign_leave(node))
+    log.advance_epoch()
+    assert log.change_policy(rules_version=versions[0])
+    assert log.append_entry(log.keys.sign_revocation(node))
+    log.advance_epoch()
+    for version in versions[1:]:
+        assert log.append_entry(log.keys.sign_rejoin(node, 1))
+        assert log.change_policy(rules_version=version)
+    assert node.public_key not in log.advance_epoch().roster
+    log.assert_rejected(log.keys.sign_rejoin(node, 1))
+
+
 def test_bindings_and_draws_survive_the_switch():
     log = create_log(rules_version=1)
     finished, drawn = ManualBatch(log, ["a"]), ManualBatch(log, ["b"])
@@ -89,10 +105,10 @@ def test_each_version_rejects_the_entries_of_the_other():
 
 
 def test_replica_that_lacks_the_version_says_so_at_its_first_epoch():
-    log = create_log(rules_version=2)
-    assert log.change_policy(rules_version=3)
+    log = create_log()
+    assert log.change_policy(rules_version=limits.RULES_VERSION + 1)
     header = log.cut_round()
-    with pytest.raises(UnsupportedRulesError, match=r"rules_version=3.*upgrade venire"):
+    with pytest.raises(UnsupportedRulesError, match=r"rules_version=4.*upgrade venire"):
         log.advance_epoch()
     assert Ledger(log.keys.genesis, log.store).header == header
 

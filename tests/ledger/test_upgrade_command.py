@@ -10,7 +10,7 @@ from venire.deploy.errors import DeploymentError
 
 def test_upgrade_names_each_replica_that_is_old_or_unreachable_and_signs_nothing():
     policy, network = create_log(0, rules_version=1).keys.genesis.policy, MagicMock()
-    versions = {spec.name: 2 for spec in (*policy.signers[1:], *policy.gateways)}
+    versions = {spec.name: 3 for spec in (*policy.signers[1:], *policy.gateways)}
     network.fetch_policy.return_value = policy
     network.fetch_statuses.return_value = [
         SimpleNamespace(replica_rules_versions=report)
@@ -25,7 +25,7 @@ def test_upgrade_names_each_replica_that_is_old_or_unreachable_and_signs_nothing
 
 def test_upgrade_counts_unused_invites_unless_that_stops_the_draws():
     policy, network = create_log(0, rules_version=1).keys.genesis.policy, MagicMock()
-    versions = {spec.name: 2 for spec in (*policy.signers, *policy.gateways)}
+    versions = {spec.name: 3 for spec in (*policy.signers, *policy.gateways)}
     network.fetch_policy.return_value = policy
     network.fetch_statuses.return_value = [
         SimpleNamespace(replica_rules_versions=versions, member_count=10)
@@ -33,7 +33,7 @@ def test_upgrade_counts_unused_invites_unless_that_stops_the_draws():
     administrator = Administrator(MagicMock(), network)
     administrator.change_policy = lambda _, **changes: changes
     assert administrator.upgrade_rules(issued_invite_count=20) == {
-        "rules_version": 2,
+        "rules_version": 3,
         "planned_size": 20,
     }
     with pytest.raises(DeploymentError, match="would stop all answers"):

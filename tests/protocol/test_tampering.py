@@ -21,7 +21,7 @@ TEXTS = [f"This Agreement renews for {count} years unless terminated." for count
 CAUSES = {
     r"^status": r"\$\.status",
     r"outcome.header.rules_version$": "but its outcome header has rules_version",
-    r"\.version$": r"\$\.certificate\.version",
+    r"\.version$": "certificate has version=2",
     r"type$": r"\$\.certificate\.type",
     r"^reason": "a refusal needs",
     r"network_id$": "the genesis file is for network",

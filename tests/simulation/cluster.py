@@ -24,6 +24,7 @@ from venire.ledger.schema import Tables
 from venire.log.config import LogClientConfig
 from venire.node.config import Identity, NodeConfig
 from venire.node.node import MembershipEndedError, Node
+from venire.protocol.limits import RULES_VERSION
 from venire.signer.config import SignerConfig, SignerKeys
 from venire.signer.main import run_signer
 from venire.transport.dialing import parse_address
@@ -65,7 +66,7 @@ class SimulatedCluster:
         self.cpu_time_s = 0.0
         self._is_real = is_real
         self._policy_fields = {
-            "rules_version": 2,
+            "rules_version": RULES_VERSION,
             "planned_size": 10,
             "epoch_duration_ms": 400,
             **policy,

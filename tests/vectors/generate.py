@@ -267,7 +267,7 @@ def list_version_2_cases():
         ("other set than the committed one", "votes", {"eligible_keys": epoch.roster[:400]}),
         ("dishonest_count of the roster", "epoch", {"draw_fields": {"dishonest_count": 118}}),
         ("header of other rules than its policy", "epoch", {"draw_fields": {"rules_version": 1}}),
-        ("unknown rules version", "header", {"draw_fields": {"rules_version": 3}}),
+        ("unknown rules version", "header", {"draw_fields": {"rules_version": 4}}),
         (
             "worker at an index without a member",
             "quorum",
@@ -277,6 +277,8 @@ def list_version_2_cases():
         name = "corrupt signers: " + name if step else name
         yield name, step, build_document(issue_indexed_answer(**arguments), epoch.number)
     yield "refusal", None, build_document(issuer.issue_refusal(epoch.number), epoch.number)
+    number = issuer.VERSION_3_EPOCH
+    yield "version 3", None, build_document(issue_indexed_answer(epoch_number=number), number)
     evidence = answer.certificate.evidence
     for name, step, path, value in (
         ("altered exclusions", "commitment", "reply.certificate.evidence.excluded", b"\x01"),
@@ -288,7 +290,7 @@ def list_version_2_cases():
             evidence.bitmaps[:3],
         ),
         ("certificate marked version 1", "format", "reply.certificate.version", 1),
-        ("unknown certificate version", "format", "reply.certificate.version", 3),
+        ("unknown certificate version", "format", "reply.certificate.version", 4),
         ("dropped rules_version", "header", "reply.certificate.draw.header.rules_version", None),
         ("altered confidence", "label", "reply.output.confidence", 1.0),
         ("altered category", "label", "reply.output.category", "Audit"),

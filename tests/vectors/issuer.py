@@ -74,7 +74,7 @@ TEXT = "Licensee shall maintain insurance of at least €1,000,000 — 保险 �
 # A checkpoint with 16 nodes, then a new policy with 600 nodes, then two of them replaced.
 SMALL_EPOCH, LARGE_EPOCH = 256, 258
 # Version 2 starts with indices and four spans. Then members leave, join and move to a lower index.
-UPGRADE_EPOCH, INDEXED_EPOCH = 259, 260
+UPGRADE_EPOCH, INDEXED_EPOCH, VERSION_3_EPOCH = 259, 260, 261
 SPAN_MANIFESTS = {span: replace(MANIFEST, architecture=f"span-{span}") for span in (2, 3, 6)}
 SKIPPED_RANKS = ((), (0,), (3, 7), range(5, 15), range(0, 100, 2), (26,))
 
@@ -112,6 +112,7 @@ def get_epochs():
         Epoch(258, keys[2:], policy),
         Epoch(259, [*sorted(keys[2:]), *[b""] * 20], upgraded),
         Epoch(260, change_members(sorted(keys[2:]), keys[0]), extended),
+        Epoch(261, sorted(keys[2:]), replace(extended, sequence=4, rules_version=3)),
     )
     return {epoch.number: epoch for epoch in epochs}
 

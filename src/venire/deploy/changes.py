@@ -71,11 +71,15 @@ class Administrator:
             raise DeploymentError("the invite is for another network")
         return invitation.invite.invite_key
 
-    def upgrade_rules(self, *, issued_invite_count: int) -> Policy:
+    def upgrade_rules(self, *, issued_invite_count: int | None = None) -> Policy:
         """Start the latest rules, if every signer and gateway is running and supports them."""
         policy = self.network.fetch_policy()
         if policy.rules_version >= RULES_VERSION:
             return policy
+        if policy.rules_version == 1 and issued_invite_count is None:
+            raise DeploymentError(
+                "rules version 1 did not log unused invites; pass their total as --issued-invites"
+            )
         statuses = self.network.fetch_statuses()
         reports = [status.replica_rules_versions for status in statuses]
         causes = []
@@ -93,7 +97,7 @@ class Administrator:
                 "Upgrade and start every signer and gateway first."
             )
         member_count = max(status.member_count for status in statuses)
-        planned_size = max(policy.planned_size, issued_invite_count)
+        planned_size = max(policy.planned_size, issued_invite_count or 0)
         if planned_size > max(2 * member_count, policy.planned_size):
             raise DeploymentError(
                 f"counting {issued_invite_count} invites beside {member_count} members "

@@ -164,6 +164,9 @@ class Ledger:
         completed rounds may lack their signature.
         """
         assert logged.position > self.position, (logged.position, self.position)
+        entry = entries.restrict_entry(logged.entry, self.header.rules_version)
+        if entry is not logged.entry:
+            logged = LoggedEntry(logged.position, entry, is_valid=False)
         self.position = logged.position
         self._log_hash = logged.extend_log_hash(self._log_hash, self.header.rules_version)
         self._entries.append(logged)

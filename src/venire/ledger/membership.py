@@ -169,6 +169,8 @@ class Membership:
         counters.next_epoch_time_ms = time_ms + policy.epoch_duration_ms
         if self._suspensions and policy.rules_version > 1:
             self._index_members()
+        if previous.policy.rules_version < 3 <= policy.rules_version:
+            self._remove_revoked_invites()
         if self._suspensions:
             keys_by_index = self._build_unindexed_roster(self._suspensions, policy, time_ms)
         else:
@@ -198,6 +200,15 @@ class Membership:
             suspensions.clear_bans()
         minimum_size = compute_eligible_floor(self._compute_reference_size())
         return suspensions.build_roster(self.epoch, time_ms, minimum_size=minimum_size)
+
+    def _remove_revoked_invites(self) -> None:
+        """Start version 3: end the invites that `_index_members` restored.
+
+        It misses a revocation in its own round, and must keep doing so to replay signed headers.
+        """
+        for invite_key in list(self.invites):
+            if self._tables.spent_invites.get(invite_key) == b"":
+                self.revoke_invite(invite_key, self.invites[invite_key].absence_position)
 
     def _index_members(self) -> None:
         """Start version 2: end every suspension, and index the invites of all who have joined.

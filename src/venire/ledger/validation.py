@@ -68,6 +68,8 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
 
 
 def is_of_current_rules(ledger: Ledger, entry: entries.Entry) -> bool:
+    if entries.restrict_entry(entry, ledger.header.rules_version) is not entry:
+        return False
     if ledger.header.rules_version > 1:
         return not isinstance(entry, entries.ReportAbsence | entries.Ban)
     return isinstance(entry, entries.ChangePolicy) or not entries.requires_version_2(entry)

@@ -218,7 +218,9 @@ class Malformed(Record, frozen=True, tag="malformed"):
 
 
 OperatorEntry: TypeAlias = ChangePolicy | Issue | Revoke
-Entry: TypeAlias = (
+# Release 0.2.0 decodes exactly these. Their fields and constraints are frozen, nested records
+# included, or a record would get different headers from two releases during an upgrade.
+Version2Entry: TypeAlias = (
     Accept
     | Commit
     | Settle
@@ -237,6 +239,8 @@ Entry: TypeAlias = (
     | Reseal
     | Malformed
 )
+# A type that is added here has no payload, and counts as `Malformed` before version 3.
+Entry: TypeAlias = Version2Entry
 
 
 class RedactedAccept(Record, frozen=True, tag="redacted_accept"):
@@ -335,6 +339,13 @@ def requires_version_2(entry: Entry) -> bool:
     )
 
 
+def restrict_entry(entry: Entry, rules_version: int) -> Entry:
+    """Return what the record of `entry` decodes to in the release that added `rules_version`."""
+    if rules_version >= 3 or isinstance(entry, Version2Entry):
+        return entry
+    return Malformed(hash_payload(encode_record(entry)))
+
+
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
 _CHECK_COSTS_MS: Final[dict[type, int]] = {
     # Their validation takes pairings or other curve arithmetic.
@@ -373,7 +384,10 @@ def decode_record(data: bytes) -> tuple[Entry, bytes]:
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             pass
         else:
-            if is_matching_payload(entry, payload):
+            # `restrict_entry` needs an entry of a later version to determine its record.
+            if is_matching_payload(entry, payload) and (
+                isinstance(entry, Version2Entry) or encode_record(entry) == data
+            ):
                 return entry, payload
     return Malformed(hash_payload(data)), b""
 

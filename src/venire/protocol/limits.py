@@ -3,7 +3,7 @@
 from typing import Final
 
 # The latest ledger rules that this release implements. New networks start with them.
-RULES_VERSION: Final = 2
+RULES_VERSION: Final = 3
 
 SEGMENT_COUNT: Final = 6
 

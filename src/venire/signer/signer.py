@@ -14,7 +14,7 @@ from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord, LogUnavailableError
 from venire.protocol import bls
-from venire.protocol.entries import Entry, LoggedEntry, Tick, decode_record
+from venire.protocol.entries import Entry, LoggedEntry, Tick, decode_record, restrict_entry
 from venire.protocol.header import Header
 from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Poll, Proposal, Query, Share
@@ -117,7 +117,7 @@ class Signer(Replica):
                 is_valid = await self._validate_entry(entry, verdicts)
             if position <= self.ledger.position:
                 logged = self.ledger.tables.entries.get(position)
-                if logged is None or logged.entry != entry:
+                if logged is None or logged.entry not in (entry, restrict_entry(entry, 2)):
                     raise LogContradictionError(self.ledger.header)
             elif completed := self.ledger.apply_entry(
                 LoggedEntry(position, entry, is_valid), payload

@@ -15,7 +15,7 @@ import {
 } from "./parsers.js";
 import { parsePolicy } from "./policy.js";
 
-export const RULES_VERSION = 2;
+export const RULES_VERSION = 3;
 export const SEGMENT_COUNT = 6;
 
 const parseSignature = createBytesParser(48);

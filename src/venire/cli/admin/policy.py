@@ -56,12 +56,11 @@ def set_planned_size(administrator: "Administrator", planned_size: int) -> Polic
 @click.option(
     "--issued-invites",
     "issued_invite_count",
-    required=True,
     type=click.IntRange(0),
-    help="All invites issued and not revoked, used or not. Quorums will tolerate a fifth.",
+    help="Required under rules version 1: all invites issued and not revoked, used or not.",
 )
 @_options.pass_administrator
-def upgrade_rules(administrator: "Administrator", issued_invite_count: int) -> Policy:
+def upgrade_rules(administrator: "Administrator", issued_invite_count: int | None) -> Policy:
     """Start this release's ledger rules, after checking every signer and gateway.
 
     This cannot be undone. Upgrade nodes and verifying clients first. Version 1 did not log
