@@ -152,7 +152,7 @@ def read_rows(store):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_staged_ranges_give_the_same_store_and_a_crash_undoes_them(tmp_path, seed):
-    log = generate_log(seed, cycle_count=8, rules_version=2)
+    log = generate_log(seed, cycle_count=8, upgrade_cycle=3, rules_version=2)
     rounds, genesis = read_rounds(log), log.keys.genesis
     with closing(RocksStore(tmp_path)) as store:
         ledger = Ledger(genesis, store)

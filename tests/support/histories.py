@@ -9,7 +9,7 @@ from venire.protocol.policy import ModelSettings
 def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
     """Return a `SignedLog` after `cycle_count` random permutations of all operations.
 
-    The policy changes to version 2 of the rules within the permutation `upgrade_cycle`.
+    The policy changes to the latest rules within the permutation `upgrade_cycle`.
     """
     log = create_log(6, seed=seed, planned_size=4, **policy_fields)
     keys, random = log.keys, log.keys.random
@@ -78,7 +78,7 @@ def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
             lambda: log.append_record(random.randbytes(8)),
         ]
         if cycle_index == upgrade_cycle:
-            operations.append(lambda: log.change_policy(rules_version=2) and log.advance_epoch())
+            operations.append(lambda: log.change_policy(rules_version=3) and log.advance_epoch())
         if log.ledger.header.rules_version > 1:
             operations += [leave_and_return, issue_invites, append_gateway_entries, change_span]
         log.advance_time(random.choice((1, 500, 40_000)))

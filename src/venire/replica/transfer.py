@@ -46,7 +46,7 @@ def verify_later_rounds(
 ) -> StagedRange | bool:
     """Check what needs no ledger. The rounds are authentic if `verify_first_rounds` holds too.
 
-    With `stage_rows`, rounds of version 2 are also prepared for installation.
+    With `stage_rows`, rounds from version 2 on are also prepared for installation.
     """
     rounds = list(decode_rounds(frames))
     if not rounds or (entries := _decode_entries(rounds)) is None:
@@ -60,7 +60,7 @@ def verify_later_rounds(
         and bls.verify_each_signature(beacon_key, pairs)
     ):
         return False
-    if stage_rows is None or any(stored.header.rules_version != 2 for stored in rounds):
+    if stage_rows is None or any(stored.header.rules_version == 1 for stored in rounds):
         return True
     try:
         round_range, rows = split_rounds(rounds, entries)

@@ -23,7 +23,7 @@ from venire.log.client import LogClient
 from venire.log.interface import LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Accept, Entry, Settle, Sync, encode_record
+from venire.protocol.entries import Accept, Commit, Entry, Settle, Sync, encode_record
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import RULES_VERSION
@@ -60,6 +60,9 @@ class RemoteStore:
         self._verified_time_ms = 0
         self._round_time_s = -math.inf
         self._can_append = False
+        # One appended commit that the source has not delivered yet, and the time of its append.
+        self._awaited_commit: Commit | None = None
+        self._commit_time_s = math.inf
 
     def is_current(self) -> bool:
         is_advancing = self._loop.time() - self._round_time_s < STALL_TIMEOUT_S
@@ -89,13 +92,21 @@ class RemoteStore:
         return int(self._log_clock.estimate_time_ms())
 
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
+        if isinstance(entry, Commit) and self._awaited_commit is None:
+            self._awaited_commit = entry
         try:
             await self.log.append(encode_record(entry, payload))
+            self._can_append = True
         except LogUnavailableError:
             self._can_append = False
-            return False
-        self._can_append = True
-        return True
+        if entry is self._awaited_commit:
+            self._commit_time_s = self._loop.time()
+            if not self._can_append:
+                self._clear_awaited_commit()
+        return self._can_append
+
+    def _clear_awaited_commit(self) -> None:
+        self._awaited_commit, self._commit_time_s = None, math.inf
 
     async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
         previous_source = None
@@ -135,12 +146,14 @@ class RemoteStore:
             positions = list(self.abandoned_positions)
             sources.send_heartbeat(feed.LightHeartbeat(self.is_serving, RULES_VERSION, positions))
             source, now_s = sources.selected, self._loop.time()
-            if source and now_s - max(self._round_time_s, selection_time_s) > STALL_TIMEOUT_S:
+            progress_time_s = min(self._round_time_s, self._commit_time_s)
+            if source and now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S:
                 sources.penalize_source(source)
                 source.abort()
             sources.select_source(self._epoch.policy)
             if sources.selected is not source:
                 selection_time_s = now_s
+                self._clear_awaited_commit()
             await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
 
     async def _probe_log(self) -> None:
@@ -191,6 +204,8 @@ class RemoteStore:
                 bound_keys += (key for key in logged.entry.request_keys if key not in unbound_keys)
             elif isinstance(logged.entry, Settle) and logged.is_valid:
                 finished_keys += logged.entry.request_keys
+            elif logged.entry == self._awaited_commit:
+                self._clear_awaited_commit()
         completed = CompletedRound(
             header, message.entries, message.commitments, bound_keys, finished_keys
         )
