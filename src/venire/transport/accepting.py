@@ -14,6 +14,7 @@ from venire.transport.dialing import parse_address
 from venire.transport.framing import FrameConnection
 from venire.transport.tcp import select_congestion_control
 from venire.transport.tls_stream import accept_tls
+from venire.transport.tls_threads import HandshakeThreads
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,9 @@ class Listener:
         ssl_context: ssl.SSLContext,
         max_handshake_count: int,
         handshake_timeout_s: float,
+        threads: HandshakeThreads | None = None,
     ) -> None:
+        self._accept_tls = threads.start_tls if threads else accept_tls
         self._create_connection = create_connection
         self._ssl_context = ssl_context
         self._max_handshake_count = max_handshake_count
@@ -101,7 +104,7 @@ class Listener:
         connection = self._create_connection()
         try:
             async with asyncio.timeout(self._handshake_timeout_s):
-                await accept_tls(connection, peer_socket, self._ssl_context)
+                await self._accept_tls(connection, peer_socket, self._ssl_context)
                 await connection.handshake_end_event.wait()
         except OSError as error:
             logger.debug("handshake failed", extra={"error": error})

@@ -17,12 +17,16 @@ from venire.transport.framing import CLOSE_TIMEOUT_S
 from venire.transport.tcp import connect_tcp
 
 # The largest plaintext of a TLS record, so that one read consumes a whole record.
-_MAX_RECORD_SIZE_BYTES: Final = 16 * 1024
+MAX_RECORD_SIZE_BYTES: Final = 16 * 1024
 
 
-class _SharedBios(threading.local):
+class Bios:
     def __init__(self) -> None:
         self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+
+
+class _SharedBios(Bios, threading.local):
+    pass
 
 
 _SHARED_BIOS: Final = _SharedBios()
@@ -33,7 +37,7 @@ async def connect_tls(
     protocol: asyncio.Protocol, host: str, port: int, context: ssl.SSLContext, server_hostname: str
 ) -> None:
     """Return after `protocol.connection_made`, or raise OSError. The caller sets the timeout."""
-    stream = _TlsStream(context, server_hostname)
+    stream = TlsStream(context, server_hostname)
     await stream.open_connection(connect_tcp(stream, host, port), protocol)
 
 
@@ -41,20 +45,22 @@ async def accept_tls(
     protocol: asyncio.Protocol, peer_socket: socket.socket, context: ssl.SSLContext
 ) -> None:
     """Like `connect_tls`, for the server's side of an accepted socket."""
-    stream, loop = _TlsStream(context, None), asyncio.get_running_loop()
+    stream, loop = TlsStream(context, None), asyncio.get_running_loop()
     await stream.open_connection(
         loop.connect_accepted_socket(lambda: stream, peer_socket), protocol
     )
 
 
-class _TlsStream(asyncio.Protocol, asyncio.Transport):
+class TlsStream(asyncio.Protocol, asyncio.Transport):
     """The protocol of the socket's transport, and the transport of the application's protocol."""
 
     _transport: asyncio.Transport
 
-    def __init__(self, context: ssl.SSLContext, server_hostname: str | None) -> None:
-        self._incoming, self._outgoing = _SHARED_BIOS.incoming, _SHARED_BIOS.outgoing
-        self._ssl_object = context.wrap_bio(
+    def __init__(
+        self, context: ssl.SSLContext, server_hostname: str | None, bios: Bios = _SHARED_BIOS
+    ) -> None:
+        self._incoming, self._outgoing = bios.incoming, bios.outgoing
+        self.ssl_object = context.wrap_bio(
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
         self._protocol = _DETACHED_PROTOCOL
@@ -86,10 +92,10 @@ class _TlsStream(asyncio.Protocol, asyncio.Transport):
         self._incoming.write(data)
         try:
             if handshake:
-                self._ssl_object.do_handshake()
+                self.ssl_object.do_handshake()
                 self._handshake = None
             while self._incoming.pending and not has_ended:
-                chunks.append(self._ssl_object.read(_MAX_RECORD_SIZE_BYTES))
+                chunks.append(self.ssl_object.read(MAX_RECORD_SIZE_BYTES))
                 has_ended = not chunks[-1]
         except ssl.SSLWantReadError:
             pass
@@ -132,7 +138,7 @@ class _TlsStream(asyncio.Protocol, asyncio.Transport):
         if self.is_closing():
             return
         try:
-            self._ssl_object.write(data)
+            self.ssl_object.write(data)
         except ssl.SSLError:
             self.abort()
         finally:
@@ -146,7 +152,7 @@ class _TlsStream(asyncio.Protocol, asyncio.Transport):
         if not self.is_closing():
             self._is_closing = True
             with suppress(ssl.SSLError):
-                self._ssl_object.unwrap()
+                self.ssl_object.unwrap()
             self._flush_output()
             self._transport.resume_reading()
 
@@ -171,9 +177,9 @@ class _TlsStream(asyncio.Protocol, asyncio.Transport):
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         if name == "peercert":
-            return self._ssl_object.getpeercert()
+            return self.ssl_object.getpeercert()
         if name == "ssl_object":
-            return self._ssl_object
+            return self.ssl_object
         return self._transport.get_extra_info(name, default)
 
     def _flush_output(self) -> None:

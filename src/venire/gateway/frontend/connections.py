@@ -15,6 +15,7 @@ from venire.gateway.frontend.problems import HttpError, build_error_response
 from venire.gateway.frontend.router import Router
 from venire.runtime import run_together
 from venire.transport.accepting import BACKLOG_SIZE, AnonymousConnection, Listener
+from venire.transport.tls_threads import HandshakeThreads
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +25,7 @@ _IDLE_TIMEOUT_S: Final = 75.0
 _MAX_IDLE_CONNECTION_COUNT: Final = 8_192
 _IDLE_CHECK_INTERVAL_S: Final = 0.5
 _HANDSHAKE_TIMEOUT_S: Final = 10.0
-# At about 2 ms of CPU each, this many finish within the timeout.
+# At up to 3 ms of CPU each, this many finish within the timeout.
 _MAX_HANDSHAKE_COUNT: Final = 4096
 _MAX_BUFFER_SIZE_BYTES: Final = 128 * 1024
 # libuv accepts one connection per listening descriptor and loop iteration. On a busy loop that
@@ -69,6 +70,7 @@ class HttpServer:
                 ssl_context=context,
                 max_handshake_count=_MAX_HANDSHAKE_COUNT,
                 handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
+                threads=HandshakeThreads(),
             ).serve_sockets(sockets)
             return
         with ExitStack() as stack:

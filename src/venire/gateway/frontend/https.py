@@ -18,6 +18,8 @@ class HttpsContext:
         self._paths = (files.certificate_path, files.key_path)
         self._contents = [path.read_bytes() for path in self._paths]
         self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        # Tickets add a tenth to a handshake, and resumption repeats its key exchange anyway.
+        self.context.num_tickets = 0
         self._load_certificate(self.context)
 
     async def follow_files(self) -> None:
