@@ -3,7 +3,7 @@
 import asyncio
 import selectors
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
@@ -12,7 +12,9 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from tests.support.substitution import substitute
+from tests.support.waiting import wait_until_async
 from venire.client.config import ClientConfig
+from venire.cluster.bench import connections
 from venire.cluster.bench.generator import LoadConfig, LoadGenerator
 from venire.cluster.bench.results import Outcome, Samples, iterate_results
 from venire.cluster.bench.schedule import Phase, Schedule
@@ -46,6 +48,8 @@ def run_with_idle_clock(coroutine):
 
 def create_handler(behavior, submissions):
     async def handle_request(request):
+        if request.path == "/healthz":
+            return web.Response()
         submissions.append(await request.json())
         if behavior == "disconnect":
             request.transport.abort()
@@ -109,7 +113,7 @@ async def test_requests_time_out_if_no_gateway_serves(tmp_path):
 async def test_latency_includes_the_lag_of_the_generator(tmp_path):
     samples, _ = await run_generator(tmp_path, ["certified"], start_delay_s=-2.2)
     assert list(samples.outcomes) == [Outcome.CERTIFIED] * REQUEST_COUNT
-    assert min(samples.latencies_s) > min(samples.lags_s) > 2
+    assert min(samples.latencies_s) > min(samples.lags_s) >= min(samples.loop_lags_s) > 2
 
 
 def test_gateway_that_sheds_is_not_considered_silent(tmp_path, monkeypatch):
@@ -120,3 +124,25 @@ def test_gateway_that_sheds_is_not_considered_silent(tmp_path, monkeypatch):
     )
     assert samples.outcomes.count(Outcome.CERTIFIED) == 2
     assert samples.retry_count == 0
+
+
+async def test_pool_opens_connections_in_advance_and_keeps_them_alive(tmp_path, monkeypatch):
+    paths = defaultdict(list)
+
+    async def handle_request(request):
+        paths[request.transport].append(request.path)
+        return web.Response()
+
+    async with RawTestServer(handle_request) as server:
+        url, statuses = str(server.make_url("")), []
+        connector = connections.Connector(ClientConfig([url], "key", tmp_path))
+        pool = connections.ConnectionPool(url, "key", connector, initial_size=40)
+        await wait_until_async(lambda: len(pool._idle_times_s) == 40)
+        for _ in range(40):
+            pool.post_request(b"{}", lambda status, body: statuses.append(status))
+        await wait_until_async(lambda: statuses == [200] * 40)
+        monkeypatch.setattr(connections, "_KEEPALIVE_INTERVAL_S", 0)
+        pool.probe_idle_connections()
+        await wait_until_async(lambda: len(pool._idle_times_s) == 40)
+        pool.close()
+    assert list(paths.values()) == [["/healthz", "/v1/requests", "/healthz"]] * 40

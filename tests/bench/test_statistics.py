@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from venire.cluster.bench import results
+from venire.cluster.bench.rendering import render_report
 from venire.cluster.bench.report import build_report
 from venire.cluster.bench.results import BenchError, Outcome, save_result
 from venire.cluster.bench.scenarios import Workload
@@ -113,3 +114,28 @@ def test_overload_recovery_ends_after_the_last_failure(
     save_result(tmp_path, build_samples(rows, build_schedule("overload")))
     overload = build_report([tmp_path]).overload
     assert (overload.goodput_ratio, overload.recovery_s) == (0.75, expected_recovery_s)
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+@pytest.mark.parametrize(
+    ("offset_s", "loop_lag_s", "lag_s", "expected_reason"),
+    [
+        (2, 0.04, 0.9, None),
+        (0.5, 5, 5, None),
+        (2, 0.06, 0.06, "the generator's lag has a p99 of 60 ms"),
+        (2, 0.001, 1.2, "the wait for a connection has a p99 of 1200 ms"),
+    ],
+)
+def test_run_is_invalid_if_a_timed_phase_lags(
+    tmp_path, is_background, offset_s, loop_lag_s, lag_s, expected_reason
+):
+    save_result(tmp_path, build_samples([(2, 0.1, Outcome.REJECTED)]))
+    samples = build_samples([(offset_s, 6, Outcome.REJECTED)])
+    samples.loop_lags_s, samples.lags_s = [loop_lag_s], [lag_s]
+    samples.is_background = is_background
+    save_result(tmp_path, samples)
+    report = build_report([tmp_path])
+    assert len(report.invalidity_reasons) == bool(expected_reason)
+    last_line = render_report(report, include_timeline=False).splitlines()[-1]
+    assert ("INVALID RUN" in last_line) == bool(expected_reason)
+    assert (expected_reason or "passed") in last_line

@@ -106,6 +106,13 @@ _add_load_options = _combine_options(
         show_default="from the rate",
         help="Load generator processes.",
     ),
+    click.option(
+        "--connections",
+        "connection_count",
+        type=click.IntRange(0, 1_000_000),
+        show_default="1 s of the peak rate, 6 s of an overload, none for step",
+        help="Connections that the load, or the noisy tenant, opens before the run.",
+    ),
 )
 _add_fault_options = _combine_options(
     click.option(
@@ -214,7 +221,8 @@ def command(
     """Start a cluster, offer open-loop load under the fault mix, and check every answer.
 
     The exit status is 1 if a reply is wrong, the gateways' logs differ, or an honest node is
-    evicted. The subcommands run the same parts on separate machines.
+    evicted. A report ends with INVALID RUN if the load was not sent on schedule. The subcommands
+    run the same parts on separate machines.
 
     \b
     Scenario      Rate    Seconds

@@ -1,23 +1,33 @@
 """Keep-alive HTTP connections driven by callbacks, without a task or a future per request."""
 
 import asyncio
-import ssl
+import math
+import random
+import socket
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
-from typing import Final, TypeAlias, cast
-from urllib.parse import urlsplit
+from contextlib import ExitStack
+from functools import cache
+from ipaddress import IPv4Address
+from typing import Any, Final, TypeAlias, cast
+from urllib.parse import SplitResult, urlsplit
 
 from httptools import HttpParserError, HttpResponseParser
 
+from venire.client.config import ClientConfig, create_https_context
 from venire.client.failover import DRAIN_TIMEOUT_S
-from venire.transport.tls_stream import connect_tls
+from venire.transport.tls_threads import HandshakeThreads
 
 # The status with which a connection error is reported.
 CONNECTION_ERROR: Final = 0
 # Connecting costs several requests' CPU time, so without a bound one stall causes a longer one.
 _MAX_CONNECTING_COUNT: Final = 32
-_HANDSHAKE_TIMEOUT_S: Final = 10.0
+_CONNECT_TIMEOUT_S: Final = 10.0
+# An idle connection gets a probe after this time, which is below a gateway's idle timeout.
+_KEEPALIVE_INTERVAL_S: Final = 60.0
+# From linux/in.h. It leaves the choice of the source port to `connect`.
+_IP_BIND_ADDRESS_NO_PORT: Final = 24
 
 ResponseHandler: TypeAlias = Callable[[int, bytes], None]
 
@@ -88,26 +98,74 @@ class _Connection(asyncio.Protocol):
             self._exchange.finish(CONNECTION_ERROR, b"")
 
 
+class Connector:
+    """Opens the connections of one process, which on loopback has a source address of its own.
+
+    The process is then a host to the gateways, and has its own 28,232 ephemeral ports.
+    """
+
+    def __init__(self, client: ClientConfig) -> None:
+        self._context = create_https_context(client.ca_path)
+        self._threads = HandshakeThreads()
+        self._source_host = str(IPv4Address("127.1.0.0") + random.getrandbits(22))
+
+    async def connect_protocol(self, protocol: asyncio.Protocol, url: SplitResult) -> None:
+        loop, is_https = asyncio.get_running_loop(), url.scheme == "https"
+        addresses = _resolve_host(url.hostname, url.port or (443 if is_https else 80))
+        family, address = addresses[0]
+        with ExitStack() as stack:
+            tcp_socket = stack.enter_context(socket.socket(family))
+            tcp_socket.setblocking(False)
+            if address[0].startswith("127."):
+                tcp_socket.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+                tcp_socket.bind((self._source_host, 0))
+            try:
+                await loop.sock_connect(tcp_socket, address)
+            except OSError:
+                if addresses[0][1] == address:
+                    addresses.rotate(-1)
+                raise
+            stack.pop_all()
+        if is_https:
+            await self._threads.start_tls(protocol, tcp_socket, self._context, url.hostname)
+        else:
+            await loop.create_connection(lambda: protocol, sock=tcp_socket)
+
+
+@cache
+def _resolve_host(host: str, port: int) -> deque[tuple[int, tuple[Any, ...]]]:
+    """Return (family, address) pairs. A caller that cannot reach the first moves it to the end."""
+    results = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    return deque((family, address) for family, *_, address in results)
+
+
 class ConnectionPool:
     """Sends requests to one gateway, each on the first connection that is idle or new."""
 
     def __init__(
-        self, gateway_url: str, api_key: str, ssl_context: ssl.SSLContext, *, max_size: int
+        self,
+        gateway_url: str,
+        api_key: str,
+        connector: Connector,
+        *,
+        initial_size: int = 0,
+        max_size: float = math.inf,
     ) -> None:
-        url = urlsplit(gateway_url)
-        self._ssl_context = ssl_context if url.scheme == "https" else None
-        self._host = url.hostname or ""
-        self._port = url.port or (443 if self._ssl_context else 80)
+        self._url = url = urlsplit(gateway_url)
+        self._connector = connector
         self._path = f"{url.path.rstrip('/')}/v1/requests".encode()
         self._head = (
             f"HTTP/1.1\r\nHost: {url.netloc}\r\n"
             f"Authorization: Bearer {api_key}\r\nContent-Type: application/json\r\n"
         ).encode()
-        self._idle_connections: dict[_Connection, None] = {}
+        self._probe = b"GET %b/healthz %b\r\n" % (url.path.rstrip("/").encode(), self._head)
+        self._idle_times_s: OrderedDict[_Connection, float] = OrderedDict()
+        self._unopened_count = initial_size
         self._max_size = max_size
         self.open_connections: set[_Connection] = set()
         self._waiting: deque[Exchange] = deque()
         self._connect_tasks: set[asyncio.Task[None]] = set()
+        self._open_connections()
 
     def post_request(self, body: bytes, handle_response: ResponseHandler) -> Exchange:
         fields = (self._path, self._head, len(body), body)
@@ -119,8 +177,8 @@ class ConnectionPool:
         return self._start_exchange(Exchange(message, handle_response))
 
     def _start_exchange(self, exchange: Exchange) -> Exchange:
-        while self._idle_connections:
-            connection, _ = self._idle_connections.popitem()
+        while self._idle_times_s:
+            connection, _ = self._idle_times_s.popitem(last=False)
             if not connection.transport.is_closing():
                 connection.start_exchange(exchange)
                 return exchange
@@ -136,15 +194,21 @@ class ConnectionPool:
             if exchange.handle_response is not None:
                 connection.start_exchange(exchange)
                 return
-        self._idle_connections[connection] = None
+        self._idle_times_s[connection] = time.monotonic()
+
+    def probe_idle_connections(self) -> None:
+        expiry_time_s = time.monotonic() - _KEEPALIVE_INTERVAL_S
+        while self._idle_times_s and next(iter(self._idle_times_s.values())) < expiry_time_s:
+            self._idle_times_s.popitem(last=False)[0].transport.write(self._probe)
 
     def remove_connection(self, connection: _Connection) -> None:
-        self._idle_connections.pop(connection, None)
+        self._idle_times_s.pop(connection, None)
         self.open_connections.discard(connection)
         self._open_connections()
 
     def close(self) -> None:
         self._waiting.clear()
+        self._unopened_count = 0
         for task in self._connect_tasks:
             task.cancel()
         for connection in list(self.open_connections):
@@ -152,7 +216,7 @@ class ConnectionPool:
 
     def _open_connections(self) -> None:
         free_count = self._max_size - len(self.open_connections)
-        limit = min(len(self._waiting), _MAX_CONNECTING_COUNT, free_count)
+        limit = min(len(self._waiting) + self._unopened_count, _MAX_CONNECTING_COUNT, free_count)
         while len(self._connect_tasks) < limit:
             task = asyncio.create_task(self._connect())
             self._connect_tasks.add(task)
@@ -163,16 +227,18 @@ class ConnectionPool:
         self._open_connections()
 
     async def _connect(self) -> None:
-        connection, host, port = _Connection(self), self._host, self._port
+        connection = _Connection(self)
         try:
-            if self._ssl_context:
-                async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                    await connect_tls(connection, host, port, self._ssl_context, host)
-            else:
-                await asyncio.get_running_loop().create_connection(lambda: connection, host, port)
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                await self._connector.connect_protocol(connection, self._url)
         except OSError:
-            failed, self._waiting = self._waiting, deque()
+            failed, self._waiting, self._unopened_count = self._waiting, deque(), 0
             for exchange in failed:
                 exchange.finish(CONNECTION_ERROR, b"")
+            return
+        if self._unopened_count and not self._waiting:
+            # A gateway keeps few connections that have never presented an API key.
+            connection.transport.write(self._probe)
         else:
             self.release_connection(connection)
+        self._unopened_count = max(self._unopened_count - 1, 0)

@@ -16,9 +16,9 @@ import msgspec
 import uvloop
 
 from venire.client.balancer import LoadBalancer
-from venire.client.config import ClientConfig, create_https_context
+from venire.client.config import ClientConfig
 from venire.client.hedge_policy import HEDGE_DELAY_S, SILENCE_TIMEOUT_S, HedgePolicy
-from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Exchange
+from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Connector, Exchange
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.texts import derive_text, load_texts
@@ -36,9 +36,6 @@ _MAX_BUDGET_POLLS_PER_SECOND: Final = 10_000
 # uvloop's timer resolution, below which a sleep would spin, and the resolution of timeouts.
 _MIN_SLEEP_S: Final = 0.001
 _MAX_SLEEP_S: Final = 0.02
-# For all processes of a machine. Linux's search for a free ephemeral port becomes linear once
-# half of the default 28,232 are in use.
-_MAX_CONNECTIONS_PER_GATEWAY: Final = 12_000
 # A backlog is sent in bursts of this size, between which responses free their connections.
 _MAX_BURST_SIZE: Final = 128
 # Keeps the saving of results out of the last phase's CPU time and latencies.
@@ -59,7 +56,8 @@ class LoadConfig:
     # Background load is reported apart from the requests whose latency is measured.
     is_background: bool = False
     id_prefix: str = field(default_factory=generate_id_prefix)
-    max_connections_per_gateway: int = _MAX_CONNECTIONS_PER_GATEWAY
+    # Opened ahead of the load, by all processes to all gateways.
+    connection_count: int = 0
     silence_timeout_s: float = SILENCE_TIMEOUT_S
     hedge_delay_s: float = HEDGE_DELAY_S
     request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
@@ -80,10 +78,10 @@ class LoadGenerator:
         self._schedule = schedule
         self._texts = load_texts(config.texts_path)
         client = config.client
-        ssl_context = create_https_context(client.ca_path)
-        pool_size = round(config.max_connections_per_gateway * rate_share)
+        connector = Connector(client)
+        pool_size = round(config.connection_count * rate_share / len(client.gateway_urls))
         self._pools = [
-            ConnectionPool(url, client.api_key, ssl_context, max_size=pool_size)
+            ConnectionPool(url, client.api_key, connector, initial_size=pool_size)
             for url in client.gateway_urls
         ]
         self._avoided_until_s = [_HEALTHY] * len(self._pools)
@@ -94,6 +92,7 @@ class LoadGenerator:
         )
         self._balancer = LoadBalancer[int]()
         self._offsets_s = list_arrivals(config, schedule, rate_share)
+        self._loop_lags_s = [0.0] * len(self._offsets_s)
         self._lags_s = [0.0] * len(self._offsets_s)
         self._latencies_s = [config.request_timeout_s] * len(self._offsets_s)
         self._outcomes = bytearray([Outcome.TIMEOUT]) * len(self._offsets_s)
@@ -113,7 +112,8 @@ class LoadGenerator:
             for _ in range(_MAX_BURST_SIZE):
                 if not pending or pending[0][1] > now_s:
                     break
-                index, _ = pending.popleft()
+                index, offset_s = pending.popleft()
+                self._loop_lags_s[index] = now_s - offset_s
                 self._attempts[index] = []
                 self._start_attempt(index)
             self._handle_timers(now_s)
@@ -132,6 +132,7 @@ class LoadGenerator:
         samples = Samples(
             schedule=self._schedule,
             offsets_s=self._offsets_s,
+            loop_lags_s=self._loop_lags_s,
             lags_s=self._lags_s,
             latencies_s=self._latencies_s,
             outcomes=bytes(self._outcomes),
@@ -194,6 +195,8 @@ class LoadGenerator:
             self._finish_request(index, Outcome.REJECTED if status == 429 else Outcome.ERROR)
 
     def _handle_timers(self, now_s: float) -> None:
+        for pool in self._pools:
+            pool.probe_idle_connections()
         while self._attempts:
             index = next(iter(self._attempts))
             if now_s < self._offsets_s[index] + self._config.request_timeout_s:
@@ -243,10 +246,14 @@ def _read_outcome(body: bytes) -> Outcome:
 def generate_load(
     config: LoadConfig, schedule: Schedule, rate_share: float, directory: Path
 ) -> None:
+    async def run_generator() -> LoadGenerator:
+        generator = LoadGenerator(config, schedule, rate_share=rate_share)
+        await generator.run()
+        return generator
+
     raise_open_file_limit()
-    generator = LoadGenerator(config, schedule, rate_share=rate_share)
     # A collection would be measured as the network's latency. Only closed connections leak.
     gc.disable()
-    uvloop.run(generator.run())
+    generator = uvloop.run(run_generator())
     time.sleep(schedule.measure_delay(schedule.duration_s + _SAVE_DELAY_S))
     generator.save_results(directory)

@@ -21,10 +21,10 @@ from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Phase, Schedule
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
-# A fraction of what one process can offer, so that a burst of replies delays few arrivals.
-_RATE_PER_MINUTE_PER_PROCESS: Final = 150_000
+# If every request lasts until its timeout, a process then stays below 20,000 open files.
+_RATE_PER_MINUTE_PER_PROCESS: Final = 90_000
 _BURST_DURATION_S: Final = 0.1
-_BURST_CONNECTIONS_PER_GATEWAY: Final = 1_000
+_BURST_PROCESS_COUNT: Final = 4
 
 
 def run_load(
@@ -36,7 +36,11 @@ def run_load(
     *,
     other_api_key: str | None = None,
 ) -> None:
-    config = LoadConfig(client=client, texts_path=workload.texts_path)
+    config = LoadConfig(
+        client=client,
+        texts_path=workload.texts_path,
+        connection_count=workload.count_connections(is_background=False),
+    )
     configs = _split_load(config, schedule, workload.process_count)
     jobs = _list_generator_jobs(configs, schedule, directory)
     if workload.polls_per_minute:
@@ -72,6 +76,7 @@ def _list_background_jobs(
     config = replace(
         config,
         is_background=True,
+        connection_count=workload.count_connections(is_background=True),
         text_size_bytes=workload.background_text_size_bytes,
         deadline_ms=workload.background_deadline_ms,
         request_timeout_s=config.request_timeout_s
@@ -89,8 +94,7 @@ def _list_background_jobs(
                 name="burst", duration_s=_BURST_DURATION_S, rate_per_minute=rate, is_poisson=False
             ),
         ]
-        config = replace(config, max_connections_per_gateway=_BURST_CONNECTIONS_PER_GATEWAY)
-        process_count = 1
+        process_count = _BURST_PROCESS_COUNT
     elif workload.scenario == "noisy-tenant":
         rate = workload.background_rate_per_minute
         phases = [

@@ -1,5 +1,6 @@
 """A whole run on one machine: start a cluster, load it under faults, check, and stop it."""
 
+import os
 import shutil
 import time
 from collections.abc import Mapping
@@ -27,6 +28,8 @@ from venire.model.weights import DEFAULT_MODEL_PATH
 
 # For the load processes to start and draw their arrival times.
 _START_DELAY_S: Final = 3.0
+# The start also waits for the connections that they open in advance, at this CPU time each.
+_CONNECTION_CPU_TIME_S: Final = 0.01
 
 
 def run_benchmark(
@@ -65,7 +68,11 @@ def run_benchmark(
         other_api_key = None
         if workload.is_other_tenant or workload.scenario == "noisy-tenant":
             other_api_key = create_api_key(cluster.layout.tenants_path, "background")
-        schedule = Schedule(start_time_s=time.time() + _START_DELAY_S, phases=phases)
+        counts = (workload.count_connections(is_background=value) for value in (False, True))
+        delay_s = _START_DELAY_S + sum(counts) * _CONNECTION_CPU_TIME_S / len(
+            os.sched_getaffinity(0)
+        )
+        schedule = Schedule(start_time_s=time.time() + delay_s, phases=phases)
         parts = [
             partial(run_load, client, workload, schedule, directory, other_api_key=other_api_key),
             partial(host_run.run, schedule, directory, start_duration_s=start_duration_s),

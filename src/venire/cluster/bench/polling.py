@@ -10,8 +10,7 @@ from typing import Final
 
 import uvloop
 
-from venire.client.config import create_https_context
-from venire.cluster.bench.connections import ConnectionPool
+from venire.cluster.bench.connections import ConnectionPool, Connector
 from venire.cluster.bench.generator import LoadConfig, list_arrivals
 from venire.cluster.bench.results import FaultCounts, save_result
 from venire.cluster.bench.schedule import Schedule
@@ -29,14 +28,14 @@ def poll_requests(
     """Read the requests of the first generator of `configs`, and count the responses by status."""
     client, random, counts = configs[0].client, Random(), Counter[str]()
     offsets_s = list_arrivals(configs[0], schedule, 1 / len(configs))
-    context = create_https_context(client.ca_path)
 
     def count_response(status: int, body: bytes) -> None:
         counts[f"polls_with_status_{status}"] += 1
 
     async def send_polls() -> None:
+        connector = Connector(client)
         pools = [
-            ConnectionPool(url, client.api_key, context, max_size=_MAX_CONNECTIONS_PER_GATEWAY)
+            ConnectionPool(url, client.api_key, connector, max_size=_MAX_CONNECTIONS_PER_GATEWAY)
             for url in client.gateway_urls
         ]
         poll_count = 0

@@ -61,8 +61,10 @@ def _describe_phase(phase: PhaseReport) -> Iterator[tuple[str, str]]:
     )
     if phase.background and phase.background.request_count:
         yield "background", _format_mapping(phase.background.outcome_counts, ",")
+        yield "background delay ms", _format_percentiles(phase.background.send_delay_ms)
         yield "goodput per minute", f"{phase.goodput_per_minute:,.0f}"
     yield "generator lag ms", _format_percentiles(requests.generator_lag_ms)
+    yield "send delay ms", _format_percentiles(requests.send_delay_ms)
     if batches := phase.batches:
         yield "mean stage ms", _format_mapping(batches.stage_latency_ms, ".1f")
         yield (
@@ -127,3 +129,5 @@ def _describe_run(report: Report) -> Iterator[tuple[str, str]]:
     for violation in report.violations:
         yield "VIOLATION", violation
     yield "checks", "FAILED" if report.violations else "passed"
+    for reason in report.invalidity_reasons:
+        yield "INVALID RUN", reason

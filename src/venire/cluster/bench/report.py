@@ -87,6 +87,8 @@ class Report(Struct, kw_only=True):
     check_counts: dict[str, int]
     unevicted_offenders: list[str]
     violations: list[str]
+    # Why the rates and latencies do not measure the scheduled load.
+    invalidity_reasons: list[str]
 
 
 def build_report(directories: Sequence[Path]) -> Report:
@@ -124,6 +126,7 @@ def build_report(directories: Sequence[Path]) -> Report:
         violations.append(f"only {checked_count} of {reply_count} replies have been checked")
     certificate_bytes = check_counts.pop("certificate_bytes", 0)
     faults = iterate_results(directories, results.FaultCounts)
+    bursts = [part for part in background if _is_burst(part) and part.offsets_s]
     return Report(
         phases=phases,
         bulk=[
@@ -134,7 +137,7 @@ def build_report(directories: Sequence[Path]) -> Report:
                 interactive=table.summarize_window(bulk.start_s, bulk.start_s + bulk.duration_s),
                 overrun_s=max(bulk.start_s + bulk.duration_s - samples[0].schedule.duration_s, 0),
             )
-            for bulk in (*submissions, *_summarize_bursts(background))
+            for bulk in submissions + ([_summarize_burst(bursts)] if bursts else [])
         ],
         overload=_build_overload_report(phases, table),
         retry_count=sum(part.retry_count for part in samples),
@@ -144,20 +147,37 @@ def build_report(directories: Sequence[Path]) -> Report:
         check_counts=dict(check_counts),
         unevicted_offenders=[name for check in checks for name in check.unevicted_names],
         violations=violations,
+        invalidity_reasons=_list_invalidity_reasons(all_samples),
     )
 
 
-def _summarize_bursts(background: Iterable[results.Samples]) -> list[results.BulkResult]:
-    return [
-        results.BulkResult(
-            request_count=len(part.outcomes),
-            certified_count=part.outcomes.count(results.Outcome.CERTIFIED),
-            start_s=part.offsets_s[0],
-            duration_s=max(map(operator.add, part.offsets_s, part.latencies_s)) - part.offsets_s[0],
-        )
-        for part in background
-        if part.schedule.phases[-1].name == "burst" and part.offsets_s
-    ]
+def _is_burst(part: results.Samples) -> bool:
+    return part.schedule.phases[-1].name == "burst" and part.is_background
+
+
+def _summarize_burst(parts: Sequence[results.Samples]) -> results.BulkResult:
+    start_s = min(part.offsets_s[0] for part in parts)
+    end_s = max(max(map(operator.add, part.offsets_s, part.latencies_s)) for part in parts)
+    return results.BulkResult(
+        request_count=sum(len(part.outcomes) for part in parts),
+        certified_count=sum(part.outcomes.count(results.Outcome.CERTIFIED) for part in parts),
+        start_s=start_s,
+        duration_s=end_s - start_s,
+    )
+
+
+def _list_invalidity_reasons(samples: Sequence[results.Samples]) -> list[str]:
+    """A burst is exempt, because opening its connections is part of the time that it measures."""
+    reasons = []
+    for label, is_background in (("timed", False), ("background", True)):
+        parts = [part for part in samples if part.is_background == is_background]
+        if not parts or _is_burst(parts[0]):
+            continue
+        table = SampleTable(parts)
+        for phase, start_s, end_s in parts[0].schedule.iterate_phases():
+            if phase.is_timed and (reason := table.describe_lag(start_s, end_s)):
+                reasons.append(f"{label} load of phase {phase.name}: {reason}")
+    return reasons
 
 
 def _sum_by_key(mappings: Iterable[Mapping[str, Number]]) -> dict[str, Number]:

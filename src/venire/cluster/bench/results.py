@@ -41,6 +41,8 @@ class Samples(Result, kw_only=True):
     outcomes: bytes
     retry_count: int
     is_background: bool = False
+    # The part of each lag before the request had to wait for a connection. Absent in 0.2.0.
+    loop_lags_s: list[float] = []
 
 
 class BulkResult(Result, kw_only=True):

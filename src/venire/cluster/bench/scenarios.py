@@ -23,6 +23,11 @@ SCENARIO_DEFAULTS: Final = {
 }
 OVERLOAD_PHASE_NAMES: Final = ("baseline", "overload", "recovery")
 _RATE_FACTORS: Final = {"overload": (1, 10, 1), "noisy-tenant": (1, 1, 1)}
+# How long a request is expected to hold its connection, below and above the network's capacity.
+_WAIT_S: Final = 1
+_OVERLOAD_WAIT_S: Final = 6
+# Three gateways keep 73,728 idle connections, but do not spread them evenly over their frontends.
+_MAX_DEFAULT_CONNECTION_COUNT: Final = 54_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,12 +39,27 @@ class Workload:
     texts_path: Path | None = None
     bulk_request_count: int = 10_000
     process_count: int | None = None
+    connection_count: int | None = None
     polls_per_minute: float = 0
     # Of the load beside the timed one, in the scenarios bulk, burst and noisy-tenant.
     is_other_tenant: bool = False
     background_rate_per_minute: float = 1_000_000
     background_text_size_bytes: int | None = None
     background_deadline_ms: int | None = None
+
+    def count_connections(self, *, is_background: bool) -> int:
+        """Return how many connections a load opens in advance, like a long-running service."""
+        if is_background and self.scenario != "noisy-tenant":
+            return 0
+        is_overload = is_background or self.scenario == "overload"
+        if self.connection_count is not None and (is_overload or self.scenario != "noisy-tenant"):
+            return self.connection_count
+        if self.scenario == "step":
+            return 0
+        rate = max(phase.rate_per_minute for phase in self.build_phases())
+        rate = self.background_rate_per_minute if is_background else rate
+        wait_s = _OVERLOAD_WAIT_S if is_overload else _WAIT_S
+        return min(round(rate / 60 * wait_s), _MAX_DEFAULT_CONNECTION_COUNT)
 
     def build_phases(self) -> tuple[Phase, ...]:
         default_rate, default_duration_s = SCENARIO_DEFAULTS[self.scenario]

@@ -15,6 +15,10 @@ from venire.cluster.bench.results import Outcome, Samples
 LATENCY_TARGET_MS: Final = 1000
 # The target must also hold in every window of this length.
 WINDOW_S: Final = 5
+# A run is invalid above these p99s: a sixth of the strictest latency target, and the delay at
+# which a request has missed every target before a gateway sees it.
+_MAX_GENERATOR_LAG_MS: Final = 50
+_MAX_SEND_DELAY_MS: Final = LATENCY_TARGET_MS
 
 
 class Percentiles(Struct, frozen=True):
@@ -37,7 +41,9 @@ class WindowStatistics(Struct, frozen=True, kw_only=True):
     offered_per_minute: float
     certified_per_minute: float
     latency_ms: Percentiles
+    # From the scheduled time until the generator began the request, and until it wrote it.
     generator_lag_ms: Percentiles
+    send_delay_ms: Percentiles
 
 
 def compute_percentiles(values: ArrayLike) -> Percentiles:
@@ -53,7 +59,9 @@ class SampleTable:
         order = np.argsort(offsets_s)
         self._offsets_s = offsets_s[order]
         self._outcomes = np.frombuffer(b"".join(part.outcomes for part in parts), np.uint8)[order]
-        self._lags_ms = 1000 * np.concatenate([part.lags_s for part in parts])[order]
+        loop_lags_s = np.concatenate([part.loop_lags_s or part.lags_s for part in parts])
+        self._lags_ms = 1000 * loop_lags_s[order]
+        self._send_delays_ms = 1000 * np.concatenate([part.lags_s for part in parts])[order]
         self._latencies_ms = 1000 * np.concatenate([part.latencies_s for part in parts])[order]
         self._latencies_ms[self._outcomes != Outcome.CERTIFIED] = math.inf
 
@@ -71,6 +79,7 @@ class SampleTable:
             certified_per_minute=60 * counts[Outcome.CERTIFIED] / duration_s,
             latency_ms=compute_percentiles(self._latencies_ms[rows]),
             generator_lag_ms=compute_percentiles(self._lags_ms[rows]),
+            send_delay_ms=compute_percentiles(self._send_delays_ms[rows]),
         )
 
     def count_answers(self, window: WindowStatistics) -> int:
@@ -91,6 +100,21 @@ class SampleTable:
             for second in range(max(math.ceil(end_s - start_s) - WINDOW_S, 0) + 1)
         )
         return max(windows, key=lambda window: window.latency_ms.p99)
+
+    def describe_lag(self, start_s: float, end_s: float) -> str | None:
+        """Return why the requests of an interval were not offered as scheduled, or None."""
+        window = self.summarize_window(start_s, end_s)
+        if (lag_ms := window.generator_lag_ms.p99) > _MAX_GENERATOR_LAG_MS:
+            return (
+                f"the generator's lag has a p99 of {lag_ms:.0f} ms, above {_MAX_GENERATOR_LAG_MS}; "
+                "it needs idle cores or more --processes"
+            )
+        if (delay_ms := window.send_delay_ms.p99) > _MAX_SEND_DELAY_MS:
+            return (
+                f"the wait for a connection has a p99 of {delay_ms:.0f} ms, above "
+                f"{_MAX_SEND_DELAY_MS}; open more in advance with --connections"
+            )
+        return None
 
     def measure_recovery_s(self, start_s: float, end_s: float) -> float:
         """Return the time from `start_s` after which every second meets the latency target."""
