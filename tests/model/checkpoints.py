@@ -41,6 +41,10 @@ LAYER_SHAPES = [(WIDTH, WIDTH)] * 4 + [
     (WIDTH, HIDDEN_WIDTH),
     (WIDTH,),
 ]
+MODULES = [
+    {"name": name, "type": f"sentence_transformers.models.{name}", "path": path}
+    for name, path in [("Transformer", ""), ("Pooling", "1_Pooling"), ("Normalize", "2_Normalize")]
+]
 
 
 def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, pooling=None):
@@ -87,8 +91,8 @@ def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, poo
     (directory / "config.json").write_text(json.dumps(config))
     (directory / "vocab.txt").write_text("\n".join(VOCABULARY), encoding="utf-8")
     if pooling:
-        module = {"type": "sentence_transformers.models.Pooling", "path": "1_Pooling"}
-        (directory / "modules.json").write_text(json.dumps([module]))
+        (directory / "modules.json").write_text(json.dumps(MODULES[:2]))
         (directory / "1_Pooling").mkdir()
-        (directory / "1_Pooling/config.json").write_text(json.dumps({pooling: True}))
+        options = {"word_embedding_dimension": WIDTH, pooling: True}
+        (directory / "1_Pooling/config.json").write_text(json.dumps(options))
     return directory

@@ -108,7 +108,7 @@ def test_unsupported_configuration_is_named(tmp_path, changes, expected_error):
         ("model.safetensors", None, "no model.safetensors"),
         ("model.safetensors", "oid sha256:0123\nsize 9", "not a complete safetensors file"),
         ("vocab.txt", None, "no valid tokenizer.json or vocab.txt"),
-        ("modules.json", '[{"type": "models.Dense", "path": "2"}]', "the module models.Dense"),
+        ("modules.json", '[{"type": "models.Dense", "path": "2"}]', "models.Dense"),
     ],
 )
 def test_incomplete_checkpoint_is_named(tmp_path, file_name, content, expected_error):

@@ -22,7 +22,7 @@ from venire.gateway.gateway import LedgerGateway
 from venire.gateway.light.gateway import LightGateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
-from venire.model.weights import decode_model
+from venire.model.weights import read_shipped_model_id
 from venire.node.engines import load_shipped_engine
 from venire.protocol import ed25519
 from venire.replica.processes import ProcessPool, fork_child
@@ -141,7 +141,7 @@ def simulate_environment(cluster, *, is_real):
                 (tls.reload_certificates, _wait_forever),
                 (ed25519.verify_signature, lru_cache(1024)(ed25519.verify_signature)),
                 (load_shipped_engine, lambda: (engine.model.model_id, engine)),
-                (decode_model, lambda data: engine.model),
+                (read_shipped_model_id, lambda: engine.model.model_id),
             )
         )
         yield engine

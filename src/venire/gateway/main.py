@@ -6,7 +6,7 @@ from venire.gateway.frontend.server import fork_frontends
 from venire.gateway.gateway import ChildProcesses, LedgerGateway
 from venire.gateway.light.gateway import LightGateway
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.model.weights import DEFAULT_MODEL_PATH, decode_model
+from venire.model.weights import read_shipped_model_id
 from venire.protocol.policy import decode_genesis
 from venire.replica.replica import VerifierPools
 from venire.runtime import tune_garbage_collector
@@ -15,7 +15,7 @@ from venire.service import run_service
 
 def run_gateway(config: GatewayConfig) -> None:
     network_id = decode_genesis(config.genesis_path.read_bytes()).compute_network_id()
-    shipped_model_id = decode_model(DEFAULT_MODEL_PATH.read_bytes()).model_id
+    shipped_model_id = read_shipped_model_id()
     tune_garbage_collector()
     response_counts = ResponseCounts(config.frontend_count)
     frontend_sockets = fork_frontends(config, response_counts)

@@ -8,6 +8,7 @@ import re
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
 from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -168,6 +169,11 @@ def load_model(path: Path = DEFAULT_MODEL_PATH) -> Model:
         return decode_model(data)
     except InvalidModelError as error:
         raise InvalidModelError(f"{path}: {error}") from error
+
+
+@cache
+def read_shipped_model_id() -> bytes:
+    return load_model().model_id
 
 
 def _encode_weights(weights: Weights | EncoderWeights) -> bytes:

@@ -4,7 +4,6 @@ import asyncio
 import random
 import time
 from collections import deque
-from functools import cache
 from pathlib import Path
 from typing import Final
 from weakref import WeakValueDictionary
@@ -13,7 +12,7 @@ from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.delivery.publisher import Publication, Publisher
 from venire.gateway.delivery.relay import SendModelChunk, read_model_chunk
 from venire.gateway.delivery.uplink import Uplink
-from venire.model.weights import DEFAULT_MODEL_PATH, decode_model, get_model_path
+from venire.model.weights import DEFAULT_MODEL_PATH, get_model_path, read_shipped_model_id
 from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, FetchModel, ModelChunk
 
 _POLL_INTERVAL_S: Final = 0.02
@@ -26,11 +25,6 @@ _CACHE_SHARE: Final = 0.5
 _RECENT_TASK_TIME_S: Final = 5.0
 # After waiting this long for a cache, a request may use the budget for direct delivery.
 _MAX_CACHE_WAIT_S: Final = 1.0
-
-
-@cache
-def _compute_shipped_model_id() -> bytes:
-    return decode_model(DEFAULT_MODEL_PATH.read_bytes()).model_id
 
 
 class ModelServer:
@@ -128,4 +122,4 @@ class ModelServer:
     def _find_path(self, model_id: bytes) -> str | None:
         if self._directory and (path := get_model_path(self._directory, model_id)).exists():
             return str(path)
-        return str(DEFAULT_MODEL_PATH) if model_id == _compute_shipped_model_id() else None
+        return str(DEFAULT_MODEL_PATH) if model_id == read_shipped_model_id() else None

@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import Any, Final, NamedTuple, TypeVar
+from typing import Final, NamedTuple
 
 import huggingface_hub
 import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy.
@@ -10,15 +10,16 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
-from venire.errors import VenireError
+from venire.model.importing.options import CheckpointError as CheckpointError
+from venire.model.importing.options import (
+    UnsupportedModelError,
+    read_model_settings,
+    read_sentence_settings,
+)
 from venire.model.tensors import Tensor
-from venire.model.transformer.architecture import MAX_TOKEN_COUNT, EncoderConfig, HeadKind
+from venire.model.transformer.architecture import EncoderConfig, HeadKind
 from venire.protocol.manifest import OutputKind
 
-SUPPORTED_MODELS: Final = (
-    "supported are sequence classifiers and sentence embeddings with model_type 'bert' (BERT, "
-    "MiniLM, E5) or 'distilbert', a WordPiece tokenizer and safetensors weights"
-)
 # Each pattern is replaced in order, which gives BERT's and DistilBERT's tensors the same names.
 NAME_REPLACEMENTS: Final = {
     r"^(bert|distilbert)\.": "",
@@ -35,40 +36,6 @@ NAME_REPLACEMENTS: Final = {
     r"gamma$": "weight",
     r"beta$": "bias",
 }
-
-Value = TypeVar("Value")
-
-
-class CheckpointError(VenireError):
-    """A checkpoint is missing or malformed."""
-
-
-class UnsupportedModelError(CheckpointError):
-    def __init__(self, cause: str) -> None:
-        super().__init__(f"cannot import a model with {cause}: {SUPPORTED_MODELS}")
-
-
-class _Settings(msgspec.Struct):
-    """The members of config.json that the tensors' shapes do not imply, and their defaults."""
-
-    model_type: str = ""
-    architectures: list[str] | None = None
-    id2label: dict[int, str] = msgspec.field(default_factory=dict)
-    problem_type: str | None = None
-    hidden_act: str = "gelu"
-    activation: str = "gelu"
-    position_embedding_type: str = "absolute"
-    is_decoder: bool = False
-    layer_norm_eps: float = 1e-12
-    num_attention_heads: int = 12
-    n_heads: int = 12
-    num_hidden_layers: int = 12
-    n_layers: int = 6
-
-
-class _Module(msgspec.Struct):
-    type: str
-    path: str
 
 
 class Affine(NamedTuple):
@@ -97,13 +64,6 @@ class Checkpoint(NamedTuple):
     head: list[Affine]
 
 
-def read_json(path: Path, value_type: type[Value]) -> Value:
-    try:
-        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=value_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise CheckpointError(f"{path}: {error}") from error
-
-
 def locate_checkpoint(source: str) -> Path:
     """Return the directory `source`, or download the Hugging Face model of that name."""
     if Path(source).is_dir():
@@ -119,9 +79,11 @@ def locate_checkpoint(source: str) -> Path:
             ) from error
 
     # An unsupported model is refused before its weights are downloaded.
-    _read_settings(download_files("config.json"))
+    read_model_settings(download_files("config.json"))
     return download_files(
         "*config.json",
+        "config_sentence_transformers.json",
+        "special_tokens_map.json",
         "modules.json",
         "tokenizer.json",
         "added_tokens.json",
@@ -130,8 +92,9 @@ def locate_checkpoint(source: str) -> Path:
     )
 
 
-def read_checkpoint(directory: Path) -> Checkpoint:
-    settings = _read_settings(directory)
+def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
+    settings = read_model_settings(directory)
+    pooling = read_sentence_settings(directory).head_kind
     tensors = _read_tensors(directory)
 
     def get_tensor(name: str, *shape: int | None) -> Tensor:
@@ -156,7 +119,7 @@ def read_checkpoint(directory: Path) -> Checkpoint:
     width = words.shape[1]
     hidden_width = len(get_tensor("0.hidden.bias", None))
     is_bert = settings.model_type == "bert"
-    positions = get_tensor("position_embeddings.weight", None, width)[:MAX_TOKEN_COUNT]
+    positions = get_tensor("position_embeddings.weight", None, width)[:max_token_count]
     if is_bert:
         positions = positions + get_tensor("token_type_embeddings.weight", None, width)[0]
     blocks = []
@@ -172,7 +135,7 @@ def read_checkpoint(directory: Path) -> Checkpoint:
     head, labels = [], []
     output_kind: OutputKind = "embedding"
     head_kind: HeadKind
-    if _get_task(settings) == "ForSequenceClassification":
+    if not pooling and settings.get_task() == "ForSequenceClassification":
         head = [get_affine("pooler", width, width), get_affine("classifier", width, None)]
         labels = [
             settings.id2label.get(index, f"LABEL_{index}") for index in range(len(head[1].bias))
@@ -183,7 +146,7 @@ def read_checkpoint(directory: Path) -> Checkpoint:
         is_multi_label = settings.problem_type == "multi_label_classification"
         output_kind = "sigmoid" if is_multi_label else "softmax"
     else:
-        head_kind = _read_pooling(directory)
+        head_kind = pooling or "mean_embedding"
     head_count = settings.num_attention_heads if is_bert else settings.n_heads
     if head_count < 1 or width % head_count:
         raise CheckpointError(f"{head_count=} does not divide the hidden size {width}")
@@ -207,25 +170,6 @@ def read_checkpoint(directory: Path) -> Checkpoint:
     )
 
 
-def _get_task(settings: _Settings) -> str:
-    return re.sub("^(Distil)?Bert", "", (settings.architectures or ["Model"])[0])
-
-
-def _read_settings(directory: Path) -> _Settings:
-    if not (directory / "config.json").exists():
-        raise UnsupportedModelError("no config.json")
-    settings = read_json(directory / "config.json", _Settings)
-    if settings.model_type not in ("bert", "distilbert"):
-        raise UnsupportedModelError(f"model_type={settings.model_type!r}")
-    tasks = ("Model", "ForMaskedLM", "ForPreTraining", "ForSequenceClassification")
-    if _get_task(settings) not in tasks:
-        raise UnsupportedModelError(f"architectures={settings.architectures}")
-    for name in ("hidden_act", "activation", "position_embedding_type", "is_decoder"):
-        if (value := getattr(settings, name)) != (default := getattr(_Settings(), name)):
-            raise UnsupportedModelError(f"{name}={value!r} instead of {default!r}")
-    return settings
-
-
 def _read_tensors(directory: Path) -> dict[str, Tensor]:
     paths = list(directory.glob("model.safetensors")) or directory.glob("model-*.safetensors")
     tensors = {}
@@ -241,23 +185,3 @@ def _read_tensors(directory: Path) -> dict[str, Tensor]:
     if not tensors:
         raise UnsupportedModelError("no model.safetensors")
     return tensors
-
-
-def _read_pooling(directory: Path) -> HeadKind:
-    """Return the pooling of a sentence-transformers model, which defaults to the mean."""
-    path = directory / "modules.json"
-    modes = ["mean"]
-    for module in read_json(path, list[_Module]) if path.exists() else []:
-        module_name = module.type.rpartition(".")[2]
-        if module_name == "Pooling":
-            options = read_json(directory / module.path / "config.json", dict[str, Any])
-            modes = [
-                re.sub("^pooling_mode_|_tokens?$", "", name) if value is True else value
-                for name, value in options.items()
-                if name.startswith("pooling_mode") and value
-            ]
-        elif module_name not in ("Transformer", "Normalize"):
-            raise UnsupportedModelError(f"the module {module.type}")
-    if modes not in (["mean"], ["cls"]):
-        raise UnsupportedModelError(f"the pooling modes {modes} instead of 'mean' or 'cls'")
-    return "mean_embedding" if modes == ["mean"] else "first_embedding"

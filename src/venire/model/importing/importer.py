@@ -10,7 +10,11 @@ from venire.model.engine import Engine
 from venire.model.importing.checkpoint import CheckpointError, read_checkpoint
 from venire.model.importing.float_model import FloatModel, record_values
 from venire.model.importing.quantization import Quantizer
-from venire.model.importing.tokenizer import extract_tables, load_source_tokenizer
+from venire.model.importing.tokenizer import (
+    extract_tables,
+    load_source_tokenizer,
+    read_max_token_count,
+)
 from venire.model.transformer.tokenizer import Tokenizer
 from venire.model.transformer.weights import EncoderWeights
 from venire.model.weights import Model, build_encoder_model
@@ -38,7 +42,7 @@ def import_checkpoint(
     min_confidence_percent: int = DEFAULT_MIN_CONFIDENCE_PERCENT,
 ) -> ImportResult:
     """Quantize the checkpoint in `directory`. `sample_texts` do not influence the model."""
-    checkpoint = read_checkpoint(directory)
+    checkpoint = read_checkpoint(directory, max_token_count=read_max_token_count(directory))
     config = checkpoint.config
     source_tokenizer = load_source_tokenizer(directory)
     tables = extract_tables(source_tokenizer)
@@ -54,6 +58,12 @@ def import_checkpoint(
             raise CheckpointError(f"cannot reproduce the checkpoint's tokens for {text!r:.80}")
         return token_ids
 
+    texts = [text for text in sample_texts if len(encode_text(text)) <= config.max_token_count]
+    if sample_texts and not texts:
+        raise CheckpointError(
+            f"cannot measure the agreement: all {len(sample_texts)} sample texts exceed the "
+            f"model's limit of {config.max_token_count} tokens"
+        )
     float_model = FloatModel(checkpoint)
     calibration_text = CALIBRATION_PATH.read_text(encoding="utf-8")
     sequences = [
@@ -71,7 +81,6 @@ def import_checkpoint(
             output_kind=checkpoint.output_kind,
             min_confidence_percent=min_confidence_percent,
         )
-        texts = [text for text in sample_texts if len(encode_text(text)) <= config.max_token_count]
         expected_outputs = [float_model.compute_output(encode_text(text)) for text in texts]
     outputs = Engine(model).compute_outputs(texts) if texts else []
     agreements = [
