@@ -74,6 +74,21 @@ def test_file_name_is_not_submitted_as_a_text(run_infer, tmp_path, name):
     assert (result.exit_code, "is a file name" in result.stderr) == (2, True)
 
 
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("in.csv", "request_id,text\n1,Pay.\n2,\n"),
+        ("in.tsv", "text\tnote\nPay.\t\n\u00a0\tlater\n"),
+        ("in.jsonl", '{"text": "Pay."}\n\n{"text": " "}\n'),
+    ],
+)
+def test_empty_record_is_reported_before_any_submission(run_infer, tmp_path, name, content):
+    (tmp_path / name).write_text(content)
+    result = run_infer("--file", name, "--output", "out.jsonl")
+    assert (result.exit_code, f"{name}, line 3: `text` is empty" in result.stderr) == (1, True)
+    assert not (tmp_path / "out.jsonl").exists()
+
+
 def test_empty_text_has_no_category(run_infer):
     result = run_infer("")
     assert json.loads(result.stdout)["output"]["category"] is None

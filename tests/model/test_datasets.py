@@ -33,7 +33,8 @@ def test_read_records_accepts_files_as_users_save_them(tmp_path, file_name, cont
         ("a.csv", b"", "one 'text' column"),
         ("a.csv", b"text,category\na,x", "one 'label' column"),
         ("a.csv", b"text,label\na, unquoted,x", "line 2: row has 3 fields, expected 2"),
-        ("a.csv", b'text,label\n"a,x\nb,y', "unexpected end of data"),
+        ("a.csv", b'text,label\n"a,x\nb,y', "line 2: .*wrongly quoted .unexpected end of data"),
+        ("a.csv", b'text,label\n"a, b" c,x', 'line 2: .*wrongly quoted.*double each "'),
         ("a.csv", b"text,label\na,", "line 2: .*must not be empty"),
     ],
 )
@@ -73,3 +74,20 @@ def test_single_column_keeps_unquoted_delimiters(tmp_path):
     path.write_text('text\nOhio, USA; or\tMaine\n"a, b"\n')
     texts = [record.text for record in read_records(path, TextRecord)]
     assert texts == ["Ohio, USA; or\tMaine", "a, b"]
+
+
+@pytest.mark.parametrize("delimiter", ["\t", ",", ";"])
+@pytest.mark.parametrize(
+    ("cell", "expected_text"),
+    [
+        ('"Term" means five years.', '"Term" means five years.'),
+        ('"Term" means the "Period"', '"Term" means the "Period"'),
+        ('"""Term"" means five years."', '"Term" means five years.'),
+        ('"See:\n""Term"" means,""A"";\t""B"" too"', 'See:\n"Term" means,"A";\t"B" too'),
+    ],
+)
+def test_cell_may_start_with_a_quoted_term(tmp_path, delimiter, cell, expected_text):
+    path = tmp_path / "a.tsv"
+    for rows in ([["text", "label"], [cell, '"x"']], [["label", "text"], ['"x"', cell]]):
+        path.write_text("\n".join(map(delimiter.join, rows)))
+        assert list(read_records(path, Example)) == [Example(expected_text, "x")]

@@ -30,6 +30,11 @@ class ForeignOutputError(VenireError):
 class RequestRecord(TextRecord):
     request_id: str | int | None = None
 
+    def __post_init__(self) -> None:
+        # A model has a closest label for any input, which would read as a result.
+        if not self.text.strip():
+            raise ValueError("`text` is empty: fill it in or delete the record")
+
 
 class FileJob:
     def __init__(self, input_path: Path, output_path: Path) -> None:

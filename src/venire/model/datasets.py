@@ -7,12 +7,15 @@ import unicodedata
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import TYPE_CHECKING, Final, TypeVar
 
 import msgspec
 
 from venire.errors import VenireError
 from venire.protocol.limits import MAX_LABEL_COUNT
+
+if TYPE_CHECKING:
+    from _csv import Reader
 
 # A header of one column selects the first, the ASCII unit separator, so that no text is split.
 CSV_DELIMITERS: Final = "\x1f,;\t"
@@ -112,8 +115,9 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
     lines, lookahead = itertools.tee(lines)
     delimiter = max(CSV_DELIMITERS, key=next(filter(str.strip, lookahead), "").count)
     del lookahead  # Otherwise `tee` buffers the whole file.
+    lines = _escape_quoted_terms(lines, delimiter)
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    rows = (row for row in reader if "".join(row).strip())
+    rows = _read_nonempty_rows(reader)
     try:
         columns = [column.strip().lower() for column in next(rows, [])]
         for field in msgspec.structs.fields(record_type):
@@ -127,3 +131,27 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
             yield msgspec.convert(dict(zip(columns, row, strict=True)), record_type)
     except (csv.Error, msgspec.ValidationError) as error:
         raise DatasetError(f"line {reader.line_num}: {error}") from error
+
+
+def _escape_quoted_terms(lines: Iterator[str], delimiter: str) -> Iterator[str]:
+    """Escape each cell like `"Term" means`, which many TSV writers leave as it is.
+
+    No cell of a correctly quoted file has this form, so the result is unambiguous.
+    """
+    end = delimiter + r"\r\n"
+    cell = re.compile(rf'(?<![^{delimiter}]) *("[^"{end}]+" *[^" {end}][^{end}]*)')
+    return (cell.sub(lambda match: '"' + match[1].replace('"', '""') + '"', line) for line in lines)
+
+
+def _read_nonempty_rows(reader: "Reader") -> Iterator[list[str]]:
+    first_line_number = 1
+    try:
+        for row in reader:
+            if "".join(row).strip():
+                yield row
+            first_line_number = reader.line_num + 1
+    except csv.Error as error:
+        raise DatasetError(
+            f"line {first_line_number}: a cell is too long or wrongly quoted ({error}). If a cell "
+            'starts with ", enclose it in another pair of " and double each " inside it'
+        ) from error
