@@ -216,6 +216,8 @@ def test_model_is_rolled_out_while_a_request_for_the_old_one_is_pending(network,
     labels = [label.upper() for label in old_model.manifest.labels]
     path.write_bytes(encode_model(build_model(old_model.weights, labels)))
     old_id = old_model.model_id.hex()
+    with open_client(network.config_path) as client:
+        assert client.infer("A clause.", model="clauses").status == "certified"
     network.run_admin(f"model add {path}", expected_error="gateway-0 lacks model")
     for index in range(2):
         model_directory = network.directory / f"gateway-{index}" / "models"

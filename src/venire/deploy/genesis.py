@@ -5,9 +5,9 @@ from pathlib import Path
 
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.operator import OperatorDirectory, build_policy
-from venire.model.weights import DEFAULT_MODEL_PATH, load_model
+from venire.model.weights import DEFAULT_MODEL_PATH, derive_model_name, load_model
 from venire.protocol.limits import RULES_VERSION
-from venire.protocol.policy import GatewaySpec, Genesis
+from venire.protocol.policy import GatewaySpec, Genesis, ModelSettings
 
 
 def write_genesis(
@@ -20,10 +20,13 @@ def write_genesis(
 ) -> Genesis:
     """Every signer must have confirmed `ceremony`. The default model is the shipped one."""
     transcript = ceremony.read_confirmed_transcript()
+    model_path = model_path or DEFAULT_MODEL_PATH
+    model = load_model(model_path)
     policy = build_policy(
         sequence=0,
         rules_version=RULES_VERSION,
-        models=(load_model(model_path or DEFAULT_MODEL_PATH).manifest,),
+        models=(model.manifest,),
+        model_settings=(ModelSettings(model.model_id, derive_model_name(model_path)),),
         planned_size=planned_size,
         signers=transcript.signers,
         gateways=gateways,
