@@ -1,8 +1,11 @@
 """Selection of etcd, among scripts that only print a version."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from venire.conda import InstallError
+from venire.log.config import LogPeer
 from venire.log.etcd import install
 
 
@@ -48,3 +51,23 @@ def test_newest_safe_release_is_selected(tmp_path, monkeypatch, system, conda, d
     else:
         etcd = install.find_or_install_etcd(install.parse_version(data))
         assert install.format_version(etcd.version) == expected
+
+
+@pytest.mark.parametrize(
+    ("version", "host", "is_accepted"),
+    [
+        ((3, 4, 16), "127.0.0.1", True),
+        ((3, 4, 21), "log.example", False),
+        ((3, 4, 22), "log.example", True),
+    ],
+)
+def test_deployed_log_requires_the_minimum_for_production(monkeypatch, version, host, is_accepted):
+    etcd = install.Etcd(version, "etcd")
+    monkeypatch.setattr(install, "find_or_install_etcd", lambda data_version: etcd)
+    members = [LogPeer(name, f"{name}:7001", f"{name}:7002") for name in ("localhost", host)]
+    config = SimpleNamespace(members=members)
+    if is_accepted:
+        assert install.select_member_etcd(config) == etcd
+    else:
+        with pytest.raises(InstallError, match=r"needs etcd 3\.4\.22 or later.* is 3\.4\.21"):
+            install.select_member_etcd(config)

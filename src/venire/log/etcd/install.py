@@ -8,6 +8,9 @@ from pathlib import Path
 from typing import Final, NamedTuple, TypeAlias
 
 from venire.conda import InstallError, install_executable, list_installed_executables
+from venire.log.config import LogMemberConfig
+from venire.protocol.api import is_loopback_host
+from venire.transport.dialing import parse_address
 
 logger = logging.getLogger(__name__)
 
@@ -19,8 +22,8 @@ Version: TypeAlias = tuple[int, int, int]
 # - 3.6 before 3.6.4 can fail to start after a learner's promotion.
 # - 3.7 lacks a flag that the launcher passes.
 _MIN_VERSIONS: Final[tuple[Version, ...]] = ((3, 4, 16), (3, 5, 6), (3, 6, 4))
-# etcd's own minimum for production. docs/log.md lists how the defects below it are avoided.
-_MIN_RECOMMENDED_VERSION: Final = (3, 4, 22)
+# etcd's own minimum for production.
+_MIN_PRODUCTION_VERSION: Final = (3, 4, 22)
 # An older 3.5 can leave removed or unpromoted members in the store from which 3.6 reads them.
 _MIN_VERSION_BEFORE_3_6: Final = (3, 5, 26)
 
@@ -47,7 +50,7 @@ def find_or_install_etcd(data_version: Version | None = None) -> Etcd:
     """
     paths = [*_list_system_paths(), *list_installed_executables("etcd")]
     candidates = [etcd for path in paths if (etcd := _check_executable(path, data_version))]
-    if not candidates or max(candidates).version < _MIN_RECOMMENDED_VERSION:
+    if not candidates or max(candidates).version < _MIN_PRODUCTION_VERSION:
         try:
             candidates.append(_install_etcd(data_version))
         except InstallError as error:
@@ -55,6 +58,19 @@ def find_or_install_etcd(data_version: Version | None = None) -> Etcd:
                 raise
             logger.warning("cannot install a newer etcd: %s", error)
     return max(candidates)
+
+
+def select_member_etcd(config: LogMemberConfig, data_version: Version | None = None) -> Etcd:
+    """Like `find_or_install_etcd`, but only a log on loopback may run below etcd's own minimum."""
+    etcd = find_or_install_etcd(data_version)
+    hosts = (parse_address(member.peer_address)[0] for member in config.members)
+    if etcd.version < _MIN_PRODUCTION_VERSION and not all(map(is_loopback_host, hosts)):
+        raise InstallError(
+            f"a deployed log needs etcd {format_version(_MIN_PRODUCTION_VERSION)} or later, but "
+            f"the newest usable one is {format_version(etcd.version)}; put a newer etcd on PATH, "
+            "such as that of Debian's etcd-server package"
+        )
+    return etcd
 
 
 def guess_unrecorded_version() -> Version:

@@ -73,9 +73,9 @@ async def _prepare_data_directory(config: LogMemberConfig, state: DataState) -> 
     if state is DataState.CURRENT and await is_removed_from_cluster(config):
         state = DataState.REMOVED
     if state is DataState.CURRENT:
-        etcd = install.find_or_install_etcd(version or install.guess_unrecorded_version())
+        etcd = install.select_member_etcd(config, version or install.guess_unrecorded_version())
     elif state is DataState.NEW and await _is_new_cluster(config):
-        etcd = install.find_or_install_etcd()
+        etcd = install.select_member_etcd(config)
     else:
         logger.warning(
             "fenced: waiting for a quorum of the other members to catch up from",

@@ -11,7 +11,7 @@ from typing import Any, Final
 from venire.log.config import LogMemberConfig, LogPeer
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.etcd.command import build_command, build_environment, get_peer_url
-from venire.log.etcd.install import Etcd, find_or_install_etcd, parse_version
+from venire.log.etcd.install import Etcd, parse_version, select_member_etcd
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogError
 
@@ -88,7 +88,7 @@ async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
     slot = _LearnerSlot(config)
     for _ in range(_MAX_LEARNER_START_COUNT):
         member_id, peer_urls = await _register_learner(config, slot)
-        etcd = find_or_install_etcd(parse_version(await _read_cluster_version(config)))
+        etcd = select_member_etcd(config, parse_version(await _read_cluster_version(config)))
         if (member_directory := config.data_directory / "member").exists():
             shutil.rmtree(member_directory)
         command = build_command(etcd.path, config, existing_urls=peer_urls)
