@@ -42,5 +42,9 @@ list. The client asks all its gateways, and holds its first call for two replies
 
 ## Install size
 
-The base install is 72 MB with pip's bytecode: cryptography 16 MiB, chia_rs 19, venire 15 (8 of them
-the model) and aiohttp 9. PDF and Word support would add over 30, so `review` is an extra too.
+A client-only environment took 96 MiB against a target of 80. pip and setuptools are 25 of that,
+venire 16 (8 of them the model), cryptography 16, aiohttp 8, and chia_rs was 17. Only chia_rs was
+optional: it [decoded roster keys faster](user-waits.md). Without it the environment takes 79 MiB.
+Summing 217 unseen keys then takes 21 to 29 ms of CPU instead of 11 to 13, and the verifier's import
+56 to 67 ms instead of 68 to 73 (alternated three times on a loaded machine). A process decodes each
+key once, so it loses about 0.25 s at most on a roster of 4,000. PDF and Word support would add over 30, so `review` is an extra too.

@@ -40,7 +40,7 @@ every key in a signed roster, so the verifier need only check the sum.
 | pyblst, with the subgroup check | 108 | Kept for replicas, whose keys are preloaded |
 | arkworks, unchecked | 106 | No gain |
 | blspy, unchecked | 36 | No faster than its successor chia_rs |
-| chia_rs, unchecked | 35 | Chosen |
+| chia_rs, unchecked | 35 | Chosen, and later [removed for its size](deployment.md#install-size) |
 
 It costs 18 MB on disk, 6 to 11 ms of import time and 12 MiB of RSS in a process that verifies, and
 six more decodings (0.65 ms) per batch. The import is outside the figures above, so a command that

@@ -16,7 +16,7 @@ import msgspec
 from benchmarks.commands.timing import report_median_times, run_venire
 from venire.client.public_log import load_verifier
 from venire.cluster.bench.results import Replies, iterate_results, list_reply_directories
-from venire.protocol import bls, roster_keys
+from venire.protocol import bls
 from venire.protocol.certificate import decode_reply
 from venire.protocol.evidence import resolve_statements
 
@@ -28,7 +28,6 @@ def time_single_replies(samples, log_directory, genesis_path):
 
     def verify_from_scratch(reply):
         bls._decode_key.cache_clear()
-        roster_keys._decode_key.cache_clear()
         load_verifier(log_directory, genesis_path).verify_reply(reply)
 
     def verify_with_warm_keys(reply):

@@ -13,7 +13,6 @@ from venire.model.interface import BaseEngine
 from venire.protocol import bls
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.manifest import LOGIT_SIZE_BYTES, ModelManifest
-from venire.protocol.roster_keys import aggregate_roster_keys
 
 FAKE_MANIFEST = ModelManifest(1, "sha256-chain", bytes(32), ("first", "second", "third"))
 
@@ -105,7 +104,6 @@ def _load_fake_bls():
 def use_fake_curve():
     """Return a context in which signatures aggregate and interpolate, but keys are not secret."""
     return substitute(
-        (aggregate_roster_keys, lambda keys: _load_fake_bls()._sum_keys(keys).compress()),
         *(
             (getattr(bls, name), value)
             for name, value in vars(_load_fake_bls()).items()

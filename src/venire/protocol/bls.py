@@ -1,11 +1,11 @@
-"""BLS12-381 signatures in G1 with public keys in G2. Only `roster_keys` also uses a curve library.
+"""BLS12-381 signatures in G1 with public keys in G2. No other module uses a curve library.
 
 blst handles every secret, key and verification. arkworks only converts and adds votes and
 beacon shares, and blst checks the sum.
 """
 
 import secrets
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache, reduce
 from operator import add, mul
 from typing import Annotated, Final, TypeAlias
@@ -82,38 +82,23 @@ def verify_statements(statements: Sequence[Statement], domain: bytes = SIGNATURE
     Each key needs a verified proof of possession. Only the sum of the signatures is checked, so
     with several statements one signature is not unique and must not be used as randomness.
     """
-    return _verify_pairings(statements, domain, _sum_keys)
+    return _verify_pairings(statements, domain)
 
 
 def verify_statements_and_signature(statements: Sequence[Statement], single: Statement) -> bool:
     """Equal to verifying `statements` and then `[single]`, with one final exponentiation."""
-    return _verify_pairings(statements, SIGNATURE_DOMAIN, _sum_keys, single)
+    return _verify_pairings(statements, SIGNATURE_DOMAIN, single)
 
 
-def verify_aggregated_statements(
-    statements: Sequence[Statement], aggregate_keys: Callable[[Sequence[bytes]], bytes]
-) -> bool:
-    """Like `verify_statements`, with each sum of keys from `aggregate_keys`, checked as a key."""
-    return _verify_pairings(
-        statements, SIGNATURE_DOMAIN, lambda keys: _decode_uncached_key(aggregate_keys(keys))
-    )
-
-
-def find_invalid_statements(
-    statements: Sequence[Statement], verify: Callable[[Sequence[Statement]], bool] | None = None
-) -> list[int]:
+def find_invalid_statements(statements: Sequence[Statement]) -> list[int]:
     """Return no index if `statements` verify together, and otherwise those that fail alone."""
-    verify = verify or verify_statements
-    if verify(statements):
+    if verify_statements(statements):
         return []
-    return [index for index, statement in enumerate(statements) if not verify([statement])]
+    return [index for index, item in enumerate(statements) if not verify_statements([item])]
 
 
 def _verify_pairings(
-    statements: Sequence[Statement],
-    domain: bytes,
-    sum_keys: Callable[[Sequence[bytes]], BlstP2Element],
-    single: Statement | None = None,
+    statements: Sequence[Statement], domain: bytes, single: Statement | None = None
 ) -> bool:
     try:
         total = reduce(add, (_decode_signature(signature) for _, _, signature in statements))
@@ -122,12 +107,12 @@ def _verify_pairings(
         for public_keys, message, _ in statements:
             point, keys = BlstP1Element.hash_to_group(message, domain), tuple(public_keys)
             points[keys] = points[keys] + point if keys in points else point
-        loops = [miller_loop(point, sum_keys(keys)) for keys, point in points.items()]
+        loops = [miller_loop(point, _sum_keys(keys)) for keys, point in points.items()]
         if single:
             # The random weight prevents an error in this signature from cancelling another.
             (public_keys, message, signature), weight = single, secrets.randbits(128)
             point = BlstP1Element.hash_to_group(message, domain).scalar_mul(weight)
-            loops.append(miller_loop(point, sum_keys(public_keys)))
+            loops.append(miller_loop(point, _sum_keys(public_keys)))
             total += _decode_signature(signature).scalar_mul(weight)
     except InvalidPointError:
         return False

@@ -1,7 +1,7 @@
 """The offline verifier. It trusts the genesis file and nothing else."""
 
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -22,7 +22,6 @@ from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.output import Output, build_output, check_output, encode_output
 from venire.protocol.policy import Genesis, check_rules_version
-from venire.protocol.roster_keys import aggregate_roster_keys
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
@@ -180,10 +179,7 @@ class Verifier:
             raise VerificationError(
                 f"the worker signature does not match the worker for {segment_indices=}"
             )
-        verify_votes = partial(
-            bls.verify_aggregated_statements, aggregate_keys=aggregate_roster_keys
-        )
-        if segment_indices := bls.find_invalid_statements(statements.committees, verify_votes):
+        if segment_indices := bls.find_invalid_statements(statements.committees):
             raise VerificationError(
                 "the aggregate signature does not match the committee bitmap "
                 f"for {segment_indices=}"

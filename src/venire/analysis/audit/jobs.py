@@ -21,7 +21,6 @@ from venire.protocol.epochs import EpochHistory, EpochRecord
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import resolve_statements
 from venire.protocol.header import Header, SignedHeader
-from venire.protocol.roster_keys import aggregate_roster_keys
 
 # Beacon signatures share two pairings per job, and a job takes a few tenths of a second at most.
 _CHECKS_PER_JOB: Final = 128
@@ -68,7 +67,7 @@ def _verify_settlement(epoch_directory: str, data: bytes) -> bool:
     return (
         (isinstance(entry, RedactedSettle) or entry.has_matching_root())
         and bls.verify_statements(statements.workers)
-        and bls.verify_aggregated_statements(statements.committees, aggregate_roster_keys)
+        and bls.verify_statements(statements.committees)
     )
 
 
