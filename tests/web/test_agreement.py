@@ -37,7 +37,7 @@ for_each_version = pytest.mark.parametrize("prefix", ["", "v2/"], ids=["v1", "v2
 
 
 def get_failed_step(report):
-    first_result = report["rows"][0] if "rows" in report else report
+    first_result = report if "failure" in report else report.get("rows", [report])[0]
     return first_result.get("failure", {}).get("step")
 
 

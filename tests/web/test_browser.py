@@ -21,8 +21,10 @@ from tests.web.inputs import (
     build_bundle_inputs,
     write_inputs,
 )
+from venire.protocol.quorum import get_quorum_rule
 
 MARKUP = '</script><img src="missing.png" onerror="document.body.remove()"> &amp; <b>text</b>'
+MODEL_ID = MANIFEST.compute_model_id().hex()
 SIGNED_RANKS = [rank for rank in range(40) if rank not in (0, 7)]
 
 
@@ -71,7 +73,7 @@ def observations(request, page_path, probe_socket, tmp_path_factory):
     (bundle_path,), (answer_path,) = paths["bundle"]["evidence"], paths["answer"]["evidence"]
     steps = {"empty": [("open", page_path.as_uri())]}
     steps |= {name: [("click", "[type=reset]"), ("choose", paths[name])] for name in paths}
-    steps["many"] += [("click", "summary"), ("wait", "details p")]
+    steps["many"] += [("click", "summary"), ("wait", "details p"), ("read", ".print p")]
     steps |= {
         "dropped": [
             *steps["pending"],
@@ -79,8 +81,17 @@ def observations(request, page_path, probe_socket, tmp_path_factory):
             ("wait", ".valid"),
         ],
         "dropped outside": [("drop", "h1", bundle_path), ("wait", "#hint.incomplete")],
-        "expected model": [("type", "[name=model]", MANIFEST.compute_model_id().hex())],
+        "expected model": [("type", "[name=model]", MODEL_ID)],
         "other model": [("type", "[name=model]", "0")],
+        "model line": [
+            ("clear", "[name=model]"),
+            ("type", "[name=model]", f"Model clauses ({MODEL_ID[:40]} {MODEL_ID[40:]})"),
+        ],
+        "removed document": [
+            *steps["other document"],
+            ("click", "[name=document] + .remove"),
+            ("wait", ".valid"),
+        ],
         "chosen again": [
             *steps["bundle"],
             ("write", bundle_path, inputs["edited bundle"]["evidence"]),
@@ -105,6 +116,7 @@ def test_page_states_each_verdict(observations):
         "dropped": certified,
         "dropped outside": certified,
         "expected model": certified,
+        "model line": certified,
         "other model": ("invalid", "Not verified: another model gave these results"),
         "no epochs": no_epochs,
         "older export": no_epochs,
@@ -115,7 +127,11 @@ def test_page_states_each_verdict(observations):
         "bundle": ("valid", "Verified: the review of 4 clauses is unaltered"),
         "edited bundle": edited,
         "chosen again": edited,
-        "other document": ("invalid", "Not verified: this is a different document"),
+        "other document": (
+            "incomplete",
+            "Not verified yet: box 3 does not hold the reviewed document",
+        ),
+        "removed document": ("valid", "Verified: the review of 4 clauses is unaltered"),
         "report": ("incomplete", "Not verified: a file cannot be read"),
     }
     assert "did not compare the clauses" in views["bundle"]["verdict"]
@@ -141,12 +157,23 @@ def test_page_draws_each_committee_by_rank(observations):
     ] * 6
     intermediate = json.loads((VECTOR_DIRECTORY / "intermediate.json").read_bytes())
     assert [index for index, _ in segments[0][:12]] == intermediate["segment_0_committee_prefix"]
+    rule = get_quorum_rule(roster_size=600, dishonest_count=120)
+    required_count = rule.compute_quorum_size(skipped_count=2)
+    text = observations["views"]["answer"]["text"]
+    assert text.count(f"38 signed ({required_count} required), 2 skipped") == 6
 
 
 def test_long_list_is_paginated_with_failures_first(observations):
     view = observations["views"]["many"]
     assert len(view["rows"]) == 25
-    assert "reply.request_id is missing" in view["text"]
+    assert view["text"].count("reply.request_id is missing") == 2
+    assert "reply.request_id is missing" in view[".print p"][1]
+
+
+def test_other_document_keeps_the_findings_and_names_the_expected_file(observations):
+    view = observations["views"]["other document"]
+    assert view["rows"] == observations["views"]["bundle"]["rows"]
+    assert f"Choose the original “{BUNDLE['document']['name']}”" in view["verdict"]
 
 
 def test_markup_stays_text(observations):

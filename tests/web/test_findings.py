@@ -23,6 +23,13 @@ TEXTS = [
     "The Buyer shall buy at least 500 pallets a year.",
     "Either party may terminate on notice.",
     "[Not reviewed: an image.]",
+    "The Supplier warrants that the goods will be free from defects for a period of one year.",
+    "Nothing in this Agreement, which both sides have read, limits a third party\u2019s rights.",
+    *(
+        f"Le fournisseur livre les biens {place}, dans un d\u00e9lai raisonnable, et supporte "
+        "tous les frais de transport ainsi que les risques de perte pendant toute la livraison."
+        for place in ("au port", "au magasin")
+    ),
 ]
 SEARCH = "[type=search]"
 CLAUSE_NUMBERS_BY_QUERY = {
@@ -32,6 +39,9 @@ CLAUSE_NUMBERS_BY_QUERY = {
     "clause 27": [27],
     "§ 1.2": [8, 9, 10],
     "section 4": [18, 19, 20, 21],
+    "third  party's": [len(TEXTS) - 2],
+    "DE\u0301LAI": [len(TEXTS) - 1, len(TEXTS)],
+    "(.*": [],
 }
 
 
@@ -47,22 +57,30 @@ def views(request, page_path, tmp_path_factory):
     steps = {
         "page": [
             ("open", page_path.as_uri()),
-            ("choose", write_inputs(inputs, directory / "inputs")),
+            ("choose", paths := write_inputs(inputs, directory / "inputs")),
+            ("read", ".warning"),
         ],
         "second page": [("focus", "nav button:last-child"), ("press", "Enter"), ("press", "Enter")],
         "printed page": [("print", str(directory / "page.pdf"))],
         "category link": [("click", "#summary td button")],
         "custom page": [("type", "#threshold", "0.1")],
+        "chosen again": [("choose", {"document": paths["genesis"]}), ("wait", ".incomplete")],
         "reset": [("clear", "#threshold"), ("type", "#threshold", "0.8")],
         **{
-            query: [("clear", SEARCH), ("type", SEARCH, query)] for query in CLAUSE_NUMBERS_BY_QUERY
+            query: [("clear", SEARCH), ("type", SEARCH, query), ("read", "summary .match")]
+            for query in (*CLAUSE_NUMBERS_BY_QUERY, "[AMOUNT]", "unreliable")
         },
+        "redacted": [("click", ".verdict .link")],
         "narrow page": [("clear", SEARCH), ("type", SEARCH, "clause 9"), ("resize", 380)],
     }
     for name, min_confidence in (("report", None), ("custom report", 0.1)):
         paths = get_output_paths(directory / name)
         write_reports(bundle, paths, min_confidence=min_confidence)
-        steps[name] = [("resize", 1100), ("open", paths.report.as_uri())]
+        steps[name] = [("resize", 1100), ("open", paths.report.as_uri()), ("read", ".warning")]
+    steps["redacted report"] = [
+        ("click", "#redactions summary"),
+        ("read", ".notice", "#redactions a", "#redactions blockquote"),
+    ]
     steps["narrow report"] = [("print", str(directory / "report.pdf")), ("resize", 380)]
     observations = run_steps(request.param, steps)
     assert observations["errors"] == []
@@ -89,11 +107,42 @@ def test_rows_equal_the_report(views):
     ]
     assert any(row[3].startswith("Uncertain: ") for row in rows)
     assert [row[1] for row in rows] == list(assign_sections(TEXTS))
-    assert "was not reviewed" in views["page"]["verdict"]
+
+
+def test_warnings_equal_the_report(views):
+    omission, language = views["page"][".warning"]
+    assert [omission, language] == views["report"][".warning"]
+    assert ("an image (clause" in omission, "not in English" in language) == (True, True)
+
+
+def test_minimum_confidence_outlives_a_change_of_files(views):
+    assert views["chosen again"]["summary"] == views["custom page"]["summary"]
+
+
+def test_both_pages_list_the_redacted_clauses(views):
+    report, numbers = views["redacted report"], [row[0] for row in views["redacted"]["rows"]]
+    assert report["#redactions a"] == [f"Clause {number}" for number in numbers]
+    assert f"In {len(numbers)} of the {len(TEXTS)} clauses, that was a" in report[".notice"][0]
+    amount_numbers = [
+        number
+        for number, text in zip(numbers, report["#redactions blockquote"], strict=True)
+        if "[AMOUNT]" in text
+    ]
+    assert [row[0] for row in views["[AMOUNT]"]["rows"]] == amount_numbers != []
+
+
+def test_search_shows_what_matched(views):
+    view = views["third  party's"]
+    assert view["summary .match"] == ["third party\u2019s"]
+    assert view["rows"][0][2] == "… have read, limits a third party\u2019s rights."
+    assert set(views["[AMOUNT]"]["summary .match"]) == {"[AMOUNT]"}
+    rows = views["page"]["rows"] + views["second page"]["rows"]
+    assert views["unreliable"]["rows"] == [row for row in rows if "(unreliable)" in row[3]] != []
 
 
 def test_next_button_keeps_the_focus_on_the_last_page(views):
     assert (views["second page"]["rows"][0][0], views["second page"]["focus"]) == ("26", "Next")
+    assert 0 < views["second page"]["firstRowTop"] < 800
 
 
 def test_search_finds_text_category_clause_and_section(views):

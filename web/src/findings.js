@@ -1,4 +1,4 @@
-// The categories that the HTML report gives to verified rows, and the search among them.
+// The categories that the HTML report gives to verified rows.
 
 import categories from "../../src/venire/review/categories.json" with { type: "json" };
 import { selectCategory } from "./protocol/output.js";
@@ -41,31 +41,26 @@ export function assignCategories(rows, minConfidence) {
   return findings;
 }
 
-/** Return the findings whose text, category, number or section matches `query`. */
-export function searchFindings(findings, query) {
-  const term = query.trim().toLowerCase();
-  const [, keyword, number] = term.match(/^(clause|section|§)?\s*(\d+(?:\.\d+)*)\.?$/) ?? [];
-  const hasNumber = ({ index }) => String(index + 1) === number;
-  const isInSection = ({ section }) =>
-    Boolean(number && section) && `${section.split(" ").at(-1)}.`.startsWith(`${number}.`);
-  if (keyword)
-    return findings.filter(keyword === "clause" && !number.includes(".") ? hasNumber : isInSection);
-  return findings.filter((finding) => {
-    const { text, section, category, isCandidate, output } = finding;
-    const labels = category || isCandidate ? [output.label, formatCategory(output.label)] : [];
-    const fields = [text, number ? "" : section, ...labels];
-    return (
-      hasNumber(finding) ||
-      isInSection(finding) ||
-      fields.some((field) => (field ?? "").toLowerCase().includes(term))
-    );
-  });
+export function describeFinding({ output, batch, category, isCandidate, isHeading }) {
+  if (!output || isHeading) return "";
+  if (output.error) return "Too long for the model";
+  if (output.label === null) return "Embedding";
+  if (!category && !isCandidate) return "No category";
+  const note = listUnreliableLabels(batch.modelId).includes(output.label) ? " (unreliable)" : "";
+  return `${isCandidate ? "Uncertain: " : ""}${formatCategory(output.label)}${note} ${formatConfidence(output.confidence)}`;
 }
 
-/** Return the verified rows of a model other than `expectedModel`, a name or an ID. */
+export function isRedacted({ parts, text, submittedText }) {
+  return Boolean(parts) && text !== submittedText;
+}
+
+/**
+ * Return the verified rows of a model other than `expectedModel`. That is a name, or a text with
+ * IDs, such as a report's Model line, in which a printout may have inserted line breaks.
+ */
 export function listOtherModelRows(rows, expectedModel) {
-  const model = expectedModel.trim().toLowerCase();
-  return rows.filter(
-    ({ batch }) => model && batch && ![batch.modelId, batch.modelName].includes(model),
-  );
+  const text = expectedModel.trim().toLowerCase();
+  const modelIds = text.replace(/\s/g, "").match(/(?<![\da-f])[\da-f]{64}(?![\da-f])/g);
+  const isExpected = ({ modelId, modelName }) => modelIds?.includes(modelId) ?? modelName === text;
+  return rows.filter(({ batch }) => text && batch && !isExpected(batch));
 }

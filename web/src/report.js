@@ -2,11 +2,12 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { InputError, readDocument, readEpochRecords, readEvidence, readGenesis } from "./files.js";
-import { parseBundle, verifyBundle } from "./protocol/bundle.js";
+import { parseBundle, verifyBundle, verifyDocument } from "./protocol/bundle.js";
 import { VerificationError } from "./protocol/errors.js";
 import { parseReply } from "./protocol/records.js";
 import { Verifier, computeNetworkId } from "./protocol/verifier.js";
 import { assignSections } from "./sections.js";
+import { listWarnings } from "./warnings.js";
 
 /**
  * `inputs` has an array of File objects under `genesis`, `evidence`, `epochs` and `document`. The
@@ -49,18 +50,29 @@ export async function createReport(inputs, reportProgress) {
 function createBundleReport(bundleJson, genesis, documentBytes, reportProgress) {
   try {
     const bundle = parseBundle(bundleJson, "bundle");
-    const { reviewId, results } = verifyBundle(bundle, genesis, documentBytes, reportProgress);
+    const { reviewId, results } = verifyBundle(bundle, genesis, reportProgress);
+    const rows = assignSections(
+      bundle.replies.map((reply, index) => describeReply(reply, results[index], index)),
+    );
     return {
       type: "bundle",
       reviewId,
       documentName: bundle.document.name,
       documentHash: bytesToHex(bundle.document.sha256),
-      rows: assignSections(
-        bundle.replies.map((reply, index) => describeReply(reply, results[index], index)),
-      ),
+      failure: findDocumentFailure(bundle, documentBytes),
+      rows,
+      warnings: listWarnings(rows),
     };
   } catch (error) {
     return { type: "invalidBundle", failure: describeFailure(error) };
+  }
+}
+
+function findDocumentFailure(bundle, documentBytes) {
+  try {
+    if (documentBytes !== null) verifyDocument(bundle, documentBytes);
+  } catch (error) {
+    return describeFailure(error);
   }
 }
 

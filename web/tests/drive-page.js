@@ -98,8 +98,9 @@ function describePage() {
     text: document.querySelector("main").textContent,
     summary: listCells("#summary tbody tr"),
     candidates: getText(document.querySelector("#candidates")),
-    rows: listCells("summary, .clauses tbody tr"),
+    rows: listCells("summary:has(bdi), .clauses tbody tr"),
     focus: document.activeElement.localName === "button" ? getText(document.activeElement) : null,
+    firstRowTop: document.querySelector("summary")?.getBoundingClientRect().top,
     overflows: document.documentElement.scrollWidth > window.innerWidth,
     segments: selectAll(".segment").map((segment) =>
       selectAll(".member", segment).map((member) => [

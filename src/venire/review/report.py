@@ -42,7 +42,11 @@ def render_report(
         other_labels=[label for label, items in categories.items() if not items],
         candidates=_select_candidates(findings),
         warnings=list_warnings(findings),
-        redacted_count=sum(bool(finding.clause.replacements) for finding in findings),
+        redactions=[
+            (finding, bundle.replies[finding.clause_number - 1].text)
+            for finding in findings
+            if finding.clause.replacements
+        ],
         min_confidence=manifests[0].min_confidence if min_confidence is None else min_confidence,
         has_custom_threshold=min_confidence is not None,
     )

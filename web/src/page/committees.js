@@ -1,5 +1,6 @@
 // Draws the committees of a verified batch.
 
+import { isQuorum } from "../protocol/quorum.js";
 import { createElement, createParagraph, formatCount } from "./dom.js";
 
 // Ranks after the last signer have no effect on the quorum, so only this many are drawn.
@@ -33,14 +34,24 @@ export function renderCommittees({ committees, span, rosterSize, eligibleCount, 
     ),
     createParagraph("Each box is a volunteer's number, in the order of the draw.", "note"),
     createElement("p", { className: "legend" }, ...legendItems),
-    ...committees.map(renderCommittee),
+    ...committees.map((committee, index) =>
+      renderCommittee(committee, index, { rosterSize: eligibleCount, dishonestCount }),
+    ),
   );
 }
 
-function renderCommittee({ workerIndices, signedRanks, members }, committeeIndex) {
+/** Return the fewest signers that are a quorum with `skippedCount` skips. `signerCount` are one. */
+function countRequiredSigners(signerCount, skippedCount, pool) {
+  while (isQuorum({ signerCount: signerCount - 1, skippedCount, ...pool })) signerCount--;
+  return signerCount;
+}
+
+function renderCommittee({ workerIndices, signedRanks, members }, committeeIndex, pool) {
   const span = workerIndices.length;
   const start = committeeIndex * span;
   const usedRankCount = signedRanks.at(-1) + 1;
+  const skippedCount = usedRankCount - signedRanks.length;
+  const requiredCount = countRequiredSigners(signedRanks.length, skippedCount, pool);
   const boxes = Array.from(
     members.subarray(0, usedRankCount + MAX_UNUSED_RANK_COUNT),
     (rosterIndex, rank) => {
@@ -70,8 +81,8 @@ function renderCommittee({ workerIndices, signedRanks, members }, committeeIndex
         {},
         span === 1 ? `Segment ${start + 1}` : `Segments ${start + 1} to ${start + span}`,
       ),
-      ` ${members.length} ranked, ${signedRanks.length} signed, ` +
-        `${usedRankCount - signedRanks.length} skipped. ` +
+      ` ${members.length} ranked, ${signedRanks.length} signed (${requiredCount} required), ` +
+        `${skippedCount} skipped. ` +
         `Computed by ${span === 1 ? "volunteer" : "volunteers"} ${workerIndices.join(", ")}.`,
     ),
     createElement("ol", {}, ...boxes),

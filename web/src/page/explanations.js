@@ -60,6 +60,4 @@ export const BUNDLE_EXPLANATIONS = {
     "The certified text is not this clause with only names, contact details and numbers replaced, so the result may be for a text with another meaning.",
   status: "A clause has no certified answer, so the review is incomplete.",
   reply: "The bundle mixes answers that were given to different accounts.",
-  document:
-    "The bundle itself is intact, but the file in box 3 is not the one that it names. Any difference counts, even saving the same wording again.",
 };

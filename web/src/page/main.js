@@ -1,6 +1,7 @@
 // Connects the file inputs to the worker. The build defines WORKER_SOURCE.
 
 import { createElement, createParagraph } from "./dom.js";
+import { resetMinConfidence } from "./summary.js";
 import { renderReport, renderVerdict } from "./verdict.js";
 
 // A worker from a blob URL inherits the page's Content Security Policy.
@@ -54,6 +55,7 @@ function showProgress({ completedCount, totalCount }) {
 }
 
 function startVerification() {
+  for (const input of fileInputs) input.nextElementSibling.hidden = input.files.length === 0;
   const inputs = Object.fromEntries(fileInputs.map(({ name, files }) => [name, [...files]]));
   if (inputs.genesis.length === 0 || inputs.evidence.length === 0) {
     stopVerification(createParagraph("The check starts once boxes 1 and 2 have a file.", "note"));
@@ -89,10 +91,21 @@ for (const input of fileInputs) {
   input.addEventListener("change", startVerification);
   // Choosing the same path again fires only this event, even if the file's content has changed.
   input.addEventListener("cancel", startVerification);
+  input.nextElementSibling.addEventListener("click", (event) => {
+    // Otherwise, the enclosing label could open the file dialog.
+    event.preventDefault();
+    input.value = "";
+    input.focus();
+    startVerification();
+  });
 }
 form.elements.model.addEventListener("input", () => currentReport && showReport(currentReport));
 form.addEventListener("submit", (event) => event.preventDefault());
-form.addEventListener("reset", () => stopVerification());
+form.addEventListener("reset", () => {
+  for (const input of fileInputs) input.value = "";
+  resetMinConfidence();
+  startVerification();
+});
 document.addEventListener("dragover", (event) => event.preventDefault());
 document.addEventListener("drop", handleDrop);
 startVerification();

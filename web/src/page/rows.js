@@ -1,24 +1,27 @@
 // One clause or reply in the list.
 
-import { formatCategory, formatConfidence, listUnreliableLabels } from "../findings.js";
+import { describeFinding } from "../findings.js";
 import { renderCommittees } from "./committees.js";
 import { createDefinitionList, createElement, createParagraph, formatCount } from "./dom.js";
 import { REPLY_EXPLANATIONS, explainMissingEpoch } from "./explanations.js";
 
 const STATUS_NAMES = { invalid: "not verified", unchecked: "not checked" };
 const SHOWN_DIMENSION_COUNT = 8;
+// An excerpt starts at a word within this many characters before the first match.
+const MAX_CONTEXT_LENGTH = 24;
 
-export function renderRow(row, open) {
+/** `pattern` is the result of `compileQuery`. */
+export function renderRow(row, { pattern, open }) {
   const summary = createElement(
     "summary",
     {},
     createElement("span", { className: "note number" }, row.index + 1),
     createElement("span", { className: "note section", hidden: !row.parts }, row.section ?? ""),
-    createElement("bdi", {}, ...renderText(row)),
+    createElement("bdi", {}, ...renderExcerpt(row, pattern)),
     createElement(
       "span",
       { className: row.category ? "finding found" : "finding" },
-      describeFinding(row),
+      ...highlightMatches(describeFinding(row), pattern),
     ),
     createElement(
       "span",
@@ -27,7 +30,7 @@ export function renderRow(row, open) {
     ),
   );
   const details = createElement("details", { open }, summary);
-  const appendDetails = () => details.append(...renderDetails(row));
+  const appendDetails = () => details.append(...renderDetails(row, pattern));
   if (open) appendDetails();
   else details.addEventListener("toggle", appendDetails, { once: true });
   return details;
@@ -37,12 +40,13 @@ export function renderPrintedRow(row) {
   const result =
     row.status === "certified" ? describeFinding(row) : (STATUS_NAMES[row.status] ?? row.status);
   return createElement(
-    "p",
+    "div",
     {},
     createElement("span", {}, row.index + 1),
     createElement("span", {}, row.section ?? ""),
     createElement("bdi", {}, ...renderText(row)),
     createElement("span", { className: row.category ? "found" : "" }, result),
+    ...(row.failure ? renderFailure(row) : []),
   );
 }
 
@@ -54,20 +58,35 @@ export function formatModel({ modelName, modelId }) {
   return modelName ? `${modelName} (${modelId})` : modelId;
 }
 
-function renderText({ parts, text }) {
-  if (!parts) return [text ?? "(unreadable)"];
-  return parts.map(({ text, kind }) =>
-    kind ? createElement("mark", { title: `Replaced as ${kind}` }, text) : text,
+function highlightMatches(text, pattern) {
+  return (pattern ? text.split(pattern) : [text]).map((piece, index) =>
+    index % 2 ? createElement("mark", { className: "match" }, piece) : piece,
   );
 }
 
-function describeFinding({ output, batch, category, isCandidate, isHeading }) {
-  if (!output || isHeading) return "";
-  if (output.error) return "Too long for the model";
-  if (output.label === null) return "Embedding";
-  if (!category && !isCandidate) return "No category";
-  const note = listUnreliableLabels(batch.modelId).includes(output.label) ? " (unreliable)" : "";
-  return `${isCandidate ? "Uncertain: " : ""}${formatCategory(output.label)}${note} ${formatConfidence(output.confidence)}`;
+function renderText({ parts, text }, pattern = null) {
+  return (parts ?? [{ text: text ?? "(unreadable)" }]).flatMap(({ text, kind }) => {
+    const children = highlightMatches(text, pattern);
+    return kind ? createElement("mark", { title: `Replaced as ${kind}` }, ...children) : children;
+  });
+}
+
+/** A closed row has one line, which must show the first match. */
+function renderExcerpt(row, pattern) {
+  const text = [row.text, row.submittedText].find((text) => text && pattern?.test(text));
+  if (!text) return renderText(row);
+  const index = text.search(pattern);
+  if (index <= MAX_CONTEXT_LENGTH) return highlightMatches(text, pattern);
+  const context = text.slice(index - MAX_CONTEXT_LENGTH, index).replace(/^\S*/, "");
+  return [`…${context}`, ...highlightMatches(text.slice(index), pattern)];
+}
+
+function renderFailure({ status, failure }) {
+  const explanation =
+    status === "unchecked"
+      ? explainMissingEpoch(failure.missingEpoch)
+      : REPLY_EXPLANATIONS[failure.step];
+  return [createParagraph(explanation), renderTechnicalCause(failure)];
 }
 
 function describeOutput({ label, confidence, embedding, token_count, error }) {
@@ -78,20 +97,14 @@ function describeOutput({ label, confidence, embedding, token_count, error }) {
   return { Embedding: `${formatCount(embedding.length, "value")}, starting with ${values}` };
 }
 
-function renderDetails(row) {
+function renderDetails(row, pattern) {
   const { failure, text, submittedText, output, requestId, tenantId, timeMs, batch } = row;
-  if (failure) {
-    const explanation =
-      row.status === "unchecked"
-        ? explainMissingEpoch(failure.missingEpoch)
-        : REPLY_EXPLANATIONS[failure.step];
-    return [createParagraph(explanation), renderTechnicalCause(failure)];
-  }
-  const quotations = [createElement("blockquote", {}, ...renderText(row))];
+  if (failure) return renderFailure(row);
+  const quotations = [createElement("blockquote", {}, ...renderText(row, pattern))];
   if (submittedText !== text) {
     quotations.push(
       createParagraph("The marked parts were replaced. The volunteers and the model saw:", "note"),
-      createElement("blockquote", {}, submittedText),
+      createElement("blockquote", {}, ...highlightMatches(submittedText, pattern)),
     );
   }
   const facts = {

@@ -8,10 +8,15 @@ import {
 } from "../findings.js";
 import { getMinConfidence } from "../protocol/manifest.js";
 import { createElement, createParagraph, createTable, formatCount } from "./dom.js";
-import { RowList } from "./list.js";
 
-export function renderFindings(rows) {
-  const list = new RowList("Clauses");
+// The user's setting, which outlives a report. Null stands for the model's threshold.
+let minConfidence = null;
+
+export function resetMinConfidence() {
+  minConfidence = null;
+}
+
+export function renderFindings(rows, list) {
   const summary = createElement("div", { id: "summary" });
   const threshold = createElement("input", {
     type: "number",
@@ -20,15 +25,14 @@ export function renderFindings(rows) {
     max: 1,
     step: "any",
     placeholder: getMinConfidence(rows[0].batch.manifest),
+    value: minConfidence ?? "",
     oninput: showFindings,
   });
 
   function showFindings() {
     if (!threshold.reportValidity()) return;
-    const findings = assignCategories(
-      rows,
-      threshold.value === "" ? null : threshold.valueAsNumber,
-    );
+    minConfidence = threshold.value === "" ? null : threshold.valueAsNumber;
+    const findings = assignCategories(rows, minConfidence);
     summary.replaceChildren(...renderSummary(findings, list));
     list.setFindings(findings);
   }
@@ -66,16 +70,10 @@ function renderSummary(findings, list) {
 
   const formatTitle = (label) =>
     formatCategory(label) + (unreliableLabels.has(label) ? " (unreliable)" : "");
-  const createLink = (text, selection) =>
-    createElement(
-      "button",
-      { className: "link", onclick: () => list.showMatches(selection) },
-      text,
-    );
   const createReference = (finding) =>
-    createLink(formatReference(finding), { query: `clause ${finding.index + 1}` });
+    list.createLink(formatReference(finding), { query: `clause ${finding.index + 1}` });
   const renderCells = ([label, items]) => [
-    [createLink(formatTitle(label), { label })],
+    [list.createLink(formatTitle(label), { filter: formatCategory(label) })],
     [items.length],
     items
       .filter(

@@ -1,6 +1,6 @@
 // States what a report proves, and what it does not.
 
-import { assignCategories, listOtherModelRows } from "../findings.js";
+import { assignCategories, isRedacted, listOtherModelRows } from "../findings.js";
 import { createDefinitionList, createElement, createParagraph, formatCount } from "./dom.js";
 import {
   BUNDLE_EXPLANATIONS,
@@ -9,7 +9,7 @@ import {
   WRONG_FILE_EXPLANATIONS,
   explainMissingEpoch,
 } from "./explanations.js";
-import { RowList } from "./list.js";
+import { REDACTED_FILTER, RowList } from "./list.js";
 import { formatModel, renderTechnicalCause } from "./rows.js";
 import { renderFindings } from "./summary.js";
 
@@ -105,53 +105,75 @@ function renderInvalidBundle({ failure }) {
   const location =
     clauseIndex === undefined ? "" : `The check stopped at clause ${clauseIndex + 1}. `;
   const explanation = replyStep ? REPLY_EXPLANATIONS[replyStep] : BUNDLE_EXPLANATIONS[step];
-  const heading =
-    step === "document"
-      ? "Not verified: this is a different document"
-      : "Not verified: do not rely on this bundle";
   return [
     renderVerdict(
       "invalid",
-      heading,
+      "Not verified: do not rely on this bundle",
       createParagraph(location + explanation),
       renderTechnicalCause(failure),
     ),
   ];
 }
 
-function renderOmissionWarning(rows) {
-  const noticeCount = rows.filter((row) => row.text.includes("[Not reviewed: ")).length;
-  const text =
-    "Part of the document could not be read and was not reviewed. Search below for " +
-    `“Not reviewed” to find the ${formatCount(noticeCount, "notice")}.`;
-  return noticeCount > 0 ? [createElement("p", {}, createElement("strong", {}, text))] : [];
+function renderRedactionNotice(rows, list) {
+  const count = rows.filter(isRedacted).length;
+  const notice = createElement(
+    "p",
+    {},
+    `In ${formatCount(count, "clause")}, the model saw a redacted text: names, contact details or numbers were replaced. `,
+    list.createLink("List the redacted clauses", { filter: REDACTED_FILTER }),
+  );
+  return count > 0 ? [notice] : [];
 }
 
-function renderRedactionNotice(rows) {
-  const count = rows.filter(({ text, submittedText }) => text !== submittedText).length;
-  const text =
-    `In ${formatCount(count, "clause")}, names, contact details or numbers were replaced before submission. ` +
-    "They are marked below, and listed at the end.";
-  return count > 0 ? [createParagraph(text)] : [];
-}
-
-function renderBundle({ rows, reviewId, documentName, documentHash, networkId, hasDocument }) {
-  return [
-    renderVerdict(
-      "valid",
-      `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
-      createParagraph(
-        "The account below submitted exactly these clauses, in this order, and the network's " +
-          "model gave these results. None has been edited, added, removed or moved since.",
+function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
+  if (failure) {
+    return renderVerdict(
+      "incomplete",
+      "Not verified yet: box 3 does not hold the reviewed document",
+      createElement(
+        "p",
+        {},
+        "The bundle is intact, but the findings below are not for the file in box 3. Choose the original “",
+        createElement("bdi", {}, documentName),
+        "” there, or press Remove in that box. If the file has that name, it has changed since " +
+          "the review: any difference counts, even saving the same wording again.",
       ),
-      createParagraph(
-        hasDocument
-          ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording."
-          : "No original document was given. Put it in box 3 to compare its fingerprint.",
-      ),
-      ...renderRedactionNotice(rows),
-      ...renderOmissionWarning(rows),
+      renderTechnicalCause(failure),
+    );
+  }
+  return renderVerdict(
+    "valid",
+    `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
+    createParagraph(
+      "The account below submitted exactly these clauses, in this order, and the network's " +
+        "model gave these results. None has been edited, added, removed or moved since.",
     ),
+    createParagraph(
+      hasDocument
+        ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording."
+        : "No original document was given. Put it in box 3 to compare its fingerprint.",
+    ),
+  );
+}
+
+function renderBundle(report) {
+  const { rows, warnings, reviewId, documentName, documentHash, networkId } = report;
+  const list = new RowList("Clauses");
+  const verdict = renderBundleVerdict(report);
+  verdict.append(
+    ...renderRedactionNotice(rows, list),
+    ...warnings.map((text) =>
+      createElement(
+        "p",
+        { className: "warning" },
+        createElement("strong", {}, "Read the original."),
+        ` ${text}`,
+      ),
+    ),
+  );
+  return [
+    verdict,
     createDefinitionList({
       Document: documentName,
       "Fingerprint (SHA-256)": documentHash,
@@ -167,7 +189,7 @@ function renderBundle({ rows, reviewId, documentName, documentHash, networkId, h
       "That an HTML report or CSV sent with the bundle is unedited. Compare its review ID, " +
         "summary and clauses with this page.",
     ]),
-    ...renderFindings(rows),
+    ...renderFindings(rows, list),
   ];
 }
 

@@ -40,12 +40,11 @@ export function parseBundle(value, path) {
 
 /**
  * Verify a parsed bundle. Return its review ID, and the `batch`, `output` and `parts` of each clause.
- * `documentBytes` is the original file or null. Throw the VerificationError of the first failed step.
+ * Throw the VerificationError of the first failed step.
  */
 export function verifyBundle(
   { version, document, nonce, clauses, replies, epochs },
   genesis,
-  documentBytes,
   reportProgress,
 ) {
   const verifier = new Verifier(genesis, epochs);
@@ -82,15 +81,16 @@ export function verifyBundle(
     );
     return { ...result, parts: partsByClause[clauseIndex] };
   });
-  if (documentBytes !== null) {
-    const [actual, expected] = [sha256(documentBytes), document.sha256].map(bytesToHex);
-    checkStep(
-      "document",
-      actual === expected,
-      `the file's SHA-256 is ${actual}, expected ${expected}`,
-    );
-  }
   return { reviewId, results };
+}
+
+export function verifyDocument({ document }, documentBytes) {
+  const [actual, expected] = [sha256(documentBytes), document.sha256].map(bytesToHex);
+  checkStep(
+    "document",
+    actual === expected,
+    `the file's SHA-256 is ${actual}, expected ${expected}`,
+  );
 }
 
 function verifyClause(verifier, reply, clauseIndex) {

@@ -1,0 +1,44 @@
+// The HTML report's reasons why a review is incomplete or unreliable. The rules and the wording are
+// those of `list_warnings` in venire.review.findings.
+
+const OMISSION_NOTICE = /\[Not reviewed: ([a-z\d ]{1,60})\.\]/g;
+const ENGLISH_WORD =
+  /^(?:the|and|or|to|shall|any|by|with|this|that|such|be|not|from|which|its|under|other|you|your)$/;
+const WORD = /[\p{L}\p{Nl}\p{No}]{2,}/gu;
+const MIN_PASSAGE_LETTER_COUNT = 50;
+const MAX_LETTERS_PER_ENGLISH_WORD = 100;
+const MIN_FOREIGN_SHARE = 0.2;
+
+function isForeignLanguage(rows) {
+  let [letterCount, foreignLetterCount, passageLetterCount, englishWordCount] = [0, 0, 0, 0];
+  for (const { text } of rows) {
+    for (const [word] of text.matchAll(WORD)) {
+      if (word !== word.toLowerCase()) continue;
+      passageLetterCount += Array.from(word).length;
+      englishWordCount += ENGLISH_WORD.test(word);
+    }
+    if (passageLetterCount < MIN_PASSAGE_LETTER_COUNT) continue;
+    letterCount += passageLetterCount;
+    if (passageLetterCount > MAX_LETTERS_PER_ENGLISH_WORD * englishWordCount)
+      foreignLetterCount += passageLetterCount;
+    passageLetterCount = englishWordCount = 0;
+  }
+  return foreignLetterCount > MIN_FOREIGN_SHARE * letterCount;
+}
+
+export function listWarnings(rows) {
+  const omissions = rows.flatMap(({ text, index }) =>
+    Array.from(text.matchAll(OMISSION_NOTICE), (match) => `${match[1]} (clause ${index + 1})`),
+  );
+  const longClauseNumbers = rows
+    .filter(({ output }) => output.label === null)
+    .map(({ index }) => index + 1);
+  return [
+    omissions.length > 0 && `Part of the document was not reviewed: ${omissions.join(", ")}.`,
+    longClauseNumbers.length > 0 &&
+      `These clauses are too long for the model: ${longClauseNumbers.join(", ")}.`,
+    isForeignLanguage(rows) &&
+      "Much of the document is not in English. The splitting into clauses, the redaction and " +
+        "the default model are made for English, so do not rely on them here.",
+  ].filter(Boolean);
+}
