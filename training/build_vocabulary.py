@@ -1,6 +1,6 @@
-"""Print the ordinary words of contracts, which redaction does not take for names.
+"""Print the ordinary words of contracts, which verifiers do not let a bundle pass off as names.
 
-Usage: python training/build_vocabulary.py CUADv1.json EXAMPLES.jsonl > vocabulary.txt
+Usage: python training/build_vocabulary.py CUADv1.json EXAMPLES.jsonl > vocabulary.json
 
 EXAMPLES.jsonl is an output of prepare_cuad.py. Only its contracts are read.
 """
@@ -14,7 +14,7 @@ from pathlib import Path
 
 from prepare_cuad import parse_filer, read_rows
 
-MIN_LOWERCASE_FILER_COUNT = 3
+MIN_LOWERCASE_FILER_COUNT = 2
 # A word of headings, such as "Severability", is rarely in lowercase.
 MIN_FILER_COUNT = 12
 # Names and cities that reach one of these counts.
@@ -57,10 +57,12 @@ def main():
         for word, count in counts.items()
         if count >= MIN_FILER_COUNT or lowercase_counts[word] >= MIN_LOWERCASE_FILER_COUNT
     }
-    print(
-        "# Selected by training/build_vocabulary.py from CUAD v1 (The Atticus Project, CC BY 4.0)."
-    )
-    print(textwrap.fill(" ".join(sorted(vocabulary - set(PROPER_NOUNS.split()))), 100))
+    content = {
+        "source": "Selected by training/build_vocabulary.py from CUAD v1 "
+        "(The Atticus Project, CC BY 4.0).",
+        "words": textwrap.wrap(" ".join(sorted(vocabulary - set(PROPER_NOUNS.split()))), 94),
+    }
+    print(json.dumps(content, indent=2))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,11 @@ from venire.conda import InstallError, install_executable
 
 WEB_DIRECTORY: Final = Path(__file__).resolve().parent
 # The page's inputs outside WEB_DIRECTORY, relative to the repository.
-SHARED_INPUT_PATHS: Final = ("src/venire/review/categories.json",)
+SHARED_INPUT_PATHS: Final = (
+    "src/venire/review/categories.json",
+    "src/venire/review/redaction/rules.json",
+    "src/venire/review/redaction/vocabulary.json",
+)
 # The oldest release that @noble/curves supports.
 MIN_NODE_VERSION: Final = (20, 19)
 NODE_REQUIREMENT: Final = "nodejs >=24.11,<25"

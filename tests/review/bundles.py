@@ -1,33 +1,77 @@
 """Bundles certified by the in-memory network.
 
-`python -m tests.review.bundles` regenerates the version 2 vectors. Those of version 1 are frozen.
+`python -m tests.review.bundles` regenerates the version 3 vectors. Earlier ones are frozen.
 """
 
 import json
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import jsonpatch
 import msgspec
+from msgspec.structs import replace
 
+from tests.model.checkpoints import write_checkpoint
 from tests.support.network import InMemoryNetwork
-from venire.review.bundle import Bundle, build_bundle, compute_review_id, format_request_id
+from venire.model.engine import Engine
+from venire.model.importing.importer import import_checkpoint
+from venire.protocol.certificate import Reply
+from venire.review.bundle import Bundle, build_bundle, format_request_id
 from venire.review.document import read_document
 from venire.review.redaction import Redaction, Replacement, redact_texts
 
 VECTOR_DIRECTORY = Path(__file__).parents[1] / "vectors" / "bundles"
 V2_DIRECTORY = VECTOR_DIRECTORY / "v2"
+V3_DIRECTORY = VECTOR_DIRECTORY / "v3"
 NONCE = bytes(range(32))
 
 
-def certify_document(network, document, clauses=None, submitted_texts=None):
+def certify_document(network, document, clauses=None, *, version=3):
     clauses = clauses or redact_texts(document.clauses)
-    review_id = compute_review_id(NONCE, document.identity, clauses)
+    texts = [clause.redacted_text for clause in clauses]
+    model_id, load_record = network.engine.model.model_id, network.ledger.tables.epochs.get
+    fields = {"version": version, "clauses": tuple(clauses) * (version > 1)}
+    fields["model_id"] = model_id if version == 3 else None
+    unbound_replies = tuple(Reply(request_id="", status="pending", text=text) for text in texts)
+    draft = build_bundle(document.identity, NONCE, model_id, clauses, unbound_replies, load_record)
+    review_id = replace(draft, **fields).compute_review_id()
     request_ids = [format_request_id(review_id, index) for index in range(len(clauses))]
-    texts = submitted_texts or [clause.redacted_text for clause in clauses]
     replies = network.infer_many(texts, request_ids)
-    return build_bundle(
-        document.identity, NONCE, clauses, replies, network.ledger.tables.epochs.get
-    )
+    bundle = build_bundle(document.identity, NONCE, model_id, clauses, replies, load_record)
+    return replace(bundle, **fields)
+
+
+def build_substituted_bundles():
+    """Return a genesis and, by (version, count), a bundle with that many clauses resubmitted."""
+    network = InMemoryNetwork(node_count=5)
+    document = read_document(V3_DIRECTORY / "contract.txt")
+    clauses = [Redaction(text, ()) for text in document.clauses]
+    bundles = [certify_document(network, document, clauses, version=item) for item in (1, 2, 3)]
+    with TemporaryDirectory() as directory:
+        model = import_checkpoint(write_checkpoint(Path(directory, "model"))).model
+    assert network.log.change_policy(models=(*network.genesis.policy.models, model.manifest))
+    network.log.advance_epoch()
+    network.engine, network.keys.model_id = Engine(model), model.model_id
+    for node in network.nodes:
+        network.connect_node(node)
+    results = {}
+    for bundle in bundles:
+        replies = [network.infer(item.text, f"{item.request_id}retry") for item in bundle.replies]
+        for count in (0, 1, len(replies)):
+            results[bundle.version, count] = replace(
+                bundle,
+                replies=(*replies[:count], *bundle.replies[count:]),
+                epochs=tuple(network.list_epoch_records()),
+            )
+    return network.genesis, results
+
+
+# The review ID of versions 1 and 2 does not cover the model, which verifiers therefore show.
+SUBSTITUTION_STEPS = {
+    (version, count): "model" if count == 1 or (count and version == 3) else None
+    for version in (1, 2, 3)
+    for count in (0, 1, 4)
+}
 
 
 def build_redaction(text, *parts):
@@ -79,10 +123,14 @@ def list_cases(network, other_network, bundle):
     yield "resubmitted clause", None, set_value("/replies/3", retry)
     yield "reordered epoch records", None, transfer_value("move", "/epochs/0", "/epochs/-")
 
-    yield "unknown version", "format", set_value("/version", 3)
-    yield "version 1 with clauses", "format", set_value("/version", 1)
+    yield "unknown version", "format", set_value("/version", 4)
+    version_1 = set_value("/version", 1) + remove_value("/model_id")
+    yield "version 1 with clauses", "format", version_1
+    yield "version 2 with model", "format", set_value("/version", 2)
+    yield "missing model", "format", remove_value("/model_id")
+    yield "version 2", "binding", set_value("/version", 2) + remove_value("/model_id")
     yield "fewer clauses than replies", "format", remove_value("/clauses/0")
-    yield "originals removed", "binding", set_value("/version", 1) + remove_value("/clauses")
+    yield "originals removed", "binding", version_1 + remove_value("/clauses")
     yield "missing format", "format", remove_value("/format")
     yield "embedded genesis", "format", add_value("/genesis", network.genesis)
     yield "no replies", "format", set_value("/replies", [])
@@ -103,6 +151,7 @@ def list_cases(network, other_network, bundle):
         ),
         "edited text": edit_both_arrays(lambda path: set_value(f"{path}/0/text", "LEASE")),
         "edited amount": set_value("/clauses/2/text", bundle.clauses[2].text.replace("5,", "9,")),
+        "other model": set_value("/model_id", bytes(32)),
         "other nonce": set_value("/nonce", bytes(32)),
     }
     # The substitute has a real certificate under a request ID with the expected prefix.
@@ -141,7 +190,7 @@ def write_vectors():
         InMemoryNetwork(seed=1, rules_version=2),
     )
     network.remove_nodes(network.nodes[:1])
-    bundle = certify_document(network, read_document(V2_DIRECTORY / "contract.txt"))
+    bundle = certify_document(network, read_document(V3_DIRECTORY / "contract.txt"))
     cases = [
         {"name": name, "genesis": "genesis.json", "failed_step": step, "patch": patch}
         for name, step, patch in list_cases(network, other_network, bundle)
@@ -162,7 +211,7 @@ def write_vectors():
     }
     for name, value in files.items():
         content = msgspec.json.format(msgspec.json.encode(value), indent=1)
-        (V2_DIRECTORY / name).write_bytes(content + b"\n")
+        (V3_DIRECTORY / name).write_bytes(content + b"\n")
 
 
 if __name__ == "__main__":

@@ -1,16 +1,26 @@
 import base64
 import hashlib
 import json
+from contextlib import nullcontext
 
 import jsonpatch
 import pytest
 
-from tests.review.bundles import V2_DIRECTORY, VECTOR_DIRECTORY, certify_document
+from tests.review.bundles import (
+    SUBSTITUTION_STEPS,
+    V2_DIRECTORY,
+    V3_DIRECTORY,
+    VECTOR_DIRECTORY,
+    build_redaction,
+    build_substituted_bundles,
+    certify_document,
+)
 from tests.support.network import InMemoryNetwork
 from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.document import read_document
 from venire.review.errors import BundleError
+from venire.review.findings import list_findings, list_warnings
 
 BUNDLE_PATH = VECTOR_DIRECTORY / "bundle.json"
 CONTRACT_PATH = VECTOR_DIRECTORY / "contract.txt"
@@ -30,7 +40,7 @@ def find_failed_step(bundle_path, genesis_name="genesis.json", **options):
     ("directory", "case"),
     [
         pytest.param(directory, case, id=f"{directory.name}/{case['name']}")
-        for directory in (VECTOR_DIRECTORY, V2_DIRECTORY)
+        for directory in (VECTOR_DIRECTORY, V2_DIRECTORY, V3_DIRECTORY)
         for case in json.loads((directory / "cases.json").read_bytes())["cases"]
     ],
 )
@@ -46,6 +56,22 @@ def test_pinned_model_must_match():
     model_id = read_bundle(BUNDLE_PATH).list_certificates()[0].evidence.model_id
     assert find_failed_step(BUNDLE_PATH, model=model_id.hex()) is None
     assert find_failed_step(BUNDLE_PATH, model="sentiment") == "reply"
+
+
+def test_answer_of_another_model_fails():
+    genesis, bundles = build_substituted_bundles()
+    for key, bundle in bundles.items():
+        error = pytest.raises(BundleError, match="is from model")
+        with error if SUBSTITUTION_STEPS[key] else nullcontext():
+            verify_bundle(bundle, genesis)
+
+
+def test_replacement_of_earlier_release_verifies_with_warning():
+    network, document = InMemoryNetwork(node_count=5, rules_version=2), read_document(CONTRACT_PATH)
+    clauses = [build_redaction("LICENSEE IS FORBIDDEN TO SUBLICENSE.", ("FORBIDDEN", "name"))]
+    bundle = verify_bundle(certify_document(network, document, clauses, version=2), network.genesis)
+    (warning,) = list_warnings(list_findings(bundle))
+    assert warning.endswith("review the file again: 1.")
 
 
 def test_review_id_follows_specification():

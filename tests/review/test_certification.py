@@ -2,6 +2,7 @@ import pytest
 
 from tests.review.bundles import V2_DIRECTORY
 from tests.support.network import TENANT_ID, InMemoryNetwork
+from venire.protocol.api import ModelDescription
 from venire.review.bundle import verify_bundle
 from venire.review.certification import certify_document
 from venire.review.document import DocumentIdentity, read_document
@@ -26,6 +27,11 @@ class RefusingClient:
                 submit = self.network.refuse if text in self.refused_texts else self.network.infer
                 self.replies[request_id] = submit(text, request_id)
         return [self.replies[request_id] for request_id in requests]
+
+    async def list_models(self):
+        model_id, manifest = self.network.keys.model_id.hex(), self.network.engine.model.manifest
+        fields = {"id": "clauses", "model_id": model_id, "manifest": manifest}
+        return [ModelDescription(**fields, is_default=True, segments_per_committee=1)]
 
     async def fetch_epoch_records(self, replies):
         return self.network.list_epoch_records()

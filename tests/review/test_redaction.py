@@ -1,5 +1,3 @@
-from contextlib import nullcontext
-
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -7,14 +5,16 @@ from hypothesis import strategies as st
 from tests.review.bundles import build_redaction
 from venire.review.errors import RedactionError
 from venire.review.redaction import redact_texts
-from venire.review.redaction.replacements import check_replacements, collect_quoted_words
+from venire.review.redaction.rules import WORD, ReplacementRules, check_boundaries
 
 LIABILITY = "Acme Ltd shall NOT indemnify 5 buyers, CANNOT sue and WON'T pay."
+CAPITALS = "QUILLON IS IN THE STATE OF NEW YORK WITH CLEAR POWER LTD."
+SELLER = "Best Buy agrees that BEST BUY SHALL PAY."
 # By name: a clause with its replacements, and whether a verifier accepts them.
 DERIVATIONS = {
     "name": (build_redaction(LIABILITY, ("Acme Ltd", "name"), ("5", "amount")), True),
     "after astral character": (build_redaction("\U0001f4dc Acme's fee", ("Acme", "name")), True),
-    "defined brand": (build_redaction('zeta pays ("zeta").', ("zeta", "name")), True),
+    "lowercase brand": (build_redaction("It binds zeta.", ("zeta", "name")), True),
     "email": (build_redaction("Use no-reply@a.example.", ("no-reply@a.example", "email")), True),
     "negation": (build_redaction(LIABILITY, ("NOT", "name")), False),
     "negation as account": (build_redaction(LIABILITY, ("NOT", "account")), False),
@@ -28,8 +28,42 @@ DERIVATIONS = {
     "punctuation": (build_redaction(LIABILITY, (",", "name")), False),
     "insertion": (build_redaction(LIABILITY, ("", "name")), False),
     "overlap": (build_redaction(LIABILITY, ("Acme Ltd", "name"), ("Ltd", "name")), False),
+    "quoted verb": (build_redaction('Acme shall "pay".', ("pay", "name")), False),
+    "rare participle": (build_redaction("Interest is imputed.", ("imputed", "name")), False),
+    "clause in capitals": (build_redaction(CAPITALS, ("THE STATE OF NEW YORK", "name")), False),
+    "word in capitals": (build_redaction(CAPITALS, ("STATE", "name")), False),
+    "word in capitals as account": (build_redaction(CAPITALS, ("STATE", "account")), False),
+    "rare name in capitals": (build_redaction(CAPITALS, ("QUILLON", "name")), True),
+    "company in capitals": (build_redaction(CAPITALS, ("CLEAR POWER LTD", "name")), True),
+    "unintroduced name in capitals": (build_redaction(SELLER, ("BEST BUY", "name")), False),
+    "introduced name in capitals": (
+        build_redaction(SELLER, ("Best Buy", "name"), ("BEST BUY", "name")),
+        True,
+    ),
+    "operative word": (build_redaction("Use Is Prohibited.", ("Prohibited", "name")), False),
+    "next sentence": (build_redaction("Pay Acme Inc.No refund.", ("Acme Inc.No", "name")), False),
+    "sentence without space": (build_redaction("Pay Acme Inc.No tax.", ("Acme Inc", "name")), True),
+    "email with comma": (build_redaction("a@b.com,not it", ("a@b.com,not", "email")), False),
+    "email with sentence": (build_redaction("a@b.com.Buyer", ("a@b.com.Buyer", "email")), False),
+    "Norwegian email": (build_redaction("Use a@b.no.", ("a@b.no", "email")), True),
+    "url with semicolon": (build_redaction("www.a.com;only", ("www.a.com;only", "url")), False),
+    "url with dash": (build_redaction("www.a.com--not", ("www.a.com--not", "url")), False),
+    "period": (build_redaction("Give 5 days' notice.", ("5", "phone")), False),
+    "period as amount": (build_redaction("ten (10) Business Days", ("10", "amount")), False),
+    "birth date": (build_redaction("Jo, born 3 May 1980", ("3 May 1980", "date")), True),
+    "other date": (build_redaction("It ends 3 May 2030.", ("3 May 2030", "date")), False),
     "too long": (build_redaction("A" * 257, ("A" * 257, "name")), False),
 }
+
+
+def is_accepted(redactions):
+    try:
+        for redaction in redactions:
+            check_boundaries(redaction, WORD)
+    except ValueError:
+        return False
+    rules = ReplacementRules(redactions)
+    return not any(violation for item in redactions for violation in rules.find_violations(item))
 
 
 def list_redacted_texts(*texts, **options):
@@ -44,7 +78,7 @@ def list_redacted_texts(*texts, **options):
         ("Q&Z may audit Quillon's R&D.", "[NAME] may audit [NAME]'s R&D."),
         ("It is signed by Mark White.", "It is signed by [NAME]."),
         ("Then ask María García-López or Mark Okafor.", "Then ask [NAME] or [NAME]."),
-        ("JOHN Q. PUBLIC SHALL PAY.", "[NAME] SHALL PAY."),
+        ("It binds JOHN Q. PUBLIC.", "It binds [NAME]."),
         ("7Q shall bind 7Q Company.", "[NAME] shall bind [NAME]."),
         ("Deliver to 100 N.W. 5th Street.", "Deliver to [ADDRESS]."),
         ("Pay a fee of 7500 or 250 000 kr.", "Pay a fee of [AMOUNT] or [AMOUNT] kr."),
@@ -68,6 +102,9 @@ def list_redacted_texts(*texts, **options):
             "Pay $[AMOUNT], EUR [AMOUNT] or [AMOUNT] €.",
         ),
         ("Pay Twenty-Five Thousand Dollars.", "Pay [AMOUNT] Dollars."),
+        ("It goes to Acme Inc.No refund is due.", "It goes to [NAME].No refund is due."),
+        ("See www.acme.com/terms;not permitted.", "See [URL];not permitted."),
+        ("Ask legal@acme.com.No refund is due.", "Ask [EMAIL].No refund is due."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
 )
@@ -82,6 +119,8 @@ def test_confidential_value_is_replaced(text, expected):
         "This Agreement is governed by the laws of the State of New York.",
         "It starts on January 5, 2026 and ends on 2029-01-05.",
         "IN NO EVENT SHALL THE COMPANY BE LIABLE FOR CONSEQUENTIAL DAMAGES.",
+        "LICENSEE IS FORBIDDEN TO SUBLICENSE. SUPPLIER'S LIABILITY IS UNCAPPED.",
+        "UNEARNED FEES AND IMPUTED INTEREST ARE REFUNDED.",
     ],
 )
 def test_terms_of_a_contract_stay(text):
@@ -106,8 +145,8 @@ def test_given_name_is_replaced():
 
 
 def test_given_name_that_would_remain_is_an_error():
-    with pytest.raises(RedactionError, match="name='zeta' cannot be replaced in clause 2"):
-        redact_texts(["Fees apply.", "It funds zeta."], names=["zeta"])
+    with pytest.raises(RedactionError, match="name='water' cannot be replaced in clause 2"):
+        redact_texts(["Fees apply.", "It funds water."], names=["water"])
 
 
 def test_single_string_is_rejected():
@@ -118,8 +157,7 @@ def test_single_string_is_rejected():
 @pytest.mark.parametrize("name", DERIVATIONS)
 def test_replacement_cannot_remove_meaning(name):
     redaction, is_valid = DERIVATIONS[name]
-    with nullcontext() if is_valid else pytest.raises(ValueError, match=r"may not be|whole words"):
-        check_replacements(redaction, collect_quoted_words([redaction.text]))
+    assert is_accepted([redaction]) == is_valid
 
 
 TOKENS = [
@@ -136,6 +174,9 @@ TOKENS = [
         "By:",
         "zeta",
         "Bank",
+        "IS",
+        "BANK",
+        "days",
     ),
     *("5,000", "one", "12 Main Street", "+1 212 555 0147", "a@b.example", "www.", "'s", "X" * 200),
     *'      .,-"()$%&\n\xdf\u0130\u0663\U0001f4dc',
@@ -145,6 +186,7 @@ TOKENS = [
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(st.lists(st.lists(st.sampled_from(TOKENS), max_size=30).map("".join), max_size=3))
 def test_every_redaction_passes_verification(texts):
-    for text, redaction in zip(texts, redact_texts(texts), strict=True):
-        check_replacements(redaction, collect_quoted_words(texts))
+    redactions = redact_texts(texts)
+    assert is_accepted(redactions)
+    for text, redaction in zip(texts, redactions, strict=True):
         assert "".join(part for part, _ in redaction.split_text()) == text

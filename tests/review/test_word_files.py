@@ -165,6 +165,26 @@ def test_styles_decide_whether_text_is_hidden(
     ]
 
 
+@pytest.mark.parametrize("properties", ["<w:strike/>", "<w:dstrike/>", '<w:rStyle w:val="Old"/>'])
+def test_struck_text_is_omitted_with_notice(properties):
+    numbered = build_list_reference(1, 1)
+    body = f"""
+    <w:p><w:pPr>{numbered}<w:rPr>{properties}</w:rPr></w:pPr>
+      {build_run("Liability is capped at the fees.", properties)}
+      <w:r><w:rPr>{properties}</w:rPr><w:footnoteReference w:id="1"/></w:r></w:p>
+    <w:p><w:pPr>{numbered}</w:pPr>{build_run("The laws")}{build_run(" ", properties)}
+      {build_run("of ")}{build_run("Delaware ", properties)}
+      {build_run("Texas apply.", '<w:strike w:val="false"/>')}</w:p>
+    """
+    clauses = read_word_clauses(
+        body,
+        styles=build_style("Old", "character", "<w:rPr><w:strike/></w:rPr>"),
+        numbering=NUMBERING,
+        footnotes=f'<w:footnote w:id="1">{build_paragraph("Net of tax.")}</w:footnote>',
+    )
+    assert clauses == ["1.2 The laws of Texas apply.", "[Not reviewed: struck text.]"]
+
+
 def test_hidden_paragraph_hides_its_number_text_box_and_footnote():
     numbered = build_list_reference(1, 1)
     body = f"""

@@ -16,9 +16,6 @@ from tests.protocol.test_vectors import (
     read_vectors,
     verify_document,
 )
-from tests.review.bundles import certify_document
-from tests.review.test_redaction import DERIVATIONS
-from tests.support.network import InMemoryNetwork
 from tests.vectors.issuer import GENESIS, POLICY, issue_answer
 from tests.web.inputs import (
     BASE,
@@ -30,7 +27,6 @@ from tests.web.inputs import (
 )
 from venire.protocol.errors import VerificationError
 from venire.protocol.policy import ModelSettings
-from venire.review.document import Document, DocumentIdentity
 from web.build import run_node_command
 
 for_each_version = pytest.mark.parametrize("prefix", ["", "v2/"], ids=["v1", "v2"])
@@ -95,7 +91,7 @@ def test_reply_vectors_fail_at_the_expected_step(prefix, tmp_path):
     }
 
 
-@for_each_version
+@pytest.mark.parametrize("prefix", ["", "v2/", "v3/"], ids=["v1", "v2", "v3"])
 def test_bundle_vectors_fail_at_the_expected_step(prefix, tmp_path):
     bundle, vectors = (
         json.loads((BUNDLE_DIRECTORY / prefix / name).read_bytes())
@@ -113,22 +109,6 @@ def test_bundle_vectors_fail_at_the_expected_step(prefix, tmp_path):
         case["name"]: case["failed_step"] for case in cases
     }
     assert reports["unchanged"]["reviewId"] == vectors["review_id"]
-
-
-def test_certified_replacement_cannot_remove_meaning(tmp_path):
-    network = InMemoryNetwork(node_count=5)
-    document = Document(DocumentIdentity("contract.txt", bytes(32), "utf-8"), [])
-    inputs = {
-        name: {
-            "genesis": msgspec.json.encode(network.genesis),
-            "evidence": msgspec.json.encode(certify_document(network, document, [redaction])),
-        }
-        for name, (redaction, _) in DERIVATIONS.items()
-    }
-    reports = create_reports(inputs, tmp_path)
-    assert {name: get_failed_step(report) for name, report in reports.items()} == {
-        name: None if is_valid else "redaction" for name, (_, is_valid) in DERIVATIONS.items()
-    }
 
 
 def convert_all_fields(value):

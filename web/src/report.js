@@ -98,12 +98,17 @@ function createAnswersReport(replyLoaders, genesis, epochRecords, reportProgress
   return { type: "answers", rows };
 }
 
-function describeReply({ request_id, status, text, certificate }, { batch, output, parts }, index) {
+function describeReply(
+  { request_id, status, text, certificate },
+  { batch, output, parts, isDoubtful },
+  index,
+) {
   return {
     index,
     text: parts ? parts.map((part) => part.text).join("") : text,
     submittedText: text,
     parts,
+    isDoubtful,
     status,
     requestId: request_id,
     output,

@@ -33,10 +33,14 @@ export function listWarnings(rows) {
   const longClauseNumbers = rows
     .filter(({ output }) => output.label === null)
     .map(({ index }) => index + 1);
+  const doubtfulClauseNumbers = rows.filter((row) => row.isDoubtful).map(({ index }) => index + 1);
   return [
     omissions.length > 0 && `Part of the document was not reviewed: ${omissions.join(", ")}.`,
     longClauseNumbers.length > 0 &&
       `These clauses are too long for the model: ${longClauseNumbers.join(", ")}.`,
+    doubtfulClauseNumbers.length > 0 &&
+      "This older bundle replaces words that can change the meaning of these clauses, so do " +
+        `not rely on their results, and review the file again: ${doubtfulClauseNumbers.join(", ")}.`,
     isForeignLanguage(rows) &&
       "Much of the document is not in English. The splitting into clauses, the redaction and " +
         "the default model are made for English, so do not rely on them here.",

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
 from pathlib import Path
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Final, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -21,7 +21,12 @@ from venire.protocol.verifier import Verifier
 from venire.review.document import DocumentIdentity, hash_file, read_document
 from venire.review.errors import BundleError
 from venire.review.limits import MAX_BUNDLE_SIZE_BYTES, MAX_CLAUSE_COUNT
-from venire.review.redaction.replacements import Redaction, check_replacements, collect_quoted_words
+from venire.review.redaction.legacy_rules import LEGACY_WORD, LegacyReplacementRules
+from venire.review.redaction.replacements import Redaction
+from venire.review.redaction.rules import WORD, ReplacementRules, check_boundaries
+
+# Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
+_MAX_LEGACY_RULES_VERSION: Final = 2
 
 
 class BatchSummary(NamedTuple):
@@ -39,9 +44,11 @@ class BatchSummary(NamedTuple):
 
 class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     format: Literal["venire-review"]
-    version: Literal[1, 2]
+    version: Literal[1, 2, 3]
     document: DocumentIdentity
     nonce: Hash
+    # Since version 3.
+    model_id: Hash | None = None
     # The origin of each reply's text. In version 1, that text is the clause.
     clauses: Annotated[tuple[Redaction, ...], Meta(max_length=MAX_CLAUSE_COUNT)] = ()
     replies: Annotated[tuple[Reply, ...], Meta(min_length=1, max_length=MAX_CLAUSE_COUNT)]
@@ -50,6 +57,8 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     def __post_init__(self) -> None:
         if len({record.epoch for record in self.epochs}) != len(self.epochs):
             raise ValueError("two records in `epochs` have the same epoch")
+        if (self.model_id is None) != (self.version < 3):
+            raise ValueError("`model_id` belongs in version 3, and in no earlier version")
         if len(self.clauses) != (expected_count := 0 if self.version == 1 else len(self.replies)):
             raise ValueError(
                 f"`clauses` has {len(self.clauses)} members, expected {expected_count}"
@@ -87,13 +96,17 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     def compute_review_id(self) -> bytes:
         if self.version == 1:
             return hash_fields("review", self.nonce, *astuple(self.document), *self.list_clauses())
-        return compute_review_id(self.nonce, self.document, self.clauses)
+        if self.model_id is None:
+            return hash_fields(
+                "redacted-review", self.nonce, *astuple(self.document), *self.clauses
+            )
+        return compute_review_id(self.nonce, self.model_id, self.document, self.clauses)
 
 
 def compute_review_id(
-    nonce: bytes, document: DocumentIdentity, clauses: Sequence[Redaction]
+    nonce: bytes, model_id: bytes, document: DocumentIdentity, clauses: Sequence[Redaction]
 ) -> bytes:
-    return hash_fields("redacted-review", nonce, *astuple(document), *clauses)
+    return hash_fields("model-review", nonce, model_id, *astuple(document), *clauses)
 
 
 def format_request_id(review_id: bytes, clause_index: int) -> str:
@@ -104,6 +117,7 @@ def format_request_id(review_id: bytes, clause_index: int) -> str:
 def build_bundle(
     document: DocumentIdentity,
     nonce: bytes,
+    model_id: bytes,
     clauses: Sequence[Redaction],
     replies: Sequence[Reply],
     get_epoch_record: Callable[[int], EpochRecord | None],
@@ -111,9 +125,10 @@ def build_bundle(
     """Return a bundle of `replies` and the epoch records that their verification needs."""
     bundle = Bundle(
         format="venire-review",
-        version=2,
+        version=3,
         document=document,
         nonce=nonce,
+        model_id=model_id,
         clauses=tuple(clauses),
         replies=tuple(replies),
         epochs=(),
@@ -135,7 +150,7 @@ def read_bundle(path: Path) -> Bundle:
         return decode_strict_json(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # The cause can quote a member name, which must not control a terminal.
-        message = f"{path} is not a version 1 or 2 review bundle: {str(error)!r:.300}"
+        message = f"{path} is not a version 1, 2 or 3 review bundle: {str(error)!r:.300}"
         raise BundleError("format", message) from error
 
 
@@ -152,7 +167,7 @@ def verify_bundle(
             raise BundleError(
                 "binding",
                 f"the request ID of clause {index + 1} does not match the bundle's content: a "
-                "clause was dropped, added, moved or changed, or the document or nonce differs",
+                "clause was dropped, added, moved or changed, or another member differs",
             )
     _verify_derivations(bundle)
     for number, reply in enumerate(bundle.replies, start=1):
@@ -172,17 +187,36 @@ def verify_bundle(
             raise BundleError("reply", message) from error
         except VerificationError as error:
             raise BundleError("reply", f"clause {number}: {error}") from error
+    _verify_model(bundle)
     return replace(bundle, replies=tuple(replies))
 
 
+def _verify_model(bundle: Bundle) -> None:
+    model_ids = [certificate.evidence.model_id for certificate in bundle.list_certificates()]
+    expected_id = bundle.model_id or model_ids[0]
+    for number, model_id in enumerate(model_ids, start=1):
+        if model_id != expected_id:
+            raise BundleError(
+                "model",
+                f"clause {number} is from model {model_id.hex()}, expected {expected_id.hex()}",
+            )
+
+
 def _verify_derivations(bundle: Bundle) -> None:
-    quoted_words = collect_quoted_words(bundle.list_clauses())
-    pairs = zip(bundle.list_redactions(), bundle.replies, strict=True)
-    for number, (clause, reply) in enumerate(pairs, start=1):
+    is_legacy = bundle.version < 3 and all(
+        certificate.outcome.header.rules_version <= _MAX_LEGACY_RULES_VERSION
+        for certificate in bundle.list_certificates()
+    )
+    clauses = bundle.list_redactions()
+    for number, clause in enumerate(clauses, start=1):
         try:
-            check_replacements(clause, quoted_words)
+            check_boundaries(clause, LEGACY_WORD if is_legacy else WORD)
         except ValueError as error:
             raise BundleError("redaction", f"clause {number}: {error}") from error
+    rules = LegacyReplacementRules(clauses) if is_legacy else ReplacementRules(clauses)
+    for number, (clause, reply) in enumerate(zip(clauses, bundle.replies, strict=True), start=1):
+        if violation := next(rules.find_violations(clause), None):
+            raise BundleError("redaction", f"clause {number}: {violation}")
         if clause.redacted_text != reply.text:
             raise BundleError(
                 "redaction",
@@ -209,5 +243,5 @@ def verify_document(bundle: Bundle, document_path: Path) -> None:
                 "document",
                 f"the bundle names {document_path} but holds other clauses: clause {number} is "
                 f"{bundle_clause!r:.200} in the bundle and {document_clause!r:.200} in the file"
-                f"{hint if bundle.version == 1 else ''}",
+                f"{hint if bundle.version < 3 else ''}",
             )

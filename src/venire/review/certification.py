@@ -10,7 +10,6 @@ import msgspec
 from venire.client import AsyncClient
 from venire.client.errors import PrunedError
 from venire.files import write_file_atomically
-from venire.protocol.encoding import hash_fields
 from venire.review.bundle import (
     Bundle,
     build_bundle,
@@ -82,12 +81,12 @@ async def _request_bundle(
     advance_progress: Callable[[int], None],
     model: str | None,
 ) -> Bundle:
+    # Pinned by its ID, because a name or the tenant's default can change during the review.
+    model_id = await _resolve_classifier(client, model)
     # The nonce must be durable before the first request. The network stores the answers.
     checkpoint = await asyncio.to_thread(load_or_create_checkpoint, checkpoint_path)
     run_counts = checkpoint.failed_run_counts
-    # A request ID stays bound to its first model, so another model needs other IDs.
-    nonce = hash_fields("review-nonce", checkpoint.nonce, model)
-    review_id = compute_review_id(nonce, document, clauses)
+    review_id = compute_review_id(checkpoint.nonce, model_id, document, clauses)
     # Neighbors in a batch, and consecutive batches, must not be neighbors in the document.
     indices = SystemRandom().sample(range(len(clauses)), len(clauses))
     try:
@@ -98,7 +97,7 @@ async def _request_bundle(
                 for index in indices
             ),
             deadline_ms=deadline_ms,
-            model=model,
+            model=model_id.hex(),
             handle_reply=lambda _index, _reply: advance_progress(1),
         )
     except PrunedError as error:
@@ -106,9 +105,6 @@ async def _request_bundle(
         message = "the operator has deleted the interrupted review's answers: run the command again"
         raise IncompleteReviewError(message) from error
     replies = [reply for _, reply in sorted(zip(indices, shuffled_replies, strict=True))]
-    if any(reply.output and reply.output.embedding for reply in replies):
-        checkpoint_path.unlink()
-        raise IncompleteReviewError("the model returns embeddings: a review needs a classifier")
     refused_indices = [index for index, reply in enumerate(replies) if reply.status == "refused"]
     if refused_indices:
         run_counts.update({index: run_counts.get(index, 0) + 1 for index in refused_indices})
@@ -118,7 +114,22 @@ async def _request_bundle(
             f"{deadline_ms=}: run the command again to retry only those"
         )
     records = {record.epoch: record for record in await client.fetch_epoch_records(replies)}
-    return build_bundle(document, nonce, clauses, replies, records.get)
+    return build_bundle(document, checkpoint.nonce, model_id, clauses, replies, records.get)
+
+
+async def _resolve_classifier(client: AsyncClient, model: str | None) -> bytes:
+    descriptions = await client.list_models()
+    for description in descriptions:
+        if model in (description.id, description.model_id) if model else description.is_default:
+            if description.manifest.is_embedding:
+                raise IncompleteReviewError(
+                    "the model returns embeddings: a review needs a classifier"
+                )
+            return bytes.fromhex(description.model_id)
+    raise IncompleteReviewError(
+        f"the network has no {f'{model=}' if model else 'default model for this tenant'}: "
+        f"pass --model with one of {[description.id for description in descriptions]}"
+    )
 
 
 def _store_bundle(bundle: Bundle, path: Path) -> None:

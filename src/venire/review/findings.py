@@ -8,6 +8,7 @@ from venire.review.bundle import Bundle
 from venire.review.language import is_foreign_language
 from venire.review.omissions import list_omissions
 from venire.review.redaction import Redaction
+from venire.review.redaction.rules import ReplacementRules
 from venire.review.sections import assign_sections
 from venire.review.structure import is_heading
 
@@ -59,6 +60,15 @@ def list_warnings(findings: Sequence[Finding]) -> list[str]:
         warnings.append(f"Part of the document was not reviewed: {', '.join(omissions)}.")
     if numbers := [str(item.clause_number) for item in findings if item.closest_label is None]:
         warnings.append(f"These clauses are too long for the model: {', '.join(numbers)}.")
+    # Only a version 2 bundle verifies with such replacements.
+    rules = ReplacementRules(finding.clause for finding in findings)
+    if numbers := [
+        str(item.clause_number) for item in findings if any(rules.find_violations(item.clause))
+    ]:
+        warnings.append(
+            "This older bundle replaces words that can change the meaning of these clauses, so do "
+            f"not rely on their results, and review the file again: {', '.join(numbers)}."
+        )
     if is_foreign_language(clauses):
         warnings.append(
             "Much of the document is not in English. The splitting into clauses, the redaction and "

@@ -60,4 +60,6 @@ export const BUNDLE_EXPLANATIONS = {
     "The certified text is not this clause with only names, contact details and numbers replaced, so the result may be for a text with another meaning.",
   status: "A clause has no certified answer, so the review is incomplete.",
   reply: "The bundle mixes answers that were given to different accounts.",
+  model:
+    "A clause was answered by another model than the review's, so a finding may have been replaced.",
 };

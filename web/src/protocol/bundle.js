@@ -5,28 +5,42 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { hashFields } from "./encoding.js";
 import { VerificationError, checkStep } from "./errors.js";
 import { parseHash } from "./fields.js";
-import { createArrayParser, createEnumParser, createRecordParser, parseString } from "./parsers.js";
+import {
+  createArrayParser,
+  createEnumParser,
+  createNullableParser,
+  createRecordParser,
+  parseString,
+} from "./parsers.js";
 import { parseEpochRecord, parseReply } from "./records.js";
-import { collectQuotedWords, parseClause, verifyDerivation } from "./replacements.js";
+import { parseClause, verifyDerivations } from "./replacements.js";
 import { Verifier } from "./verifier.js";
 
 export const MAX_REPLY_COUNT = 20_000;
+// Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
+const MAX_LEGACY_RULES_VERSION = 2;
 
 const parseBundleFields = createRecordParser(
   {
     format: createEnumParser("venire-review"),
-    version: createEnumParser(1, 2),
+    version: createEnumParser(1, 2, 3),
     document: createRecordParser({ name: parseString, sha256: parseHash, encoding: parseString }),
     nonce: parseHash,
+    model_id: createNullableParser(parseHash),
     clauses: createArrayParser(parseClause, 0, MAX_REPLY_COUNT),
     replies: createArrayParser(parseReply, 1, MAX_REPLY_COUNT),
     epochs: createArrayParser(parseEpochRecord),
   },
-  { clauses: [] },
+  { model_id: null, clauses: [] },
 );
 
 export function parseBundle(value, path) {
   const bundle = parseBundleFields(value, path);
+  checkStep(
+    "format",
+    (bundle.model_id === null) === bundle.version < 3,
+    `${path}.model_id belongs in version 3, and in no earlier version`,
+  );
   const expectedCount = bundle.version === 1 ? 0 : bundle.replies.length;
   checkStep(
     "format",
@@ -39,20 +53,26 @@ export function parseBundle(value, path) {
 }
 
 /**
- * Verify a parsed bundle. Return its review ID, and the `batch`, `output` and `parts` of each clause.
- * Throw the VerificationError of the first failed step.
+ * Verify a parsed bundle. Return its review ID, and each clause's `batch`, `output`, `parts` and
+ * `isDoubtful`. Throw the VerificationError of the first failed step.
  */
 export function verifyBundle(
-  { version, document, nonce, clauses, replies, epochs },
+  { version, document, nonce, model_id, clauses, replies, epochs },
   genesis,
   reportProgress,
 ) {
   const verifier = new Verifier(genesis, epochs);
-  const identity = [nonce, document.name, document.sha256, document.encoding];
+  const identity = [
+    nonce,
+    ...(model_id ? [model_id] : []),
+    document.name,
+    document.sha256,
+    document.encoding,
+  ];
   const reviewId = bytesToHex(
     version === 1
       ? hashFields("review", [...identity, ...clauses.map(({ text }) => text)])
-      : hashFields("redacted-review", [...identity, ...clauses]),
+      : hashFields(version === 2 ? "redacted-review" : "model-review", [...identity, ...clauses]),
   );
   replies.forEach(({ request_id }, clauseIndex) => {
     const prefix = `review:${reviewId}:${clauseIndex}:`;
@@ -63,10 +83,12 @@ export function verifyBundle(
       `replies[${clauseIndex}].request_id does not start with ${prefix}`,
     );
   });
-  const quotedWords = collectQuotedWords(clauses);
-  const partsByClause = clauses.map((clause, index) =>
-    verifyDerivation(clause, replies[index].text, quotedWords, index),
-  );
+  const isLegacy =
+    version < 3 &&
+    replies.every(
+      ({ certificate }) => !(certificate?.outcome.header.rules_version > MAX_LEGACY_RULES_VERSION),
+    );
+  const derivations = verifyDerivations(clauses, replies, isLegacy);
   replies.forEach(({ status }, clauseIndex) => {
     checkStep("status", status === "certified", `status is ${status}`, { clauseIndex });
   });
@@ -79,7 +101,16 @@ export function verifyBundle(
       "tenant_id differs from the first reply's",
       { clauseIndex },
     );
-    return { ...result, parts: partsByClause[clauseIndex] };
+    return { ...result, ...derivations[clauseIndex] };
+  });
+  const expectedModelId = model_id ? bytesToHex(model_id) : results[0].batch.modelId;
+  results.forEach(({ batch: { modelId } }, clauseIndex) => {
+    checkStep(
+      "model",
+      modelId === expectedModelId,
+      `the answer is from model ${modelId}, expected ${expectedModelId}`,
+      { clauseIndex },
+    );
   });
   return { reviewId, results };
 }

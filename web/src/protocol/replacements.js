@@ -3,35 +3,12 @@
 import { checkStep } from "./errors.js";
 import { parseUint } from "./fields.js";
 import { createArrayParser, createEnumParser, createRecordParser, parseString } from "./parsers.js";
-
-const MAX_REPLACED_LENGTH = 256;
-const LETTER = String.raw`[A-Za-z0-9\u00c0-\u1fff\u2c00-\u{10ffff}]`;
-const WORD = new RegExp(`${LETTER}+(?:(?:\\.|['’](?![sS](?!${LETTER})))${LETTER}+)*`, "gu");
-const PROTECTED_WORD = compileWords(
-  `no not non none nor neither never nothing cannot [a-z]+n['’]t without shall will may must can
-  should if unless until except excluding notwithstanding only sole solely exclusive nonexclusive
-  unlimited irrevocable revocable perpetual liable or`,
-  "i",
-);
-const NUMBER_WORD = compileWords(
-  `zero one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen
-  sixteen seventeen eighteen nineteen twenty thirty forty fifty sixty seventy eighty ninety hundred
-  thousand million billion half and`,
-  "i",
-);
-const NAME_PARTICLE = compileWords(
-  "of and de del der di du da la le van von bin al rue plc inc ltd llc",
-);
-const IDENTIFIERS = {
-  email: /^[^\x00-\x20@]+@[^\x00-\x20@]+$/,
-  url: /^(?:https?:\/\/|www\.)[!-~]+$/i,
-};
-const QUOTED_TERM = /["“]([a-z-]+)[,.]?(?=["”])/g;
+import { LEGACY_WORD, WORD, findLegacyViolations, findViolations } from "./replacement-rules.js";
 
 const parseReplacement = createRecordParser({
   start: parseUint,
   end: parseUint,
-  kind: createEnumParser("name", "address", "email", "url", "phone", "account", "amount"),
+  kind: createEnumParser("name", "address", "email", "url", "phone", "account", "amount", "date"),
 });
 
 export const parseClause = createRecordParser({
@@ -39,22 +16,41 @@ export const parseClause = createRecordParser({
   replacements: createArrayParser(parseReplacement),
 });
 
-function compileWords(words, flags) {
-  return new RegExp(`^(?:${words.split(/\s+/).join("|")})$`, flags);
-}
-
-export function collectQuotedWords(clauses) {
-  const matches = clauses.flatMap(({ text }) => [...text.matchAll(QUOTED_TERM)]);
-  return new Set(matches.flatMap((match) => match[1].split("-")));
-}
-
 /**
- * Return the consecutive `{text, kind}` parts of a clause, where only a replaced part has a kind.
- * Fail the step `redaction` unless the replacements are allowed and give `submittedText`.
+ * Fail the step `redaction` unless each clause's replacements are allowed and give its reply's text.
+ * Return each clause's `parts`, and `isDoubtful`: whether only the legacy rules allow them.
  */
-export function verifyDerivation({ text, replacements }, submittedText, quotedWords, clauseIndex) {
+export function verifyDerivations(clauses, replies, isLegacy) {
+  const partsByClause = clauses.map((clause, clauseIndex) =>
+    splitClause(clause, isLegacy ? LEGACY_WORD : WORD, clauseIndex),
+  );
+  const currentViolations = findViolations(partsByClause);
+  const violations = isLegacy ? findLegacyViolations(partsByClause) : currentViolations;
+  return partsByClause.map((parts, clauseIndex) => {
+    const violation = violations[clauseIndex];
+    checkStep(
+      "redaction",
+      violation === undefined,
+      `"${violation?.text.slice(0, 300)}" may not be replaced as ${violation?.kind}`,
+      { clauseIndex },
+    );
+    const derivedText = parts
+      .map(({ text, kind }) => (kind ? `[${kind.toUpperCase()}]` : text))
+      .join("");
+    checkStep(
+      "redaction",
+      derivedText === replies[clauseIndex].text,
+      "the certified text is not the clause with its replacements",
+      { clauseIndex },
+    );
+    return { parts, isDoubtful: currentViolations[clauseIndex] !== undefined };
+  });
+}
+
+/** Return the consecutive `{text, kind}` parts of a clause, where only a replaced part has a kind. */
+function splitClause({ text, replacements }, wordPattern, clauseIndex) {
   const characters = Array.from(text);
-  const { starts, ends } = findWordBoundaries(replacements.length > 0 ? text : "");
+  const { starts, ends } = findWordBoundaries(replacements.length > 0 ? text : "", wordPattern);
   const parts = [];
   let offset = 0;
   for (const { start, end, kind } of replacements) {
@@ -64,52 +60,24 @@ export function verifyDerivation({ text, replacements }, submittedText, quotedWo
       `the replacement from ${start} to ${end} is out of order or does not cover whole words`,
       { clauseIndex },
     );
-    const part = characters.slice(start, end).join("");
-    checkStep(
-      "redaction",
-      end - start <= MAX_REPLACED_LENGTH && isReplaceable(part, kind, quotedWords),
-      `"${part.slice(0, MAX_REPLACED_LENGTH)}" may not be replaced as ${kind}`,
-      { clauseIndex },
+    parts.push(
+      { text: characters.slice(offset, start).join("") },
+      { text: characters.slice(start, end).join(""), kind },
     );
-    parts.push({ text: characters.slice(offset, start).join("") }, { text: part, kind });
     offset = end;
   }
   parts.push({ text: characters.slice(offset).join("") });
-  const derivedText = parts
-    .map(({ text, kind }) => (kind ? `[${kind.toUpperCase()}]` : text))
-    .join("");
-  checkStep(
-    "redaction",
-    derivedText === submittedText,
-    "the certified text is not the clause with its replacements",
-    { clauseIndex },
-  );
   return parts;
 }
 
 /** The offsets count code points, while a match's index counts UTF-16 code units. */
-function findWordBoundaries(text) {
+function findWordBoundaries(text, wordPattern) {
   const [starts, ends] = [new Set(), new Set()];
   let [offset, previousEnd] = [0, 0];
-  for (const { 0: word, index } of text.matchAll(WORD)) {
+  for (const { 0: word, index } of text.matchAll(wordPattern)) {
     starts.add((offset += Array.from(text.slice(previousEnd, index)).length));
     ends.add((offset += Array.from(word).length));
     previousEnd = index + word.length;
   }
   return { starts, ends };
-}
-
-function isReplaceable(part, kind, quotedWords) {
-  if (Object.hasOwn(IDENTIFIERS, kind)) return IDENTIFIERS[kind].test(part);
-  return part.match(WORD).every((word) => {
-    if (PROTECTED_WORD.test(word)) return false;
-    if (kind === "name" || kind === "address") {
-      return !/^[a-z'’]+$/.test(word) || NAME_PARTICLE.test(word) || quotedWords.has(word);
-    }
-    return (
-      /[0-9]/.test(word) ||
-      (kind === "account" && /^[A-Z]+$/.test(word)) ||
-      (kind === "amount" && NUMBER_WORD.test(word))
-    );
-  });
 }

@@ -1,4 +1,4 @@
-"""Word's hidden text, as ECMA-376 part 1, section 17.7.3 resolves the toggle `w:vanish`."""
+"""Word's hidden and struck text, as ECMA-376 part 1, section 17.7.3 resolves run properties."""
 
 from functools import cache
 from typing import Final
@@ -9,49 +9,79 @@ from venire.review.errors import DocumentError
 from venire.review.extraction.elements import Element, get_value, is_enabled
 from venire.review.extraction.styles import StyleSheet
 
-_PARAGRAPH, _RUN, _TABLE, _VANISH = map(qn, ("w:p", "w:r", "w:tbl", "w:vanish"))
-_VANISH_PATH: Final = "w:rPr/w:vanish"
+_PARAGRAPH, _RUN, _TABLE, _TEXT = map(qn, ("w:p", "w:r", "w:tbl", "w:t"))
+# A line through a run does not strike the drawing or the text box that the run anchors.
+_STRIKABLE_TAGS: Final = (
+    _TEXT,
+    *map(qn, ("w:sym", "w:noBreakHyphen", "w:footnoteReference", "w:endnoteReference")),
+)
 
 
 class TextVisibility:
     def __init__(self, styles: StyleSheet) -> None:
-        self._styles = styles
-        self._has_hidden_style = next(styles.root.iter(_VANISH), None) is not None
-        self._is_default_hidden = is_enabled(
-            styles.root, f"w:docDefaults/w:rPrDefault/{_VANISH_PATH}"
+        self.has_struck_text = False
+        self._hidden = _RunProperty(styles, "w:vanish", is_toggle=True)
+        self._strikes = (
+            _RunProperty(styles, "w:strike", is_toggle=True),
+            _RunProperty(styles, "w:dstrike", is_toggle=False),
         )
-        self._is_hidden_style = cache(self._resolve_style)
 
-    def remove_hidden_runs(self, root: Element) -> None:
+    def remove_hidden_and_struck_text(self, root: Element) -> None:
         for run in list(root.iter(_RUN)):
-            if self._is_hidden(run):
+            if self._hidden.is_set(run):
                 run.getparent().remove(run)
+            elif self._is_struck(run):
+                for child in list(run.iterchildren(*_STRIKABLE_TAGS)):
+                    # A struck space still separates two words.
+                    if child.tag != _TEXT or (child.text or "").strip():
+                        run.remove(child)
+                        self.has_struck_text = True
 
     def has_hidden_mark(self, paragraph: Element) -> bool:
-        return paragraph.tag == _PARAGRAPH and self._is_hidden(paragraph.get_or_add_pPr())
+        return paragraph.tag == _PARAGRAPH and self._hidden.is_set(paragraph.get_or_add_pPr())
 
-    def _is_hidden(self, owner: Element) -> bool:
+    def has_struck_mark(self, paragraph: Element) -> bool:
+        return paragraph.tag == _PARAGRAPH and self._is_struck(paragraph.get_or_add_pPr())
+
+    def _is_struck(self, owner: Element) -> bool:
+        return any(strike.is_set(owner) for strike in self._strikes)
+
+
+class _RunProperty:
+    """A Boolean property. Two styles that set a toggle cancel each other."""
+
+    def __init__(self, styles: StyleSheet, tag: str, *, is_toggle: bool) -> None:
+        self._styles = styles
+        self._path = f"w:rPr/{tag}"
+        self._is_toggle = is_toggle
+        self._has_style = next(styles.root.iter(qn(tag)), None) is not None
+        self._is_default = is_enabled(styles.root, f"w:docDefaults/w:rPrDefault/{self._path}")
+        self._is_set_by_style = cache(self._resolve_style)
+
+    def is_set(self, owner: Element) -> bool:
         """`owner` is the parent of run properties: a run, or `w:pPr` for a paragraph's mark."""
-        if get_value(owner, _VANISH_PATH) is not None:
-            return is_enabled(owner, _VANISH_PATH)
-        if not self._has_hidden_style:
+        if get_value(owner, self._path) is not None:
+            return is_enabled(owner, self._path)
+        if not self._has_style:
             return False
         references = (
             (owner, "w:rPr/w:rStyle", "character"),
             (next(owner.iterancestors(_PARAGRAPH), None), "w:pPr/w:pStyle", "paragraph"),
             (next(owner.iterancestors(_TABLE), None), "w:tblPr/w:tblStyle", "table"),
         )
-        toggle_count = sum(
-            self._is_hidden_style(get_value(element, path), style_type)
+        style_count = sum(
+            self._is_set_by_style(get_value(element, path), style_type)
             for element, path, style_type in references
             if element is not None
         )
-        return self._is_default_hidden or toggle_count % 2 == 1
+        return self._is_default or bool(style_count % 2 if self._is_toggle else style_count)
 
     def _resolve_style(self, style_id: str | None, style_type: str) -> bool:
         for style in self._styles.resolve_chain(style_id, style_type).values():
-            if any(is_enabled(region, _VANISH_PATH) for region in style.iter(qn("w:tblStylePr"))):
-                raise DocumentError("a table style hides some rows or columns: save it as PDF")
-            if get_value(style, _VANISH_PATH) is not None:
-                return is_enabled(style, _VANISH_PATH)
+            if any(is_enabled(region, self._path) for region in style.iter(qn("w:tblStylePr"))):
+                raise DocumentError(
+                    "a table style hides or strikes some rows or columns: save it as PDF"
+                )
+            if get_value(style, self._path) is not None:
+                return is_enabled(style, self._path)
         return False

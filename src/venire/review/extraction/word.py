@@ -116,10 +116,13 @@ def _read_document(document: Document) -> Iterator[str]:
         ParagraphNumbering(definitions=definitions, styles=styles), TextVisibility(styles)
     )
     all_references = _identify_notes(document.element.iter(*_NOTE_RELATIONSHIPS))
-    formatting.visibility.remove_hidden_runs(document.element)
+    formatting.visibility.remove_hidden_and_struck_text(document.element)
     yield from _read_blocks(document.element, formatting)
     yield from _read_notes(document, all_references, formatting)
     yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
+    # A notice at each occurrence would split the sentences that continue in a list.
+    if formatting.visibility.has_struck_text:
+        yield format_omission_notice("struck text")
 
 
 def _identify_notes(references: Iterable[Element]) -> set[tuple[str, str]]:
@@ -130,7 +133,7 @@ def _identify_notes(references: Iterable[Element]) -> set[tuple[str, str]]:
 def _read_notes(
     document: Document, all_references: set[tuple[str, str]], formatting: _Formatting
 ) -> Iterator[str]:
-    """Read the footnotes and endnotes, except those whose references are hidden or deleted."""
+    """Read the footnotes and endnotes, unless their references are hidden, struck or deleted."""
     visible_references = _identify_notes(
         reference
         for reference in document.element.iter(*_NOTE_RELATIONSHIPS)
@@ -144,7 +147,7 @@ def _read_notes(
             found_notes.add(key := (note.tag, note.get(_ID)))
             if key in hidden_references:
                 note.clear()
-        formatting.visibility.remove_hidden_runs(root)
+        formatting.visibility.remove_hidden_and_struck_text(root)
         yield from _read_blocks(root, formatting)
     if visible_references - found_notes:
         yield format_omission_notice("a missing footnote or endnote")
@@ -156,7 +159,7 @@ def _read_running_paragraphs(document: Document, formatting: _Formatting) -> Ite
         document.part.related_parts[item.get(qn("r:id"))] for item in references
     ):
         root = parse_xml(part.blob)
-        formatting.visibility.remove_hidden_runs(root)
+        formatting.visibility.remove_hidden_and_struck_text(root)
         # A logo needs no notice.
         for image in list(root.iter(*_IMAGE_TAGS)):
             image.getparent().remove(image)
@@ -193,6 +196,8 @@ def _read_blocks(elements: Iterable[Element], formatting: _Formatting) -> Iterat
         # A paragraph whose mark is deleted merges into the next and takes no number.
         if not any(is_enabled(block, f"w:pPr/w:rPr/w:{tag}") for tag in ("del", "moveFrom")):
             next_label = formatting.numbering.assign_label(block)
+            if not "".join(fragments).strip() and formatting.visibility.has_struck_mark(block):
+                next_label = ""
             # One whose mark is hidden merges too, but is counted.
             if not formatting.visibility.has_hidden_mark(block):
                 yield f"{label or next_label} {''.join(fragments)}".strip()

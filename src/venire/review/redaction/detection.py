@@ -1,21 +1,19 @@
 """Selection of the replacements for the texts of one document."""
 
 import re
-from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator
+from itertools import groupby, takewhile
 from typing import Final
 
 from venire.review.errors import RedactionError
 from venire.review.redaction.names import NameFinder
 from venire.review.redaction.patterns import find_formatted_values
-from venire.review.redaction.replacements import (
+from venire.review.redaction.replacements import Redaction, Replacement
+from venire.review.redaction.rules import (
+    IDENTIFIERS,
     MAX_REPLACED_LENGTH,
-    WORD,
-    Redaction,
-    Replacement,
-    collect_quoted_words,
-    is_replaceable,
-    is_replaceable_word,
+    ClauseWords,
+    ReplacementRules,
 )
 
 _WHITESPACE: Final = re.compile(r"[^\S ]")
@@ -34,16 +32,16 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
     # The offsets stay the same.
     spaced_texts = [_WHITESPACE.sub(" ", text) for text in texts]
     finder = NameFinder(spaced_texts, names)
-    quoted_words = collect_quoted_words(texts)
-    redactions = []
-    for text, spaced_text in zip(texts, spaced_texts, strict=True):
-        candidates = [*find_formatted_values(spaced_text), *finder.find_names(spaced_text)]
-        replacements = (
-            item
-            for item in _resolve_candidates(text, candidates, quoted_words)
-            if is_replaceable(text[item.start : item.end], item.kind, quoted_words)
-        )
-        redactions.append(Redaction(text, tuple(replacements)))
+    clauses = list(map(ClauseWords, texts))
+    candidates = [[*find_formatted_values(text), *finder.find_names(text)] for text in spaced_texts]
+    redactions: list[Redaction] = []
+    # The names of the first pass become replaceable in sentences in capitals.
+    for _ in range(2):
+        rules = ReplacementRules(redactions)
+        redactions = [
+            Redaction(clause.text, tuple(_resolve_candidates(clause, items, rules)))
+            for clause, items in zip(clauses, candidates, strict=True)
+        ]
     for name in names:
         _check_removed(name, redactions)
     return redactions
@@ -60,19 +58,30 @@ def _check_removed(name: str, redactions: list[Redaction]) -> None:
 
 
 def _resolve_candidates(
-    text: str, candidates: list[Replacement], quoted_words: Set[str]
+    clause: ClauseWords, candidates: list[Replacement], rules: ReplacementRules
 ) -> Iterator[Replacement]:
     """Assign each word to the first candidate that may replace it, and join adjacent words."""
-    words = list(WORD.finditer(text)) if candidates else []
     owners: dict[int, Replacement] = {}
     for candidate in candidates:
-        first_index = bisect_right(words, candidate.start, key=re.Match.end)
-        for index in range(first_index, bisect_left(words, candidate.end, key=re.Match.start)):
-            if is_replaceable_word(words[index][0], candidate.kind, quoted_words):
-                owners.setdefault(index, candidate)
-    start = None
-    for index, owner in sorted(owners.items()):
-        start = words[index].start() if start is None else start
-        if owners.get(index + 1) != owner or words[index + 1].end() - start > MAX_REPLACED_LENGTH:
-            yield Replacement(start, words[index].end(), owner.kind)
-            start = None
+        words, kind = clause.list_words(candidate.start, candidate.end), candidate.kind
+        if kind in IDENTIFIERS:
+            # An identifier is one replacement, and ends before any word of the sentence around it.
+            words = list(takewhile(lambda word: word.start() not in owners, words))
+            while words and not rules.is_replaceable(
+                clause, words[0].start(), words[-1].end(), kind
+            ):
+                words.pop()
+        else:
+            words = [word for word in words if rules.is_replaceable(clause, *word.span(), kind)]
+        for word in words:
+            owners.setdefault(word.start(), candidate)
+    for owner, group in groupby(clause.matches, lambda word: owners.get(word.start())):
+        if owner is not None:
+            first_word, *other_words = group
+            start, end = first_word.span()
+            for word in other_words:
+                if word.end() - start > MAX_REPLACED_LENGTH:
+                    yield Replacement(start, end, owner.kind)
+                    start = word.start()
+                end = word.end()
+            yield Replacement(start, end, owner.kind)

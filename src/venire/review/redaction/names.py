@@ -7,12 +7,12 @@ learned from one place that identifies it, such as a legal form, and is then fou
 import re
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
-from functools import cache, cached_property
-from importlib.resources import files
+from functools import cached_property
 from itertools import takewhile
 from typing import Final
 
-from venire.review.redaction.replacements import WORD, Replacement, collect_quoted_words
+from venire.review.redaction.replacements import Replacement
+from venire.review.redaction.rules import WORD, is_ordinary_word
 
 _MAX_NAME_WORD_COUNT: Final = 8
 # The description between a party's name and its short name can hold an address.
@@ -65,16 +65,10 @@ _PARTY_DEFINITION: Final = re.compile(
     r'\([^()"\u201c]{0,40}["\u201c](?P<term>[^"\u201d]{2,40})["\u201d]'
 )
 _INSTITUTIONS: Final = ("bank", "university", "institute", "college", "city", "town", "county")
+_QUOTED_TERM: Final = re.compile('["\u201c]([a-z-]+)[,.]?(?=["\u201d])')
 _SHORT_NAME: Final = re.compile(
     r'["\u201c(]([^\s"\u201c\u201d()][^"\u201c\u201d()]{0,40})["\u201d)]'
 )
-
-
-@cache
-def load_vocabulary() -> frozenset[str]:
-    """Return the ordinary words of contracts, which training/build_vocabulary.py selects."""
-    lines = files(__package__).joinpath("vocabulary.txt").read_text("utf-8").splitlines()
-    return frozenset(word for line in lines if not line.startswith("#") for word in line.split())
 
 
 class _Words:
@@ -147,8 +141,8 @@ class _Words:
 
 class NameFinder:
     def __init__(self, texts: Sequence[str], known_names: Iterable[str]) -> None:
-        self._vocabulary = load_vocabulary()
-        self._quoted_words = collect_quoted_words(texts)
+        terms = (term for text in texts for term in _QUOTED_TERM.findall(text))
+        self._quoted_words = {word for term in terms for word in term.split("-")}
         self._lowercase_words = {
             word for text in texts for word in WORD.findall(text) if word.islower()
         }
@@ -194,13 +188,8 @@ class NameFinder:
 
     def _is_unknown(self, word: str) -> bool:
         key = word.casefold().lstrip("0123456789.")
-        return not (
-            key in self._vocabulary
-            or key.removeprefix("non").removesuffix("s") in self._vocabulary
-            or all(
-                sum(map(str.isalpha, part)) < 2 or part in self._vocabulary
-                for part in key.split(".")
-            )
+        return not all(
+            sum(map(str.isalpha, part)) < 2 or is_ordinary_word(part) for part in key.split(".")
         )
 
     def _is_name_part(self, words: _Words, index: int, name_index: int) -> bool:

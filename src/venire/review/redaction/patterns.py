@@ -4,10 +4,11 @@ import re
 from collections.abc import Iterator
 from typing import Final
 
-from venire.review.redaction.replacements import NUMBER_WORD_PATTERN, Kind, Replacement
+from venire.review.redaction.replacements import Kind, Replacement
+from venire.review.redaction.rules import PATTERNS
 
 # Every repetition is bounded, so the time is linear in the length of a text.
-_NUMBER_WORDS: Final = rf"(?:{NUMBER_WORD_PATTERN})\b"
+_NUMBER_WORDS: Final = rf"(?:{PATTERNS['number_word']}|{PATTERNS['scale_word']})\b"
 _NUMBER: Final = (
     rf"(?i:(?:\d(?:[\d,.'\u2019]{{0,24}}\d)?(?: \d{{3}}\b){{0,4}}(?:,\d\d\b)?"
     rf"(?:mm|m|k|bn|b)?|{_NUMBER_WORDS})"

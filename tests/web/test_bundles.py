@@ -1,0 +1,59 @@
+"""The browser verifier's rules for models and replacements agree with Python's."""
+
+import msgspec
+import pytest
+
+from tests.review.bundles import SUBSTITUTION_STEPS, build_substituted_bundles, certify_document
+from tests.review.test_redaction import DERIVATIONS
+from tests.support.network import InMemoryNetwork
+from tests.web.inputs import create_reports
+from venire.review.bundle import verify_bundle
+from venire.review.document import Document, DocumentIdentity
+from venire.review.errors import BundleError
+from venire.review.findings import list_findings, list_warnings
+
+
+def verify_in_browser(genesis, bundles, directory):
+    inputs = {
+        key: {"genesis": msgspec.json.encode(genesis), "evidence": msgspec.json.encode(bundle)}
+        for key, bundle in bundles.items()
+    }
+    return create_reports(inputs, directory)
+
+
+def get_failed_steps(reports):
+    return {key: report.get("failure", {}).get("step") for key, report in reports.items()}
+
+
+def find_python_step(genesis, bundle):
+    try:
+        verify_bundle(bundle, genesis)
+    except BundleError as error:
+        return error.step
+    return None
+
+
+def test_answer_of_another_model_fails(tmp_path):
+    reports = verify_in_browser(*build_substituted_bundles(), tmp_path)
+    assert get_failed_steps(reports) == SUBSTITUTION_STEPS
+
+
+@pytest.mark.parametrize(("version", "rules_version"), [(3, 2), (2, 2)])
+def test_certified_replacement_cannot_remove_meaning(version, rules_version, tmp_path):
+    network = InMemoryNetwork(node_count=5, rules_version=rules_version)
+    document = Document(DocumentIdentity("contract.txt", bytes(32), "utf-8"), [])
+    bundles = {
+        name: certify_document(network, document, [redaction], version=version)
+        for name, (redaction, _) in DERIVATIONS.items()
+    }
+    reports = verify_in_browser(network.genesis, bundles, tmp_path)
+    steps = get_failed_steps(reports)
+    assert steps == {name: find_python_step(network.genesis, bundles[name]) for name in bundles}
+    if (version, rules_version) == (2, 2):
+        assert (steps["operative word"], steps["negation"]) == (None, "redaction")
+        for name in (name for name, step in steps.items() if step is None):
+            assert reports[name]["warnings"] == list_warnings(list_findings(bundles[name]))
+    else:
+        assert steps == {
+            name: None if is_valid else "redaction" for name, (_, is_valid) in DERIVATIONS.items()
+        }
