@@ -193,6 +193,7 @@ def main(**arguments):
             name=GATEWAY_NAME,
             node_listen_address=allocate_address(),
             relay_count=1,
+            has_ledger=True,
             tls=issue_tls_files(
                 create_authority(), Path(directory), role="gateway", name=GATEWAY_NAME
             ),

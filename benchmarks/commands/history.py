@@ -30,6 +30,7 @@ from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
 from venire.gateway.keyring import Keyring
+from venire.gateway.secret_file import read_secrets
 from venire.gateway.store.inputs import commit_input
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
@@ -63,7 +64,7 @@ class ClusterKeys(NetworkKeys):
         self.network_id = self.genesis.compute_network_id()
         self.model_id = self.genesis.policy.models[0].compute_model_id()
         self.operator_secret = operator.read_keys().operator_secret
-        self.gateway_secret = operator.gateway_secret_path.read_bytes()
+        [self.gateway_secret] = read_secrets(operator.gateway_secret_path)
         signers = [
             load_signer_keys(cluster.layout.get_signer_keys_path(spec.name))
             for spec in self.genesis.policy.signers

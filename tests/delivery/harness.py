@@ -56,6 +56,7 @@ class Network:
             max_direct_mbit_s=0,
             model_directory=directory,
             relay_count=1,
+            has_ledger=True,
             tls=issue_tls_files(self._authority, directory, role="gateway", name=GATEWAY_NAME),
         )
 

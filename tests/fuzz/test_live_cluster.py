@@ -21,6 +21,7 @@ from venire.config import load_config
 from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
+from venire.gateway.secret_file import read_secrets
 from venire.log import messages as log_messages
 from venire.protocol import bls, entries, messages
 from venire.protocol.authorization import sign_join, sign_leave
@@ -238,7 +239,7 @@ def test_secrets_are_private_and_never_logged(cluster):
     secret_path = load_gateway_config(cluster).secret_path
     paths = [cluster.config_path, cluster.layout.tenants_path, secret_path]
     secrets = [CLAUSE, cluster.api_key]
-    binary_secrets = [secret_path.read_bytes()]
+    binary_secrets = read_secrets(secret_path)
     for status in cluster.list_processes():
         for path in cluster.layout.get_key_directory(status.name).glob("*.*"):
             paths.append(path)

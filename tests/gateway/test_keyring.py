@@ -3,8 +3,10 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
+from venire.config import ConfigError
 from venire.gateway import compression
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.secret_file import read_secrets, write_secrets
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.payloads import decode_itemized_payload, hash_items
@@ -79,6 +81,37 @@ def test_every_other_change_of_a_payload_changes_the_items_hash():
         {"items": [first + second, third], "erased_bitmap": b"\x01"},
     ]:
         assert hash_items(replace(itemized, **changes).encode()) != hash_items(payload)
+
+
+def test_only_one_complete_frame_of_a_known_codec_decodes():
+    text = b"This Agreement shall be governed by the laws of Ohio. " * 3
+    item = compression.compress_item(text)
+    assert compression.decode_item(item) == text != item[1:]
+    for invalid_item, cause in [
+        (b"", "unknown codec"),
+        (b"\x02" + item[1:], "unknown codec"),
+        *((item[:size], "one complete") for size in range(1, len(item))),
+        (item + item[1:], "one complete"),
+        (compression.compress_item(bytes(MAX_TEXT_SIZE_BYTES + 1)), "exceeds"),
+    ]:
+        with pytest.raises(ValueError, match=cause):
+            compression.decode_item(invalid_item)
+
+
+def test_secret_file_of_version_1_is_read_and_an_unknown_version_is_rejected(tmp_path):
+    path = tmp_path / "gateway.secret"
+    path.write_bytes(KEYS[0] + KEYS[1])
+    assert read_secrets(path) == KEYS[:2]
+    write_secrets(path, KEYS)
+    assert path.read_bytes() == b"venire gateway secret 2\n" + b"".join(KEYS)
+    assert read_secrets(path) == KEYS
+    for content, cause in [
+        (path.read_bytes()[:64], "32 bytes per generation"),
+        (b"venire gateway secret 3\n" + bytes(8), "unknown format version"),
+    ]:
+        path.write_bytes(content)
+        with pytest.raises(ConfigError, match=cause):
+            read_secrets(path)
 
 
 def test_dictionary_of_stored_texts_is_unchanged():

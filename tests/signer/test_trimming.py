@@ -1,7 +1,9 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.fakes import FAKE_MANIFEST
+from venire.protocol.entries import Accept, encode_record, hash_payload
 from venire.protocol.policy import GatewaySpec, Policy, SignerSpec
 from venire.signer.trimming import compute_trim_position
 
@@ -42,6 +44,27 @@ def test_log_is_trimmed_later_while_a_minority_of_each_role_is_down(cluster, mon
     cluster.loop.run_for(30)
     assert cluster.log.trimmed_position <= position
     assert cluster.loop.run_until(lambda: cluster.log.trimmed_position > position, timeout_s=60)
+
+
+@pytest.mark.parametrize("has_stored_gap", [False, True])
+def test_accept_with_an_empty_payload_is_trimmed(cluster, monkeypatch, has_stored_gap):
+    monkeypatch.setattr("venire.signer.trimming._TRIM_INTERVAL_S", 2.0)
+    entry = Accept(
+        gateway="gateway-0",
+        model_id=bytes(32),
+        request_keys=(bytes(32),),
+        input_commitments=(bytes(32),),
+        deadlines_ms=(0,),
+        payload_hash=hash_payload(b""),
+    )
+    cluster.log.append_record(encode_record(entry))
+    position = cluster.log.get_end_position()
+    cluster.loop.run_for(1)
+    if has_stored_gap:  # As release 0.2.0 left it.
+        for gateway in cluster.gateways.values():
+            ledger = gateway.follower.ledger
+            ledger.tables.payload_gaps[position] = ledger.header.round
+    assert cluster.loop.run_until(lambda: cluster.log.trimmed_position > position, timeout_s=40)
 
 
 def test_signers_trim_only_what_a_majority_of_gateways_holds(cluster):

@@ -113,8 +113,9 @@ class SimulatedCluster:
         process.exit_listeners.append(check_exit)
         process.call_soon(machine.run_program)
 
-    def add_node(self, strategy=None, *, replaced=None, **config_fields):
-        name, node_keys = f"node-{len(self.keys.nodes)}", self.keys.create_node(replaced=replaced)
+    def add_node(self, strategy=None, *, replaced=None, node_keys=None, **config_fields):
+        node_keys = node_keys or self.keys.create_node(replaced=replaced)
+        name = f"node-{len(self.list_machines('node'))}"
         identity = Identity(
             version=1,
             network_id=self.keys.network_id,

@@ -10,6 +10,7 @@ from cryptography import x509
 from venire.deploy.errors import DeploymentError
 from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.keyring import SECRET_SIZE_BYTES
+from venire.gateway.secret_file import write_secrets
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record
 from venire.protocol.limits import RULES_VERSION
@@ -57,7 +58,7 @@ class OperatorDirectory:
         self._keys_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file_atomically(self.ca_path, keys.authority.certificate_pem.encode(), mode=0o644)
         if not self.gateway_secret_path.exists():
-            write_file_atomically(self.gateway_secret_path, secrets.token_bytes(SECRET_SIZE_BYTES))
+            write_secrets(self.gateway_secret_path, [secrets.token_bytes(SECRET_SIZE_BYTES)])
         write_json(self._keys_path, keys)
 
     def read_keys(self) -> OperatorKeys:

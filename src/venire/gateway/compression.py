@@ -78,6 +78,16 @@ def compress_item(text: bytes) -> bytes:
 
 
 def decode_item(item: bytes) -> bytes:
-    if item.startswith(_RAW_CODEC):
-        return item[1:]
-    return _DECOMPRESSOR.stream_reader(item[1:]).read(MAX_TEXT_SIZE_BYTES)
+    codec, data = item[:1], item[1:]
+    if codec == _RAW_CODEC:
+        return data
+    if codec != _ZSTD_CODEC:
+        raise ValueError(f"an item has the unknown {codec=}")
+    # Only this reader bounds its output, and only `decompressobj` reports where a frame ends.
+    if len(_DECOMPRESSOR.stream_reader(data).read(MAX_TEXT_SIZE_BYTES + 1)) > MAX_TEXT_SIZE_BYTES:
+        raise ValueError(f"an item exceeds {MAX_TEXT_SIZE_BYTES=}")
+    decompressor = _DECOMPRESSOR.decompressobj()
+    text = decompressor.decompress(data)
+    if not decompressor.eof or decompressor.unused_data:
+        raise ValueError("an item is not exactly one complete Zstandard frame")
+    return text

@@ -162,9 +162,10 @@ class LedgerRegistrar(Registrar):
         public_key, invite_key = link.join.public_key, link.join.invite.invite_key
         is_member = public_key in self._ledger.membership.members
         if not is_member and not await self._verify_entry(link.join):
-            deliver_message(
-                MembershipUpdate("rejected", "the invite has an invalid signature"), [link]
-            )
+            # A ledger that is behind may lack the operator key that signed the invite.
+            if self._follower.is_current():
+                update = MembershipUpdate("rejected", "the invite has an invalid signature")
+                deliver_message(update, [link])
             link.close()
         elif link.is_open:
             if is_member:
@@ -188,6 +189,8 @@ class LedgerRegistrar(Registrar):
 
     def _update_link(self, link: Link) -> None:
         public_key, membership = link.join.public_key, self._compute_membership(link)
+        if membership.status in messages.FINAL_STATUSES and not self._follower.is_current():
+            membership = MembershipUpdate("joining")
         if membership != link.membership:
             link.membership = membership
             deliver_message(membership, [link])

@@ -1,7 +1,7 @@
 """The generations of the gateway secret: their file, and their delivery in the signed policy.
 
-The file is the concatenation of the generations, oldest first. To deliver it, a fresh key encrypts
-it, and HPKE (RFC 9180) encrypts that key to each gateway's TLS key.
+The file is a header line and the generations, oldest first; version 1 has no header. To deliver
+them, a fresh key encrypts them, and HPKE (RFC 9180) encrypts that key to each gateway's TLS key.
 """
 
 import logging
@@ -26,6 +26,8 @@ from venire.runtime import split_chunks
 
 logger = logging.getLogger(__name__)
 
+_MAGIC: Final = b"venire gateway secret "
+_HEADER: Final = _MAGIC + b"2\n"
 _SUITE: Final = hpke.Suite(hpke.KEM.P256, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _CONTEXT: Final = encode_tag("sealed-secrets")
 # Each key encrypts one message, so a constant nonce is safe.
@@ -39,7 +41,9 @@ class _Envelope(msgspec.Struct, array_like=True):
 
 
 def read_secrets(path: Path) -> list[bytes]:
-    content = path.read_bytes()
+    content = path.read_bytes().removeprefix(_HEADER)
+    if content.startswith(_MAGIC):
+        raise ConfigError(f"{path} has an unknown format version; upgrade venire")
     if not content or len(content) % SECRET_SIZE_BYTES:
         raise ConfigError(f"{path} must hold exactly {SECRET_SIZE_BYTES} bytes per generation")
     return _split_secrets(content)
@@ -51,7 +55,7 @@ def write_secrets(path: Path, secrets: Sequence[bytes]) -> None:
     if any(old != new for old, new in zip(stored, secrets, strict=False)):
         raise ConfigError(f"{path} holds other secrets than the operator's gateway.secret")
     if len(secrets) > len(stored):
-        write_file_atomically(path, b"".join(secrets))
+        write_file_atomically(path, _HEADER + b"".join(secrets))
 
 
 def seal_secrets(secrets: Sequence[bytes], certificates: Iterable[x509.Certificate]) -> bytes:

@@ -200,7 +200,9 @@ class Erasures:
             del tables.payloads[position]
             tables.due_reseals.discard(position)
         elif (payload := tables.payloads.get(position)) is None:
-            return
+            # An entry may commit to an empty payload, which is not stored and never missing.
+            if entry.payload_hash != hash_payload(b"") or tables.reseals.get(position):
+                return
         elif entry.items_hash or tables.reseals.get(position):
             itemized = decode_itemized_payload(payload)
             assert itemized is not None

@@ -18,6 +18,7 @@ from venire.node.engines import EngineSet
 from venire.node.execution import TaskResult, sign_result
 from venire.node.fetching import BlobFetch, connect_caches
 from venire.node.limits import UsageMeter
+from venire.node.reports import MembershipReports, find_majority
 from venire.node.runner import TaskRunner
 from venire.node.session import Session
 from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
@@ -29,7 +30,7 @@ from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobConnection, BlobServer
 from venire.transport.blobs import CacheDescription, format_blob_path
 from venire.transport.compression import decompress_task
-from venire.transport.dialing import maintain_connection
+from venire.transport.dialing import DialerSet, maintain_connection
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_anonymous_client_context, format_identity
 
@@ -77,7 +78,7 @@ class Node:
         self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
         self._ca_path = config.data_directory / f"tls-{self.identity.network_id[:4].hex()}/ca.pem"
         self.revocations = RevocationSet(self._ca_path)
-        self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._dialers = DialerSet(self._dial_gateway)
         self._sessions: dict[Session, messages.Directory] = {}
         self._blob_client = BlobClient(
             allows_private_addresses=config.allows_private_caches,
@@ -94,7 +95,8 @@ class Node:
             send_blob=self.send_blob,
         )
         self._is_leaving = False
-        self._use_counts: dict[str, int] = {}  # By the gateway that reported it.
+        self._membership_reports = MembershipReports()
+        self._use_count = 0
         self._pause_start_s = 0.0
 
     async def run(self) -> None:
@@ -126,7 +128,8 @@ class Node:
                     future.result()
             self._finished.result()
         finally:
-            for task in (*self._dialers.values(), *services):
+            self._dialers.set_targets(())
+            for task in services:
                 task.cancel()
             self._blob_client.close()
             self._sessions.clear()
@@ -136,22 +139,15 @@ class Node:
         """Ask to leave. The node keeps serving until the roster no longer lists it."""
         self._is_leaving = True
         for session in self._sessions:
-            self._send_departure(session)
+            self._request_membership_change(session)
 
-    def _send_departure(self, session: Session) -> None:
-        leave = sign_leave(
-            self.secret_key,
-            network_id=self.identity.network_id,
-            use_count=self._use_counts.get(session.gateway_name, 0),
-        )
-        session.send_message(messages.Depart(leave))
-
-    def _sign_use_count(self, session: Session, update: messages.MembershipUpdate) -> None:
-        self._use_counts[session.gateway_name] = use_count = update.use_count
+    def _request_membership_change(self, session: Session) -> None:
+        identity, use_count = self.identity, self._use_count
+        update = self._membership_reports.updates.get(session.gateway_name)
         if self._is_leaving:
-            self._send_departure(session)
-        elif update.status == "joining" and use_count:
-            identity = self.identity
+            leave = sign_leave(self.secret_key, network_id=identity.network_id, use_count=use_count)
+            session.send_message(messages.Depart(leave))
+        elif update and update.status == "joining" and use_count:
             join = sign_rejoin(
                 self.secret_key, identity.join, network_id=identity.network_id, use_count=use_count
             )
@@ -176,6 +172,8 @@ class Node:
                 self._store_revocations(message.pem)
             case messages.Challenge():
                 session.record_send_time(message.sent_ms)
+                if not message.has_ledger:
+                    self._membership_reports.light_names.add(session.gateway_name)
                 challenge = message.compute_message(self.identity.network_id, session.gateway_name)
                 signature = bls.sign_message(self.secret_key, challenge)
                 session.send_message(
@@ -191,8 +189,7 @@ class Node:
             case messages.ModelChunk():
                 self._downloader.handle_chunk(session, message)
             case messages.MembershipUpdate():
-                self._sign_use_count(session, message)
-                self.handle_membership_update(message)
+                self._handle_membership_update(session, message)
 
     def handle_close(self, session: Session) -> None:
         self._sessions.pop(session, None)
@@ -241,9 +238,24 @@ class Node:
     def send_result(self, session: Session, task: messages.Task, result: TaskResult) -> None:
         session.send_message(self.sign_result(task, result))
 
-    def handle_membership_update(self, membership: messages.MembershipUpdate) -> None:
+    def _handle_membership_update(
+        self, session: Session, update: messages.MembershipUpdate
+    ) -> None:
+        reports, name = self._membership_reports, session.gateway_name
+        if update.status in messages.FINAL_STATUSES and update != reports.updates.get(name):
+            logger.warning("rejected by a gateway", extra={"gateway": name, "cause": update.reason})
+        reports.updates[name] = update
+        membership = reports.compute_membership(self.identity.gateways)
+        self._set_membership(membership)
+        is_new_count = membership.use_count != self._use_count
+        self._use_count = membership.use_count
+        for recipient in self._sessions:
+            if is_new_count or recipient is session:
+                self._request_membership_change(recipient)
+
+    def _set_membership(self, membership: messages.MembershipUpdate) -> None:
         report = self.report
-        if (membership.status, membership.return_time_ms) == (report.status, report.return_time_ms):
+        if membership.status == report.status or self._finished.done():
             return
         report.status, report.reason = membership.status, membership.reason
         report.return_time_ms = membership.return_time_ms
@@ -317,20 +329,18 @@ class Node:
         self._sessions[session] = directory
         session.unavailable_model_ids.clear()
         # Any gateway can add addresses to dial, but only a majority changes the stored list.
-        lists = [directory.gateways for directory in self._sessions.values()]
-        if (
-            directory.gateways != self.identity.gateways
-            and lists.count(directory.gateways) == len(lists)
-            and self._has_gateway_majority()
-        ):
-            self.identity = replace(self.identity, gateways=directory.gateways)
+        lists = {item.gateway_name: listed.gateways for item, listed in self._sessions.items()}
+        gateways = find_majority(lists, self.identity.gateways)
+        if gateways and gateways != self.identity.gateways:
+            for name in self.identity.gateways.keys() - gateways.keys():
+                self._membership_reports.updates.pop(name, None)
+            self.identity = replace(self.identity, gateways=gateways)
             save_identity(self.config.identity_path, self.identity)
         self._update_dialers()
         self._remove_unlisted_models()
         self._downloader.directory_event.set()
         self._announce_models(session)
-        if self._is_leaving:
-            self.leave_network()
+        self._request_membership_change(session)
 
     def _has_gateway_majority(self) -> bool:
         names = {session.gateway_name for session in self._sessions} & self.identity.gateways.keys()
@@ -361,10 +371,7 @@ class Node:
         targets = set(self.identity.gateways.items())
         for directory in self._sessions.values():
             targets.update(directory.gateways.items())
-        for target in sorted(self._dialers.keys() - targets):
-            self._dialers.pop(target).cancel()
-        for target in sorted(targets - self._dialers.keys()):
-            self._dialers[target] = asyncio.create_task(self._dial_gateway(*target))
+        self._dialers.set_targets(targets)
 
     async def _dial_gateway(self, name: str, address: str) -> None:
         await maintain_connection(

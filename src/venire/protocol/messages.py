@@ -57,6 +57,7 @@ class Challenge(Message, frozen=True):
     version: Literal[1]
     nonce: Hash
     sent_ms: float  # On the gateway's monotonic clock.
+    has_ledger: bool = True  # Without one, it sends no `MembershipUpdate`.
 
     def compute_message(self, network_id: bytes, gateway_name: str) -> bytes:
         return hash_fields("challenge", network_id, gateway_name, self.nonce)

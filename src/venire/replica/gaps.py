@@ -25,6 +25,8 @@ async def fill_payload_gaps(ledger: Ledger, peers: PeerMesh) -> None:
         if ledger.header.rules_version > 1:
             # The sender may have finished a scan of `venire.ledger.sweeps` before this replica.
             ledger.erasures.drop_unused_items(start, pruned_position=ledger.get_pruned_position())
+        # Release 0.2.0 also recorded a gap for an empty payload.
+        ledger.erasures.check_completeness(start, round_number=round_number)
         query = FetchRounds(round_number, round_number + MAX_TRANSFER_ROUND_COUNT - 1)
         for source in list(sources):
             if not ledger.tables.payload_gaps.get(start):

@@ -8,8 +8,8 @@ import socket
 import ssl
 import struct
 import sys
-from collections.abc import Callable
-from typing import Final
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, Final
 
 from venire.errors import VenireError
 from venire.transport.framing import FrameConnection
@@ -31,6 +31,21 @@ _TCP_INFO: Final = struct.Struct("148xI")
 
 class AddressError(VenireError, ValueError):
     """An address does not have the form host:port."""
+
+
+class DialerSet:
+    """Runs `dial(*target)` for as long as a target, such as a name and an address, is listed."""
+
+    def __init__(self, dial: Callable[..., Coroutine[Any, Any, None]]) -> None:
+        self._dial = dial
+        self._tasks: dict[tuple[str, ...], asyncio.Task[None]] = {}
+
+    def set_targets(self, targets: Iterable[tuple[str, ...]]) -> None:
+        target_set = set(targets)
+        for target in sorted(self._tasks.keys() - target_set):
+            self._tasks.pop(target).cancel()
+        for target in sorted(target_set - self._tasks.keys()):
+            self._tasks[target] = asyncio.create_task(self._dial(*target))
 
 
 def parse_address(address: str) -> tuple[str, int]:

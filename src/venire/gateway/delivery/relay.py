@@ -136,7 +136,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     def handle_open(self) -> None:
         enable_keepalive(self.transport)
         self._challenge = messages.Challenge(
-            1, secrets.token_bytes(HASH_SIZE_BYTES), read_clock_ms()
+            1, secrets.token_bytes(HASH_SIZE_BYTES), read_clock_ms(), self._relay.config.has_ledger
         )
         self.send_message(self._challenge)
 
