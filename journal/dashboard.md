@@ -23,6 +23,8 @@ At 747e526 the page subtracted successive `/v1/status` counters in the browser. 
 | A signer's shares are compared with the other signers' | A timeout | All five would be blamed when the log is down. |
 | Count rejections of tenants' calls separately | The count of all 503 responses | A load balancer's failed probes would look like lost requests. |
 | A rate needs a current ledger at both ends | Rebuilding the history from stored rounds | Light gateways store none. The cost is a gap after a restart. |
+| Append each sample, with the network's totals, to a file | Asking a peer for its history | A peer lacks this gateway's latency and rejections, and may have crashed too. In memory only, a restarted gateway showed a rate of 0 beside another's 294. |
+| Derive the other dashboards' URLs from the policy | A list in each gateway's configuration | Adding a gateway would restart all the others, and an upgraded network would have no links. The cost is a wrong link where separate hosts use different client ports. |
 
 None of the rejected options was built. The first version read the role `roster`, which rules version 1
 lacks, and raised a `KeyError`; a unit test without that role found it.

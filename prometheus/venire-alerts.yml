@@ -38,13 +38,14 @@ groups:
 
       - alert: VenireFewNodes
         expr: |
-          max by (job, role) (
-            venire_role_healthy_members{role=~"nodes|roster"} / venire_role_required_members
-          ) >= 1 < 1.1
+          min by (job, role) (
+            venire_role_margin_low
+            and (venire_role_healthy_members >= venire_role_required_members)
+          ) == 1
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The role {{ $labels.role }} is within 10% of its minimum."
+          summary: "The role {{ $labels.role }} is within 10% or one member of its minimum."
 
       # A gateway that catches up counts past outcomes, so this takes the lowest rate among the
       # gateways that were ready throughout.

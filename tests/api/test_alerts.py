@@ -23,7 +23,7 @@ CASES = {
     "rare failures": (REQUESTS | {"venire_refused_total": "0+5", REJECTIONS: "0+20"}, []),
     "one signer down": (FAULTY_SIGNER | {SIGNERS: "4+0"}, ["MemberFaulty"]),
     "two signers down": (FAULTY_SIGNER | {SIGNERS: "3+0"}, ["MemberFaulty", "NoMargin"]),
-    "few nodes": ({NODES: "3+0"}, ["FewNodes"]),
+    "few nodes": ({'venire_role_margin_low{role="nodes"}': "1+0"}, ["FewNodes"]),
     "no nodes": (
         {NODES: "0+0", "venire_answers_available": "0+0"},
         ["NoAnswers", "RoleBelowMinimum"],

@@ -2,24 +2,37 @@
 
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.monitoring import traffic
-from venire.gateway.monitoring.diagnosis import diagnose_service
+from venire.gateway.monitoring.diagnosis import count_members, diagnose_service, remove_symptoms
+from venire.gateway.monitoring.history_file import HistoryFile
+from venire.gateway.monitoring.links import derive_dashboard_urls
+from venire.gateway.monitoring.overview import HISTORY_SAMPLE_COUNT, Traffic
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.store.interface import OutcomeCounts
 from venire.gateway.store.peer_errors import SignerMonitor
 from venire.protocol.api import Diagnosis, RoleStatus
+from venire.protocol.policy import GatewaySpec
 
 
 class FakeGateway:
-    def __init__(self, monkeypatch):
+    def __init__(self, monkeypatch, directory):
+        self.directory = directory
         self.time_s, self.outcome_counts = 0, OutcomeCounts(0, 0)
         clock = SimpleNamespace(monotonic=lambda: self.time_s, time=lambda: self.time_s)
         monkeypatch.setattr(traffic, "time", clock)
+        self.restart()
+
+    def restart(self):
+        self.file = HistoryFile(self.directory)
         self.statistics, self.responses = BatchStatistics(), ResponseCounts(2)
-        self.history = traffic.TrafficHistory(self, self.statistics, self.responses)
+        self.history = traffic.TrafficHistory(self, self.statistics, self.responses, self.directory)
+
+    def list_samples(self):
+        return msgspec.json.decode(self.history.encode_samples(), type=list[Traffic])
 
     def get_outcome_counts(self):
         return self.outcome_counts
@@ -28,6 +41,7 @@ class FakeGateway:
         for _ in range(sample_count):
             self.time_s += traffic.SAMPLE_INTERVAL_S
             self.history.record_sample()
+            self.file.store_last_sample(self.history._encoded_samples)
 
     def diagnose_service(self, own_error=None, **roles):
         counts = {"total_count": 2, "healthy_count": 2, "required_count": 1}
@@ -42,8 +56,8 @@ class FakeGateway:
 
 
 @pytest.fixture
-def gateway(monkeypatch):
-    return FakeGateway(monkeypatch)
+def gateway(monkeypatch, tmp_path):
+    return FakeGateway(monkeypatch, tmp_path)
 
 
 def test_failed_requests_are_a_warning_until_they_leave_the_window(gateway):
@@ -83,6 +97,83 @@ def test_p99_is_the_bound_of_its_bucket(gateway, slow_count, expected_p99_ms):
     assert gateway.history.compute_recent_traffic(60).latencies["total"].p99_ms == expected_p99_ms
     gateway.record_samples(13)
     assert gateway.history.compute_recent_traffic(60).latencies == {}
+
+
+@pytest.mark.parametrize(
+    ("healthy_count", "total_count", "required_count", "expected_severity"),
+    [(8, 23, 6, "ok"), (7, 23, 6, "warning"), (3, 3, 2, "ok"), (1290, 4000, 1176, "warning")],
+)
+def test_low_node_margin_is_a_warning(
+    gateway, healthy_count, total_count, required_count, expected_severity
+):
+    nodes = RoleStatus(
+        total_count=total_count, healthy_count=healthy_count, required_count=required_count
+    )
+    assert gateway.diagnose_service(nodes=nodes).severity == expected_severity
+
+
+@pytest.mark.parametrize(
+    ("node_count", "other_error", "expected_errors"),
+    [
+        (3, "not serving", [None, None, "no response"]),
+        (3, None, ["too few nodes", None, "no response"]),
+        (6, "not serving", ["too few nodes", "not serving", "no response"]),
+    ],
+)
+def test_gateways_are_not_blamed_for_an_outage_of_nodes(node_count, other_error, expected_errors):
+    errors = {"own": "too few nodes", "other": other_error, "dead": "no response"}
+    roles = {
+        "gateways": count_members(errors, required_count=1),
+        "light_gateways": count_members({}, required_count=0),
+        "nodes": RoleStatus(total_count=23, healthy_count=node_count, required_count=6),
+    }
+    gateways = remove_symptoms(roles, is_current=True)["gateways"]
+    assert list(gateways.errors.values()) == expected_errors
+    assert gateways.healthy_count == expected_errors.count(None)
+
+
+@pytest.mark.parametrize(("downtime_s", "expected_rate"), [(15, 300), (600, 0)])
+def test_restart_keeps_the_samples_and_the_rate_of_the_last_minute(
+    gateway, downtime_s, expected_rate
+):
+    gateway.record_samples(1)
+    gateway.outcome_counts = OutcomeCounts(100, 0)
+    gateway.record_samples(1)
+    samples = gateway.list_samples()
+    (path,) = gateway.directory.iterdir()
+    path.write_bytes(path.read_bytes() + b'{"time_ms": 1')
+    gateway.time_s, gateway.outcome_counts = gateway.time_s + downtime_s, OutcomeCounts(125, 0)
+    gateway.restart()
+    gateway.record_samples(1)
+    assert gateway.history.compute_recent_traffic(60).certified == expected_rate
+    *earlier_samples, last = gateway.file.read_samples()
+    assert earlier_samples == samples
+    assert (last.duration_ms, last.certified) == (1000 * traffic.SAMPLE_INTERVAL_S, 0)
+
+
+def test_history_file_is_bounded_and_expires(gateway):
+    gateway.record_samples(3 * HISTORY_SAMPLE_COUNT)
+    assert len(gateway.file.read_samples()) < 2 * HISTORY_SAMPLE_COUNT
+    gateway.time_s += 3600 - 1
+    gateway.restart()
+    assert len(gateway.list_samples()) == 1
+
+
+def test_unwritable_history_file_keeps_the_samples_in_memory(gateway):
+    gateway.directory /= "file"
+    gateway.directory.touch()
+    gateway.restart()
+    gateway.record_samples(2)
+    assert len(gateway.list_samples()) == 2
+
+
+def test_dashboard_urls_follow_the_node_addresses():
+    addresses = {"own": "a.example:7006", "near": "a.example:7007", "far": "[fd00::1]:9006"}
+    gateways = [GatewaySpec(name, "", address) for name, address in addresses.items()]
+    assert derive_dashboard_urls(gateways, own_name="own", api_port=8443, is_https=True) == {
+        "near": "https://a.example:8444/",
+        "far": "https://[fd00::1]:8443/",
+    }
 
 
 def test_signer_that_answers_polls_can_be_at_fault():

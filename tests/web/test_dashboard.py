@@ -64,6 +64,11 @@ def test_each_outage_is_red_and_names_its_cause(start_cluster):
     wait_for_diagnosis(callers, "critical", cause := "0 of 5 nodes respond, and answers need 2")
     view = view_dashboard("no nodes", url, "#diagnosis.critical")
     assert (view["#summary"], view[CAUSES]) == (["Clients get no answers"], [cause])
+    assert view[ROLES][2:4] == ["Gateways\t1 of 1\t1\t0\t", "Light gateways\t1 of 1\t0\t1\t"]
+    result = invoke_command("status", "--config", cluster.config_path)
+    assert (result.exit_code, "  ready" in result.stdout) == (1, False)
+    assert result.stdout.count("0 of 5 nodes respond") == 4
+    assert "at least 2 checkers" in result.stdout
 
     cluster.processes.send_signal("log-1", signal.SIGSTOP)
     causes = "1 of 3 log members work, and answers need 2", "log-1, log-2: no response"
@@ -111,29 +116,35 @@ def test_new_page_shows_earlier_traffic_and_becomes_stale_without_its_gateway(
         ],
         "paused": [["signal", pid, "SIGSTOP"], ["wait", "#diagnosis.critical ~ main.stale"], READ],
         "resumed": [["signal", pid, "SIGCONT"], ["wait", "#diagnosis.ok ~ main:not(.stale)"], READ],
+        "stopped": [["signal", pid, "SIGTERM"], ["wait", "#causes::-p-text(has stopped)"], READ],
+        "other gateway": [["click", "#causes a"], ["wait", "#name::-p-text(gateway-0)"]],
     }
     views = run_steps(browser, steps)["views"]
     assert int(views["traffic"]["#certified"][0]) > 0
     assert views["paused"]["#summary"] == ["This gateway does not respond"]
     assert views["paused"]["#staleness"][0].startswith("Stale: everything below is from 20")
     assert views["resumed"]["#staleness"] == [""]
+    assert views["stopped"][CAUSES][1] == "Check gateway-0, or run venire status."
 
 
-def test_catch_up_is_not_traffic(start_cluster):
+def test_restart_keeps_the_history_and_does_not_plot_the_catch_up(start_cluster):
     cluster = start_cluster(3, gateway_count=2, signer_count=1)
     caller, restarted = create_callers(cluster)
+
+    def list_known_samples():
+        samples = restarted.send_request("GET", "/v1/history").decode_json()
+        return [sample for sample in samples if sample["certified"] is not None]
+
+    # A sample is stored before the next one is taken.
+    wait_until(lambda: len(list_known_samples()) > 1)
+    first_sample = list_known_samples()[0]
     kill_processes(cluster, "gateway-1")
     wait_for_diagnosis([caller], "warning", "gateway-1: no response")
     assert caller.submit_text(generate_id()).decode_json()["status"] == "certified"
     cluster.up()
-
-    def list_known_rates():
-        samples = restarted.send_request("GET", "/v1/history").decode_json()
-        return [sample["certified"] for sample in samples if sample["certified"] is not None]
-
-    assert set(wait_until(list_known_rates)) == {0}
-    overview = restarted.send_request("GET", "/v1/overview").decode_json()
-    assert (overview["network"]["certified_count"], overview["last_minute"]["certified"]) == (1, 0)
+    wait_until(lambda: list_known_samples()[-1]["outcome_counts"] == [1, 0])
+    assert list_known_samples()[0] == first_sample
+    assert {sample["certified"] for sample in list_known_samples()} == {0}
 
 
 def test_roster_below_half_of_the_invites_is_an_outage(start_cluster):
@@ -156,7 +167,8 @@ def test_eviction_has_its_time_and_cause_and_the_keys_that_commands_and_logs_pri
     caller, start_time_s = create_callers(cluster)[0], time.time()
     wait_until(lambda: caller.submit_text(generate_id()) and caller.get_status()["eviction_count"])
     cells = "#evictions td"
-    view = view_dashboard("eviction", cluster.gateway_urls[1], cells, actions=[["read", cells]])
+    proof = '#evictions a[download="eviction-0.json"]'
+    view = view_dashboard("eviction", cluster.gateway_urls[1], proof, actions=[["read", cells]])
     time_text, node_key, invite_key, cause, _ = view[cells]
     assert start_time_s - 5 < datetime.fromisoformat(f"{time_text}Z").timestamp() < time.time()
     assert "an output that a quorum contradicted" in cause

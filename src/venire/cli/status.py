@@ -28,12 +28,18 @@ def command(gateway_urls: tuple[str, ...], ca_path: Path | None, is_json: bool) 
                 click.echo(_format_gateway(url, result))
             else:
                 click.echo(f"unreachable  {result}")
-    if sum(status.is_ready and not status.model_errors for status in statuses) < len(results):
+    if sum(map(_can_certify, statuses)) < len(results):
         raise SystemExit(1)
 
 
+def _can_certify(status: GatewayStatus) -> bool:
+    """A gateway stays ready during an outage, in order to issue provable refusals."""
+    is_outage = status.diagnosis is not None and status.diagnosis.severity == "critical"
+    return status.is_ready and not status.model_errors and not is_outage
+
+
 def _format_network(status: GatewayStatus) -> str:
-    quorum = f"at least {status.quorum_size} signers" if status.quorum_size else "too few nodes"
+    quorum = f"at least {status.quorum_size} checkers" if status.quorum_size else "too few nodes"
     return (
         f"network   {status.network_id.hex()}\n"
         f"beacon    round {status.round}, epoch {status.epoch}\n"
@@ -46,12 +52,19 @@ def _format_network(status: GatewayStatus) -> str:
     )
 
 
+def _format_state(status: GatewayStatus) -> str:
+    if not status.is_ready:
+        return f"not ready ({status.readiness_error})"
+    if len(status.model_errors) == len(status.model_node_counts):
+        return f"cannot certify ({next(iter(status.model_errors.values()))})"
+    return "ready"
+
+
 def _format_gateway(url: str, status: GatewayStatus) -> str:
-    parts = [
-        "ready" if status.is_ready else f"not ready ({status.readiness_error})",
-        f"{status.serving_node_count} nodes",
-    ]
-    if status.is_ready:
+    nodes = status.roles.get("nodes")
+    node_count = nodes.healthy_count if nodes else status.serving_node_count
+    parts = [_format_state(status), f"{node_count} of {status.roster_size} nodes respond"]
+    if status.is_ready and len(status.model_errors) < len(status.model_node_counts):
         parts += [
             f"cannot serve model {model_id[:12]} ({error})"
             for model_id, error in status.model_errors.items()
@@ -61,5 +74,7 @@ def _format_gateway(url: str, status: GatewayStatus) -> str:
         parts.append(f"{request_count} requests at a mean of {mean_ms:.0f} ms")
     if status.unreachable_peers:
         parts.append(f"cannot reach {' '.join(status.unreachable_peers)}")
-    causes = status.diagnosis.causes if status.diagnosis else []
-    return "\n  ".join([f"{status.name}  {url}  {', '.join(parts)}", *causes])
+    lines = [f"{status.name}  {url}  {', '.join(parts)}"]
+    if status.diagnosis and status.diagnosis.severity != "ok":
+        lines += [status.diagnosis.summary, *(f"- {cause}" for cause in status.diagnosis.causes)]
+    return "\n  ".join(lines)

@@ -4,8 +4,10 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
 
 from venire.gateway.monitoring.overview import Traffic
+from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.api import Diagnosis, RoleName, RoleStatus
 
+UNKNOWN_STATE: Final = "state unknown"
 _HEALTHY_MEMBERS: Final[dict[RoleName, str]] = {
     "log_members": "log members work",
     "signers": "signers work",
@@ -14,6 +16,8 @@ _HEALTHY_MEMBERS: Final[dict[RoleName, str]] = {
 }
 # Nodes are always coming and going, so only a count below this multiple of the minimum is reported.
 _LOW_NODE_RATIO: Final = 1.1
+_NODE_ROLES: Final[tuple[RoleName, ...]] = ("roster", "nodes")
+_GATEWAY_ROLES: Final[tuple[RoleName, ...]] = ("gateways", "light_gateways")
 
 
 def diagnose_service(
@@ -26,14 +30,10 @@ def diagnose_service(
     other_errors: Sequence[str],
 ) -> Diagnosis:
     """`name` is the observing gateway, and `other_errors` are faults that no role accounts for."""
-    gateway_errors = roles["gateways"].errors | roles["light_gateways"].errors
-    # A stale ledger has a stale roster.
-    node_roles: tuple[RoleName, ...] = ("roster", "nodes") if is_current else ()
-    required_roles: tuple[RoleName, ...] = ("log_members", "signers", *node_roles)
+    gateway_errors = _collect_gateway_errors(roles)
     causes = [
         cause
-        for role in required_roles
-        if role in roles and roles[role].margin < 0
+        for role in _list_short_roles(roles, is_current=is_current)
         for cause in (_describe_count(role, roles[role]), *_describe_members(roles[role]))
     ]
     is_below_minimum = bool(causes)
@@ -41,11 +41,8 @@ def diagnose_service(
         causes += (cause for status in roles.values() for cause in _describe_members(status))
         causes += [log_error] if log_error and not is_current else []
         causes += other_errors
-        causes += (
-            _describe_count(role, status)
-            for role, status in roles.items()
-            if role in node_roles and status.healthy_count < _LOW_NODE_RATIO * status.required_count
-        )
+        if is_current:
+            causes += (_describe_count(role, roles[role]) for role in list_low_margin_roles(roles))
     if all(gateway_errors.values()):
         return Diagnosis("critical", "Clients get no answers", causes)
     if gateway_errors[name]:
@@ -58,6 +55,57 @@ def diagnose_service(
     if causes:
         return Diagnosis("warning", "Clients get answers, despite a fault", causes)
     return Diagnosis("ok", "Clients get answers", [])
+
+
+def list_low_margin_roles(roles: Mapping[RoleName, RoleStatus]) -> list[RoleName]:
+    """Return the roles of volunteers that are near their minimum, or that have one spare left."""
+    return [
+        role
+        for role in _NODE_ROLES
+        if (status := roles.get(role)) and status.margin >= 0
+        if status.healthy_count < _LOW_NODE_RATIO * status.required_count
+        or (status.margin == 1 and status.healthy_count < status.total_count)
+    ]
+
+
+def remove_symptoms(
+    roles: dict[RoleName, RoleStatus], *, is_current: bool
+) -> dict[RoleName, RoleStatus]:
+    """If no gateway serves and another role is short, blame only the unresponsive gateways."""
+    is_outage = all(_collect_gateway_errors(roles).values())
+    if not (is_outage and _list_short_roles(roles, is_current=is_current)):
+        return roles
+    roles = roles.copy()
+    for role in _GATEWAY_ROLES:
+        errors = {
+            name: error if error in (NO_RESPONSE, UNKNOWN_STATE) else None
+            for name, error in roles[role].errors.items()
+        }
+        roles[role] = count_members(errors, required_count=roles[role].required_count)
+    return roles
+
+
+def count_members(errors: dict[str, str | None], *, required_count: int) -> RoleStatus:
+    return RoleStatus(
+        total_count=len(errors),
+        healthy_count=sum(error is None for error in errors.values()),
+        required_count=required_count,
+        errors=errors,
+    )
+
+
+def _collect_gateway_errors(roles: Mapping[RoleName, RoleStatus]) -> dict[str, str | None]:
+    return {name: error for role in _GATEWAY_ROLES for name, error in roles[role].errors.items()}
+
+
+def _list_short_roles(roles: Mapping[RoleName, RoleStatus], *, is_current: bool) -> list[RoleName]:
+    """Return the roles, other than gateways, below their minimum. A stale roster is ignored."""
+    candidates: tuple[RoleName, ...] = (
+        "log_members",
+        "signers",
+        *(_NODE_ROLES if is_current else ()),
+    )
+    return [role for role in candidates if role in roles and roles[role].margin < 0]
 
 
 def _describe_count(role: RoleName, status: RoleStatus) -> str:

@@ -35,12 +35,16 @@ class OverviewCollector(Collector):
                 ("required", "Members of a role that answers need"),
             )
         )
+        low_margins = GaugeMetricFamily(
+            "venire_role_margin_low", "1 if few more volunteers may fail", labels=["role"]
+        )
         members = GaugeMetricFamily(
             "venire_member_healthy", "1 if this gateway sees no fault", labels=["role", "member"]
         )
         for role, status in overview.roles.items():
             healthy.add_metric([role], status.healthy_count)
             required.add_metric([role], status.required_count)
+            low_margins.add_metric([role], role in overview.low_margin_roles)
             for name, error in status.errors.items():
                 members.add_metric([role, name], error is None)
         rejections = CounterMetricFamily(
@@ -48,7 +52,7 @@ class OverviewCollector(Collector):
         )
         for http_status, count in overview.rejection_counts.items():
             rejections.add_metric([str(http_status)], count)
-        yield from (healthy, required, members, rejections)
+        yield from (healthy, required, low_margins, members, rejections)
 
 
 class StatusCollector(Collector):

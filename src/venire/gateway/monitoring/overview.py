@@ -23,6 +23,8 @@ class Traffic(Struct, frozen=True, kw_only=True):
     # The whole network's outcomes, or None if the gateway was not following the log.
     certified: int | None
     refused: int | None
+    # The network's totals of both at `time_ms`.
+    outcome_counts: tuple[int, int] | None
     # This gateway's rejections with HTTP 429 and 503.
     overloaded: int
     unavailable: int
@@ -34,6 +36,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     time_ms: int  # The gateway's wall clock.
     diagnosis: Diagnosis
     roles: dict[RoleName, RoleStatus]
+    low_margin_roles: list[RoleName]
+    dashboard_urls: dict[str, str]  # Those of the other gateways, by name.
     node_state_counts: dict[str, int]  # Roster members by their state at this gateway.
     is_current: bool  # False if `network` is stale.
     network: NetworkStatus | None  # None at a light gateway without a source.

@@ -8,7 +8,14 @@ from msgspec.structs import asdict
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
 from venire.gateway.health import Health
-from venire.gateway.monitoring.diagnosis import diagnose_service
+from venire.gateway.monitoring.diagnosis import (
+    UNKNOWN_STATE,
+    count_members,
+    diagnose_service,
+    list_low_margin_roles,
+    remove_symptoms,
+)
+from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.overview import Overview
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.traffic import MAX_WINDOW_S, TrafficHistory
@@ -18,6 +25,7 @@ from venire.gateway.store.interface import Store
 from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.threshold import compute_threshold
+from venire.transport.dialing import parse_address
 
 # A failed request affects the diagnosis for this long.
 _FAILURE_WINDOW_S: Final = 10
@@ -44,7 +52,9 @@ class StatusReporter:
         self._health = health
         self._response_counts = response_counts
         self._shipped_model_id = shipped_model_id
-        self.history = TrafficHistory(store, driver.statistics, response_counts)
+        self.history = TrafficHistory(
+            store, driver.statistics, response_counts, config.data_directory
+        )
 
     def build_overview(self, network: NetworkStatus | None) -> Overview:
         roles, traffic = self._describe_roles(), self.history.compute_recent_traffic(MAX_WINDOW_S)
@@ -52,7 +62,14 @@ class StatusReporter:
             name=self._config.name,
             time_ms=traffic.time_ms,
             diagnosis=self._diagnose_service(roles),
-            roles=roles,
+            roles=remove_symptoms(roles, is_current=self._store.is_current()),
+            low_margin_roles=list_low_margin_roles(roles),
+            dashboard_urls=derive_dashboard_urls(
+                self._store.get_epoch().policy.gateways,
+                own_name=self._config.name,
+                api_port=parse_address(self._config.api_listen_address)[1],
+                is_https=self._config.https is not None,
+            ),
             node_state_counts=self._driver.count_members_by_state(),
             is_current=self._store.is_current(),
             network=network,
@@ -73,7 +90,7 @@ class StatusReporter:
         return GatewayStatus(
             **asdict(network),
             name=name,
-            roles=roles,
+            roles=remove_symptoms(roles, is_current=self._store.is_current()),
             diagnosis=self._diagnose_service(roles),
             is_ready=readiness_error is None,
             readiness_error=readiness_error,
@@ -102,20 +119,20 @@ class StatusReporter:
         policy, model_id = epoch.policy, next(iter(epoch.manifests))
         log_errors = self._store.log.find_member_errors()
         roles: dict[RoleName, RoleStatus] = {
-            "log_members": _count_members(log_errors, required_count=len(log_errors) // 2 + 1)
+            "log_members": count_members(log_errors, required_count=len(log_errors) // 2 + 1)
         }
         if all(spec.name in peer_errors for spec in policy.signers):
-            roles["signers"] = _count_members(
+            roles["signers"] = count_members(
                 {spec.name: peer_errors[spec.name] for spec in policy.signers},
                 required_count=compute_threshold(len(policy.signers)),
             )
         # By `has_ledger`.
         errors: dict[bool, dict[str, str | None]] = {True: {}, False: {}}
         for spec in policy.gateways:
-            errors[spec.has_ledger][spec.name] = peer_errors.get(spec.name, "state unknown")
+            errors[spec.has_ledger][spec.name] = peer_errors.get(spec.name, UNKNOWN_STATE)
         errors[self._config.has_ledger][self._config.name] = self._find_own_error(model_id)
-        roles["gateways"] = _count_members(errors[True], required_count=1)
-        roles["light_gateways"] = _count_members(errors[False], required_count=0)
+        roles["gateways"] = count_members(errors[True], required_count=1)
+        roles["light_gateways"] = count_members(errors[False], required_count=0)
         roles["nodes"] = RoleStatus(
             total_count=len(epoch.roster),
             healthy_count=self._driver.count_eligible_nodes(model_id),
@@ -157,12 +174,3 @@ class StatusReporter:
         directory = self._config.model_directory
         paths = directory.glob("*.model") if directory else ()
         return sorted({self._shipped_model_id.hex(), *(path.stem for path in paths)})
-
-
-def _count_members(errors: dict[str, str | None], *, required_count: int) -> RoleStatus:
-    return RoleStatus(
-        total_count=len(errors),
-        healthy_count=sum(error is None for error in errors.values()),
-        required_count=required_count,
-        errors=errors,
-    )

@@ -8,12 +8,14 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
 from operator import sub
+from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from venire.gateway.executor.statistics import BatchStatistics
+from venire.gateway.monitoring.history_file import HistoryFile
 from venire.gateway.monitoring.overview import (
     HISTORY_SAMPLE_COUNT,
     SAMPLE_INTERVAL_S,
@@ -21,7 +23,7 @@ from venire.gateway.monitoring.overview import (
     Traffic,
 )
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.store.interface import OutcomeCounts, Store
+from venire.gateway.store.interface import Store
 from venire.protocol.api import DurationHistogram
 
 MAX_WINDOW_S: Final = 60
@@ -29,25 +31,43 @@ MAX_WINDOW_S: Final = 60
 
 class _Snapshot(NamedTuple):
     time_s: float
-    outcome_counts: OutcomeCounts | None
+    outcome_counts: tuple[int, int] | None
     rejection_counts: dict[int, int]
     stage_durations: dict[str, DurationHistogram]
 
 
 class TrafficHistory:
     def __init__(
-        self, store: Store, statistics: BatchStatistics, response_counts: ResponseCounts
+        self,
+        store: Store,
+        statistics: BatchStatistics,
+        response_counts: ResponseCounts,
+        data_directory: Path,
     ) -> None:
         self._store = store
         self._statistics = statistics
         self._response_counts = response_counts
-        self._snapshots = deque([self._take_snapshot()], MAX_WINDOW_S // SAMPLE_INTERVAL_S + 1)
-        self._encoded_samples: deque[bytes] = deque(maxlen=HISTORY_SAMPLE_COUNT)
+        self._file = HistoryFile(data_directory)
+        self._snapshots = deque[_Snapshot](maxlen=MAX_WINDOW_S // SAMPLE_INTERVAL_S + 1)
+        self._encoded_samples = deque[bytes](maxlen=HISTORY_SAMPLE_COUNT)
+        start = self._take_snapshot()
+        for sample in self._file.read_samples():
+            age_s = time.time() - sample.time_ms / 1000
+            if 0 <= age_s < HISTORY_SAMPLE_COUNT * SAMPLE_INTERVAL_S:
+                self._encoded_samples.append(msgspec.json.encode(sample))
+                # Only the network's totals continue across a restart.
+                self._snapshots.append(
+                    start._replace(
+                        time_s=start.time_s - age_s, outcome_counts=sample.outcome_counts
+                    )
+                )
+        self._snapshots.append(start)
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self.record_sample()
+            await asyncio.to_thread(self._file.store_last_sample, list(self._encoded_samples))
 
     def record_sample(self) -> None:
         previous, latest = self._snapshots[-1], self._take_snapshot()
@@ -65,7 +85,9 @@ class TrafficHistory:
 
     def compute_recent_traffic(self, window_s: int) -> Traffic:
         """The window ends now and starts at a sample, so it can be one interval longer."""
-        snapshots = [*self._snapshots, self._take_snapshot()][-window_s // SAMPLE_INTERVAL_S - 2 :]
+        latest = self._take_snapshot()
+        start_s = latest.time_s - window_s - SAMPLE_INTERVAL_S
+        snapshots = [item for item in (*self._snapshots, latest) if item.time_s > start_s]
         return _compute_traffic(snapshots, stages=self._statistics.stage_durations)
 
     def _take_snapshot(self) -> _Snapshot:
@@ -99,6 +121,7 @@ def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -
         duration_ms=int(duration_s * 1000),
         certified=certified,
         refused=refused,
+        outcome_counts=last.outcome_counts,
         overloaded=overloaded,
         unavailable=unavailable,
         latencies={

@@ -65,7 +65,10 @@ function drawChart(id, series, samples, startMs, endMs) {
     const values = lines[seriesIndex];
     const steps = samples.map(({ time_ms: timeMs, duration_ms: durationMs }, index) => {
       if (!Number.isFinite(values[index])) return "";
-      const command = Number.isFinite(values[index - 1]) ? "L" : "M";
+      const isContinued =
+        Number.isFinite(values[index - 1]) &&
+        timeMs - durationMs <= samples[index - 1].time_ms + MAX_SAMPLE_GAP_MS;
+      const command = isContinued ? "L" : "M";
       return `${command}${scaleX(timeMs - durationMs)},${scaleY(values[index])}H${scaleX(timeMs)}`;
     });
     shapes.push(createShape("path", { d: steps.join(""), class: className }));

@@ -17,6 +17,11 @@ const NODE_STATES = {
   backed_off: "backed off after repeated timeouts",
   quarantined: "quarantined for a wrong output or signature",
 };
+// By the name of the error that `fetch` throws.
+const FAILURE_CAUSES = {
+  TimeoutError: "It is paused or overloaded, or the network to it drops packets.",
+  TypeError: "It has stopped, or this browser cannot connect to it.",
+};
 
 let latestOverview = null;
 let trafficHistory = [];
@@ -25,7 +30,18 @@ function renderDiagnosis({ severity, summary, causes }) {
   document.title = `${summary} · venire ${latestOverview?.name ?? ""}`;
   updateElement("diagnosis", { className: severity });
   updateChildren("summary", [summary]);
-  updateChildren("causes", causes.map((textContent) => createElement("li", { textContent })));
+  const items = causes.map((cause) => {
+    const item = createElement("li");
+    item.append(...[cause].flat());
+    return item;
+  });
+  updateChildren("causes", items);
+}
+
+function createGatewayLinks() {
+  return Object.entries(latestOverview?.dashboard_urls ?? {}).map(([textContent, href]) =>
+    createElement("a", { href, textContent }),
+  );
 }
 
 function renderTiles({ last_minute: traffic, network, rejection_counts: rejectionCounts }) {
@@ -39,16 +55,18 @@ function renderTiles({ last_minute: traffic, network, rejection_counts: rejectio
   ]) {
     const rate = traffic[id];
     updateElement(id, { textContent: formatNumber(rate), className: rate ? className : "" });
-    const note = `${rate ? scope : ""}${formatNumber(totalCount)} ${period}`;
+    const note = `${scope}${formatNumber(totalCount)} ${period}`;
     updateChildren(`${id}-note`, [rate === null ? "no current data" : note]);
   }
 }
 
-function createRoleRow(role, { roles, node_state_counts: nodeCounts, is_current: isCurrent }) {
+function createRoleRow(role, overview) {
+  const { roles, node_state_counts: nodeCounts, is_current: isCurrent } = overview;
   const status = roles[role];
   if (!status) return createRow([ROLE_TITLES[role], "unknown", "–", "–", ""], "stale");
   const margin = status.healthy_count - status.required_count;
   const errors = Object.entries(status.errors).filter(([, error]) => error);
+  const isAtRisk = errors.length || !margin || overview.low_margin_roles.includes(role);
   const nodeFaults = Object.entries(NODE_STATES)
     .filter(([state]) => role === "nodes" && nodeCounts[state])
     .map(([state, text]) => `${formatNumber(nodeCounts[state])} ${text}`);
@@ -58,7 +76,7 @@ function createRoleRow(role, { roles, node_state_counts: nodeCounts, is_current:
     formatNumber(status.required_count),
     createElement("span", {
       textContent: margin < 0 ? `${formatNumber(-margin)} short` : formatNumber(margin),
-      className: margin < 0 ? "critical" : errors.length || !margin ? "warning" : "ok",
+      className: margin < 0 ? "critical" : isAtRisk ? "warning" : "ok",
     }),
   ];
   const faults = errors.map(([name, error]) => `${name}: ${error}`).join("\n");
@@ -103,6 +121,7 @@ function renderOverview(overview) {
   document.querySelector("main").hidden = false;
   updateChildren("name", [overview.name]);
   updateChildren("updated", [`Updated ${formatTime(overview.time_ms)}`]);
+  updateChildren("gateways", createGatewayLinks());
   renderDiagnosis(overview.diagnosis);
   const warning =
     "Stale: this gateway is not following the log. Its ledger, roster and evictions may be old.";
@@ -119,8 +138,11 @@ function renderOverview(overview) {
 }
 
 function renderFailure(error) {
-  const cause = error.name === "TimeoutError" ? "The poll timed out." : error.message;
-  const causes = [cause, "Open another gateway's dashboard, or run venire status."];
+  const links = createGatewayLinks().flatMap((link) => [link, ", "]);
+  const causes = [
+    FAILURE_CAUSES[error.name] ?? `Its reply is an error: ${error.message}.`,
+    links.length ? ["Check ", ...links, "or run venire status."] : "Run venire status.",
+  ];
   renderDiagnosis({ severity: "critical", summary: "This gateway does not respond", causes });
   if (latestOverview) {
     const time = formatDateTime(latestOverview.time_ms);

@@ -15,7 +15,11 @@ function createEvictionRow({ index, time_ms: timeMs, invite_key: inviteKey, evic
     createElement("code", { textContent: formatKey(entry.public_key) }),
     inviteKey ? createElement("code", { textContent: formatKey(inviteKey) }) : "unknown",
     `${action} an output that a quorum contradicted (segment ${entry.execution.segment_index}).`,
-    createElement("a", { href: `v1/log/evictions?first=${index}&count=1`, textContent: "Proof" }),
+    createElement("a", {
+      href: `v1/log/evictions?first=${index}&count=1`,
+      download: `eviction-${index}.json`,
+      textContent: "Proof",
+    }),
   ]);
 }
 
