@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -24,14 +25,16 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_file_atomically(path: Path, content: bytes, *, mode: int = 0o600) -> None:
+def write_file_atomically(
+    path: Path, content: bytes | Iterable[bytes], *, mode: int = 0o600
+) -> None:
     """Durably replace `path`. After a crash it holds either the old or the new content."""
     path.parent.mkdir(parents=True, exist_ok=True)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     temporary_path = Path(temporary_name)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
+            file.writelines([content] if isinstance(content, bytes) else content)
             file.flush()
             temporary_path.chmod(mode)
             os.fsync(descriptor)
