@@ -1,6 +1,7 @@
 """The HTTP layer around small routes, with its limits lowered."""
 
 import asyncio
+import math
 import socket
 import ssl
 import time
@@ -50,6 +51,7 @@ class LimitedServer:
             calls.Route("POST", "/large", lambda call: calls.send_body(call, LARGE_BODY, {}), ""),
         ]
         backend = SimpleNamespace(authenticator=Authenticator(list_tenants(self._tenants_path)))
+        backend.authenticator.lease_end_ms = math.inf
         server = connections.HttpServer(
             router.Router(routes, backend, ResponseCounts(1).get_counter(0))
         )

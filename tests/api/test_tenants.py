@@ -12,7 +12,7 @@ from venire.protocol.requests import compute_request_key
 
 
 def is_authenticated(caller):
-    return caller.send_request("POST", "/v1/requests", b"").status != 401
+    return caller.send_request("POST", "/v1/requests", b"").status not in (401, 503)
 
 
 def create_caller(cluster, tenant_name, **options):

@@ -230,12 +230,17 @@ class Administrator:
 
     def prune_answers(self, *, age_s: float) -> Policy:
         """Delete texts and outputs older than `age_s`, up to the oldest pending request."""
-        policy = self.network.fetch_policy()
-        pruned_round = min(
-            self.network.find_last_round_before(age_s),
-            *(status.prunable_round for status in self.network.fetch_statuses()),
-        )
-        return self.change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
+        network = self.network
+        policy = network.fetch_policy()
+        last_round = network.find_last_round_before(age_s, network.fetch_latest_header())
+        # A gateway that is behind the log reports too low a round, and the ledger rejects too high.
+        statuses = [status for status in network.fetch_statuses() if status.round >= last_round]
+        if not statuses:
+            raise DeploymentError(f"no gateway that reports a status has round {last_round}")
+        pruned_round = min(last_round, max(status.prunable_round for status in statuses))
+        policy = self.change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
+        network.wait_out_leases(network.fetch_latest_header().round, policy)
+        return policy
 
     def _fetch_all_statuses(self, policy: Policy) -> list[GatewayStatus]:
         statuses = {status.name: status for status in self.network.fetch_statuses()}

@@ -20,8 +20,9 @@ from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
 from venire.deploy.errors import DeploymentError
+from venire.gateway.store.lease import LEASE_WAIT_S
 from venire.protocol import bls
-from venire.protocol.api import GatewayStatus, LogHead, Policies
+from venire.protocol.api import GatewayProgress, GatewayStatus, LogHead, Policies
 from venire.protocol.entries import OperatorEntry, PublicRound
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
@@ -33,12 +34,13 @@ from venire.transport.tls import TlsError
 Result = TypeVar("Result")
 
 _CALL_TIMEOUT_S: Final = 30.0
-_REVOCATION_TIMEOUT_S: Final = 5.0
+_GATEWAY_TIMEOUT_S: Final = 5.0
 # Replicas sync beacon signatures to disk every 2 s.
 _DURABILITY_DELAY_S: Final = 3.0
 # Longer than the longest epoch that a policy allows.
 _EPOCH_TIMEOUT_S: Final = 75.0
 _POLL_INTERVAL_S: Final = 0.2
+_PROGRESS_PATH: Final = "/v1/operator/progress"
 
 
 class RemoteNetwork:
@@ -66,7 +68,8 @@ class RemoteNetwork:
         """
         while True:
             policy = self.fetch_policy()
-            round_number = max(self.find_last_round_before(_DURABILITY_DELAY_S), 1)
+            latest = self._call_gateways(self._fetch_latest_header)
+            round_number = max(self.find_last_round_before(_DURABILITY_DELAY_S, latest), 1)
             header = self._call_gateways(partial(self._fetch_header, round_number=round_number))
             if header.policy_hash == policy.compute_hash():
                 return policy
@@ -80,11 +83,37 @@ class RemoteNetwork:
             raise DeploymentError("; ".join(map(str, results)))
         return statuses
 
-    def find_last_round_before(self, age_s: float) -> int:
-        """Return the last round that is at least `age_s` older than the latest, or 0."""
+    def fetch_latest_header(self) -> Header:
+        """Return the latest of the gateways' headers, each of which follows a barrier."""
+        headers = self._call_each_gateway(self._fetch_latest_header)
+        headers = headers or [self._call_gateways(self._fetch_latest_header)]
+        return max(headers, key=lambda header: header.round)
+
+    def wait_out_leases(self, round_number: int, policy: Policy) -> None:
+        """Return once no gateway serves from a state before the signed round `round_number`.
+
+        That is early if every gateway of `policy` confirms the round.
+        """
+        end_time_s = time.monotonic() + LEASE_WAIT_S
+        listed_names = {spec.name for spec in policy.gateways}
+
+        async def wait_for_confirmation(endpoint: Endpoint) -> str:
+            while True:
+                with suppress(GatewayError):
+                    progress = await endpoint.fetch_value(_PROGRESS_PATH, GatewayProgress)
+                    if progress.round >= round_number:
+                        return progress.name
+                await asyncio.sleep(_POLL_INTERVAL_S / 4)
+
+        # One gateway could claim the name of another, whose own URL must then confirm too.
+        names = self._call_each_gateway(wait_for_confirmation, timeout_s=LEASE_WAIT_S)
+        if len(names) < len(self._gateway_urls) or not listed_names.issubset(names):
+            time.sleep(max(end_time_s - time.monotonic(), 0))
+
+    def find_last_round_before(self, age_s: float, latest: Header) -> int:
+        """Return the last round that is at least `age_s` older than `latest`, or 0."""
 
         async def search_rounds(endpoint: Endpoint) -> int:
-            latest = await self._fetch_latest_header(endpoint)
             low, high = 0, latest.round
             while low < high:
                 middle = (low + high + 1) // 2
@@ -104,29 +133,35 @@ class RemoteNetwork:
     def submit_revocations(self, crl_pem: str) -> set[str]:
         """Send CRLs to every gateway, and return the names of those that stored them."""
         path, body = "/v1/operator/revocations", msgspec.json.encode({"pem": crl_pem})
-        return {
-            reply["gateway"] for reply in self._call_each_gateway(path, body) if "gateway" in reply
-        }
+        return {reply["gateway"] for reply in self._fetch_objects(path, body) if "gateway" in reply}
 
     def fetch_revoked_serial_numbers(self, ca_path: Path) -> list[int]:
         """Return the union of what the gateways that respond know."""
         revocations = RevocationSet(ca_path)
-        for reply in self._call_each_gateway(REVOCATIONS_PATH):
+        for reply in self._fetch_objects(REVOCATIONS_PATH):
             with suppress(TlsError):
                 revocations.merge_pem(reply.get("pem", ""))
         return revocations.list_serial_numbers()
 
-    def _call_each_gateway(self, path: str, body: bytes | None = None) -> list[dict[str, str]]:
-        replies: list[dict[str, str]] = []
+    def _fetch_objects(self, path: str, body: bytes | None = None) -> list[dict[str, str]]:
+        return self._call_each_gateway(lambda item: item.fetch_value(path, dict[str, str], body))
+
+    def _call_each_gateway(
+        self,
+        call: Callable[[Endpoint], Coroutine[Any, Any, Result]],
+        *,
+        timeout_s: float = _GATEWAY_TIMEOUT_S,
+    ) -> list[Result]:
+        """Return the result of each gateway that gives a valid one within `timeout_s`."""
+        results: list[Result] = []
 
         async def call_gateway(url: str) -> None:
             async with create_session(ca_path=self._ca_path) as session:
-                with suppress(GatewayError, TimeoutError):
-                    call = Endpoint(session, url).fetch_value(path, dict[str, str], body)
-                    replies.append(await asyncio.wait_for(call, _REVOCATION_TIMEOUT_S))
+                with suppress(GatewayError, VerificationError, TimeoutError):
+                    results.append(await asyncio.wait_for(call(Endpoint(session, url)), timeout_s))
 
         asyncio.run(run_together(*map(call_gateway, self._gateway_urls)))
-        return replies
+        return results
 
     def _call_gateways(self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]) -> Result:
         async def run_call() -> Result:

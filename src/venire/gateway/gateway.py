@@ -42,6 +42,7 @@ from venire.gateway.store.takeover import Takeover
 from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.gateway.tenancy.usage import UsageMeter
+from venire.protocol.api import GatewayProgress
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
 from venire.replica.metrics import register_replica_metrics
@@ -79,6 +80,7 @@ class Gateway(ABC):
         self._store = store
         self._tasks = BackgroundTasks()
         self._pools = children.pools
+        self._confirmed_round = 0
         acceptor = Acceptor(store, keyring, self._tasks)
         self.registrar = registrar
         self.driver = Driver(
@@ -121,6 +123,7 @@ class Gateway(ABC):
             reporter=reporter,
             registry=self._registry,
             usage=self._usage,
+            get_progress=self._get_progress,
             tasks=self._tasks,
         )
         self._router = CallRouter(self._requests, operations)
@@ -146,10 +149,14 @@ class Gateway(ABC):
             task.cancel()
         await task
 
+    def _get_progress(self) -> GatewayProgress:
+        return GatewayProgress(name=self._store.name, round=self._confirmed_round)
+
     async def _run_parts(self) -> None:
         await self._store.run(
             self._tasks.run(),
             *self._list_store_tasks(),
+            self._store.lease.run(),
             self.driver.run(),
             self.tenant_directory.run(),
             self._usage.run(),
@@ -201,14 +208,20 @@ class Gateway(ABC):
                 frontends=self._frontends,
             )
             self._history.check_catch_up()
-            settings = Settings(
-                self.tenant_directory.tenants,
-                self._store.get_epoch().policy,
-                self.tenant_directory.is_current,
-            )
-            for frontend in self._frontends:
-                frontend.update_settings(settings)
+            self._update_frontends()
             await asyncio.sleep(_HEALTH_INTERVAL_S)
+
+    def _update_frontends(self) -> None:
+        store, lease = self._store, self._store.lease
+        settings = Settings(
+            self.tenant_directory.list_tenants(), store.get_epoch().policy, store.is_current()
+        )
+        acknowledgements = [
+            frontend.update_settings(settings, lease_end_ms=lease.end_ms)
+            for frontend in self._frontends
+        ]
+        if all(acknowledgements):
+            self._confirmed_round = lease.applied_round
 
 
 class LedgerGateway(Gateway):

@@ -5,6 +5,7 @@ from typing import Protocol
 
 from venire.gateway.driver import Driver
 from venire.gateway.store.interface import Store
+from venire.gateway.store.lease import NO_LEASE_DETAIL
 from venire.protocol.eligibility import compute_eligible_floor
 
 
@@ -48,7 +49,8 @@ class Health:
         """Return why clients should prefer another gateway."""
         if self._has_stalled_frontend and self._serving_peers:
             return "a child process of the gateway that serves clients is not responding"
-        return self.find_admission_error(next(iter(self.serving_errors)))
+        error = self.find_admission_error(next(iter(self.serving_errors)))
+        return error or (None if self._store.lease.is_valid() else NO_LEASE_DETAIL)
 
     def find_admission_error(self, model_id: bytes) -> str | None:
         """Return why no request for `model_id` is admitted."""

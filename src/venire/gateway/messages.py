@@ -80,6 +80,10 @@ class GetHistory(Message, frozen=True):
     pass
 
 
+class GetProgress(Message, frozen=True):
+    pass
+
+
 class GetUsage(Message, frozen=True):
     tenant_id: bytes | None  # None for all tenants.
 
@@ -132,7 +136,14 @@ StoreOperation: TypeAlias = (
     | MergeRevocations
 )
 Operation: TypeAlias = (
-    CheckReadiness | GetStatus | GetMetrics | GetOverview | GetHistory | GetUsage | StoreOperation
+    CheckReadiness
+    | GetStatus
+    | GetMetrics
+    | GetOverview
+    | GetHistory
+    | GetProgress
+    | GetUsage
+    | StoreOperation
 )
 
 
@@ -206,12 +217,18 @@ class Failure(Message, frozen=True):
 
 
 class Settings(Message, frozen=True):
-    """Sent first, and again after each change."""
-
     tenants: list[Tenant]
     policy: Policy
-    # Unless it is true, a key or a model that is missing here may exist all the same.
+    # Unless it is true, a model that is missing here may exist all the same.
     is_current: bool
+
+
+class ExtendLease(Message, frozen=True):
+    """The frontend may accept API keys until `end_ms`, by the monotonic clock."""
+
+    end_ms: float
+    # Sent first, and again after each change. The frontend acknowledges it with null.
+    settings: Settings | None
 
 
 Call: TypeAlias = Submit | Read | Cancel | Perform

@@ -1,5 +1,6 @@
 """Serves the calls other than submissions and reads. The store performs those on the ledger."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -14,7 +15,7 @@ from venire.gateway.monitoring.metrics import OverviewCollector, StatusCollector
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.store.interface import Operations
 from venire.gateway.tenancy.usage import UsageMeter
-from venire.protocol.api import NetworkStatus
+from venire.protocol.api import GatewayProgress, NetworkStatus
 from venire.runtime import BackgroundTasks
 
 
@@ -27,6 +28,7 @@ class OperationService:
         reporter: StatusReporter,
         registry: CollectorRegistry,
         usage: UsageMeter,
+        get_progress: Callable[[], GatewayProgress],
         tasks: BackgroundTasks,
     ) -> None:
         self._store_operations = store_operations
@@ -34,6 +36,7 @@ class OperationService:
         self._reporter = reporter
         self._registry = registry
         self._usage = usage
+        self._get_progress = get_progress
         self._tasks = tasks
         self._budget = CpuBudget()
 
@@ -55,6 +58,8 @@ class OperationService:
             case messages.CheckReadiness():
                 self._check_readiness(operation.model_ids)
                 return b""
+            case messages.GetProgress():
+                return msgspec.json.encode(self._get_progress()) + b"\n"
             case messages.GetUsage():
                 async with self._budget.acquire_slice(is_busy=True):
                     return (

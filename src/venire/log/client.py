@@ -31,7 +31,7 @@ class LogClient(OrderedLog):
     def __init__(self, config: LogClientConfig, tls: TlsFiles) -> None:
         self._config = config
         self._members = MemberPool(config, tls)
-        # Why the latest operation failed, or None if it succeeded.
+        # Why the latest append failed, or None if it succeeded.
         self.latest_error: str | None = None
         self._call_ids = itertools.count()
         self._queued_appends: OrderedDict[asyncio.Event, bytes] = OrderedDict()
@@ -49,6 +49,10 @@ class LogClient(OrderedLog):
         self._queued_event.set()
         try:
             await self._run_operation("append", durable_event.wait())
+            self.latest_error = None
+        except LogUnavailableError as error:
+            self.latest_error = str(error)
+            raise
         finally:
             self._queued_appends.pop(durable_event, None)
 
@@ -112,10 +116,9 @@ class LogClient(OrderedLog):
         timeout_s = self._config.operation_timeout_s
         try:
             async with asyncio.timeout(timeout_s):
-                result = await operation
+                return await operation
         except TimeoutError:
             cause = self._members.describe_failure()
-            self.latest_error = f"log {name} was not confirmed within {timeout_s} s: {cause}"
-            raise LogUnavailableError(self.latest_error) from None
-        self.latest_error = None
-        return result
+            raise LogUnavailableError(
+                f"log {name} was not confirmed within {timeout_s} s: {cause}"
+            ) from None

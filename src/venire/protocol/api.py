@@ -96,6 +96,12 @@ class AppliedEntry(Struct, frozen=True):
     round: int
 
 
+class GatewayProgress(Struct, frozen=True, kw_only=True):
+    name: str
+    # No process of the gateway serves stored data or accepts API keys as of an earlier round.
+    round: Uint
+
+
 class RevocationLists(Struct, frozen=True, forbid_unknown_fields=True):
     """X.509 CRLs of one certificate each."""
 

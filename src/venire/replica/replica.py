@@ -30,7 +30,7 @@ from venire.replica import messages, recovery
 from venire.replica.catch_up import FETCH_DELAY_S, CatchUp
 from venire.replica.config import ReplicaConfig
 from venire.replica.gaps import fill_payload_gaps
-from venire.replica.maintenance import ERASURE_DEADLINE_S, StoreMaintenance
+from venire.replica.maintenance import StoreMaintenance
 from venire.replica.messages import Proposal, Status
 from venire.replica.peers import POLL_INTERVAL_S, InboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
@@ -100,7 +100,6 @@ class Replica(ABC):
         self._maintenance = StoreMaintenance(
             self.store, self.ledger, config.data_directory, lambda: self.signed_header
         )
-        self._last_current_s = -math.inf
         self._last_round_s = -math.inf
         self._has_caught_up = False
 
@@ -158,13 +157,6 @@ class Replica(ABC):
 
     def is_current(self) -> bool:
         return self._has_caught_up and self.is_beacon_advancing() and not self.store.corruption
-
-    def has_recent_erasures(self) -> bool:
-        """Return whether the ledger holds every erasure that is past its deadline."""
-        return (
-            self.is_current()
-            or self._loop.time() - self._last_current_s < ERASURE_DEADLINE_S - STALL_TIMEOUT_S
-        )
 
     def is_beacon_advancing(self) -> bool:
         return self._loop.time() - self._last_round_s < STALL_TIMEOUT_S
@@ -280,8 +272,6 @@ class Replica(ABC):
         while True:
             if self.store.corruption:
                 raise self.store.corruption  # A request handler may have met and handled it.
-            if self.is_current():
-                self._last_current_s = self._loop.time()
             self.peers.poll_peers(self._list_policies(), self.signed_header.round)
             self._progress_event.set()
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -1,30 +1,36 @@
 """Resolves API keys to tenants."""
 
 import base64
+import math
 from collections.abc import Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
+from venire.clock import read_clock_ms
+from venire.gateway.frontend.problems import HttpError
+from venire.gateway.store.lease import NO_LEASE_DETAIL
 from venire.gateway.tenants import Tenant, hash_api_key
 
 
 class Identity(NamedTuple):
     tenant: Tenant
     is_auditor: bool = False
-    error: str | None = None  # Why the caller is anonymous.
+    error: HttpError | None = None  # Why the caller is anonymous.
 
 
 _ANONYMOUS_TENANT: Final = Tenant("anonymous", b"", [])
 
 
 class Authenticator:
-    def __init__(self, tenants: Iterable[Tenant], *, is_current: bool = True) -> None:
-        self.is_current = is_current
+    def __init__(self, tenants: Iterable[Tenant]) -> None:
+        self.lease_end_ms = -math.inf
         self._keys = {key.key_hash: (tenant, key) for tenant in tenants for key in tenant.keys}
 
     def identify_caller(self, authorization: str) -> Identity:
         """Accept the key as a Bearer token or as the password of Basic authentication."""
+        if authorization and read_clock_ms() >= self.lease_end_ms:
+            return Identity(_ANONYMOUS_TENANT, error=HttpError(503, NO_LEASE_DETAIL))
         scheme, _, credentials = authorization.partition(" ")
         api_key = ""
         if scheme.lower() == "bearer":
@@ -38,4 +44,4 @@ class Authenticator:
             if key.expiry_time is None or datetime.now(UTC) < key.expiry_time:
                 return Identity(tenant, key.is_auditor)
             error = f"the API key expired at {key.expiry_time.isoformat()}"
-        return Identity(_ANONYMOUS_TENANT, error=error)
+        return Identity(_ANONYMOUS_TENANT, error=HttpError(401, error))

@@ -19,7 +19,7 @@ _FLUSH_INTERVAL_S: Final = 0.002
 CALL_TIMEOUT_S: Final = 20.0
 TIMEOUT_DETAIL: Final = "the gateway's main process did not answer in time"
 
-_Incoming: TypeAlias = messages.Results | messages.Settings | Ping
+_Incoming: TypeAlias = messages.Results | messages.ExtendLease | Ping
 
 
 class Mailbox:
@@ -115,10 +115,13 @@ class Backend(ProcessConnection[_Incoming]):
             for result in message.results:
                 if mailbox := self._mailboxes.pop(result.call_id, None):
                     mailbox.add_result(result)
-        elif isinstance(message, messages.Settings):
-            self.authenticator = Authenticator(message.tenants, is_current=message.is_current)
-            self.models = ModelCatalog(message.policy, is_current=message.is_current)
-            self.settings_event.set()
+        elif isinstance(message, messages.ExtendLease):
+            if settings := message.settings:
+                self.authenticator = Authenticator(settings.tenants)
+                self.models = ModelCatalog(settings.policy, is_current=settings.is_current)
+                self.settings_event.set()
+                self.send_message(None)
+            self.authenticator.lease_end_ms = message.end_ms
         else:
             self.send_message([])
 

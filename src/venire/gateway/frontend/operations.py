@@ -66,6 +66,12 @@ class OperationRoutes:
                 "Get the revocations of TLS certificates",
                 api.RevocationLists,
             ),
+            create_probe(
+                "/v1/operator/progress",
+                partial(forward, messages.GetProgress()),
+                "Get the round that every process of this gateway has applied",
+                api.GatewayProgress,
+            ),
             Route(
                 "GET",
                 "/v1/usage",

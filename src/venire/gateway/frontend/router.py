@@ -88,16 +88,21 @@ class Router:
         tenant, is_auditor, error = self._backend.authenticator.identify_caller(authorization)
         if error is None:
             budget = self._tenant_budget
-        elif route.is_public:
+        # Instead of redacting the log for a key that may be an auditor's, a gateway answers 503.
+        elif route.is_public and (error.status == 401 or route.content_type != NDJSON_TYPE):
             budget = self._anonymous_budgets[route.path]
-        elif self._backend.authenticator.is_current or not authorization:
-            raise HttpError(401, error)
         else:
-            raise HttpError(503, "the gateway is catching up, and may not know the API key yet")
+            raise error
         max_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
         with Reservation(budget, tenant.tenant_id, request.transport) as reservation:
             reservation.add_bytes(route.memory_bytes)
+            is_uploading = error is None and not request.content.is_eof()
             body = await _read_body(request, max_size_bytes, reservation) if max_size_bytes else b""
+            # The key may have been revoked during the upload.
+            if is_uploading and (
+                error := self._backend.authenticator.identify_caller(authorization).error
+            ):
+                raise error
             cpu_budget = self._cpu_budgets[tenant.tenant_id]
             call = Call(request, tenant, is_auditor, cpu_budget, reservation, arguments, body)
             return await route.handle_call(call)

@@ -8,6 +8,7 @@ import msgspec
 from venire.gateway import messages
 from venire.gateway.config import GatewayConfig
 from venire.gateway.store import feed_messages as feed
+from venire.ledger.schema import SharedRecord
 from venire.protocol.policy import Policy
 from venire.replica.messages import OpenFeed
 from venire.replica.peers import dial_peer
@@ -30,6 +31,8 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         self.name = name
         self.heartbeat = feed.LedgerHeartbeat(False, [])
         self.silent_interval_count = 0
+        # Per source, so that no record that one source made up outlasts its selection.
+        self.records: dict[bytes, SharedRecord] = {}
 
     def is_live(self) -> bool:
         return self.is_open and self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
@@ -46,6 +49,7 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         if isinstance(message, feed.LedgerHeartbeat):
             self.heartbeat = message
         elif isinstance(message, feed.FeedRound):
+            self.records |= message.records
             if self is self._sources.selected:
                 self._sources.rounds.put_nowait((self, message))
         elif self is self._sources.selected:

@@ -16,6 +16,7 @@ from venire.gateway.config import GatewayConfig
 from venire.gateway.light.sources import Sources
 from venire.gateway.store import feed_messages as feed
 from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
+from venire.gateway.store.lease import Lease
 from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
@@ -52,6 +53,7 @@ class RemoteStore:
         self._sources = sources
         self._pools = pools
         self.log = LogClient(config.log, config.tls)
+        self.lease = Lease(self.log)
         self._loop = asyncio.get_running_loop()
         self._epoch = build_genesis_epoch(genesis.policy)
         self._records: dict[bytes, SharedRecord] = {}
@@ -109,7 +111,6 @@ class RemoteStore:
         self._awaited_commit, self._commit_time_s = None, math.inf
 
     async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
-        previous_source = None
         while True:
             source, message = await self._sources.rounds.get()
             if source is not self._sources.selected or not source.is_open:
@@ -121,9 +122,7 @@ class RemoteStore:
                 self._sources.penalize_source(source)
                 source.abort()
                 continue
-            if source is not previous_source:
-                # No record that one source made up outlasts its subscription.
-                previous_source, self._records = source, {}
+            self._records = source.records
             yield self._apply_round(message)
 
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
@@ -190,7 +189,7 @@ class RemoteStore:
         header = message.signed_header.header
         self._sources.latest_round = header.round
         self._log_clock.add_reading(header.time_ms)
-        self._records |= message.records
+        self.lease.handle_round(header, is_listed=self._epoch.policy.has_gateway(self.name))
         # A new source may repeat rounds. Unlike a round number, a signature cannot be predicted.
         if message.signed_header.signature in self._applied_signatures:
             message = replace(message, entries=[], unbound_keys=[], finished_keys=[])

@@ -34,7 +34,6 @@ _DELAY_PER_GATEWAY_S: Final = 3.0
 # A replica's loop applies an entry for this many payloads within about 10 ms.
 _PAYLOADS_PER_STEP: Final = 128
 _RESEALS_PER_STEP: Final = 16
-_PEER_TIMEOUT_S: Final = 1.0
 
 
 class ErasureUnsupportedError(ConflictError):
@@ -74,7 +73,7 @@ class Eraser:
         self._keyring = keyring
 
     async def erase_request(self, request_key: bytes) -> None:
-        """Return once a signed round has erased the request, at every live gateway."""
+        """Return once a signed round has erased the request, and no gateway can still serve it."""
         follower, state = self._follower, self._ledger.requests.get_state(request_key)
         if state is None:
             raise UnknownRequestError("no request has been acknowledged under this ID")
@@ -84,15 +83,7 @@ class Eraser:
                     "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
                 )
             await self._erase_targets(targets)
-        round_number = follower.signed_header.round
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_PEER_TIMEOUT_S):
-                await follower.wait_until(
-                    lambda: all(
-                        status.signed_round >= round_number
-                        for status in follower.get_gateway_statuses().values()
-                    )
-                )
+        await follower.wait_out_leases()
 
     async def wait_for_sweep(self) -> None:
         while True:

@@ -14,6 +14,7 @@ from venire.clock import RemoteClock
 from venire.gateway.errors import UnavailableError
 from venire.gateway.store.feed_messages import LightHeartbeat
 from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
+from venire.gateway.store.lease import LEASE_WAIT_S, Lease
 from venire.gateway.store.peer_errors import SignerMonitor, find_gateway_errors
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
@@ -40,6 +41,7 @@ class Follower(Replica):
     def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
         self.is_serving = False
+        self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue()
         self.light_statuses: dict[str, LightHeartbeat] = {}
@@ -110,6 +112,22 @@ class Follower(Replica):
                 await waiter
         except TimeoutError:
             raise UnavailableError("the log or the beacon did not answer in time") from None
+
+    async def wait_out_leases(self) -> None:
+        """Return once no gateway serves stored data from before the present signed round.
+
+        A light gateway stores none, so the confirmations of the others end the wait early.
+        """
+        round_number = self.signed_header.round
+        names = {spec.name for spec in self.get_epoch().policy.list_ledger_gateways()} - {self.name}
+
+        def has_all_confirmations() -> bool:
+            statuses = self.get_gateway_statuses().items()
+            return names <= {name for name, item in statuses if item.signed_round >= round_number}
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LEASE_WAIT_S):
+                await self.wait_until(has_all_confirmations)
 
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         is_durable = await super().append_entry(entry, payload)
@@ -187,6 +205,8 @@ class Follower(Replica):
         while self._records and self._records[0].position <= self.ledger.position:
             self._records.popleft()
         self._log_clock.add_reading(self.ledger.time_ms)
+        is_listed = self.get_epoch().policy.has_gateway(self.name)
+        self.lease.handle_round(completed.header, is_listed=is_listed)
         signature = self.ledger.tables.signatures[completed.header.round]
         is_single_round = completed.header.round == self._updated_round + 1
         self._updated_round = completed.header.round

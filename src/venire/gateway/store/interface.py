@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from venire.gateway.messages import Caller, Cancel, Read, StoreOperation
+from venire.gateway.store.lease import Lease
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
 from venire.log.client import LogClient
@@ -28,6 +29,7 @@ class OutcomeCounts(NamedTuple):
 class Store(Protocol):
     name: str
     log: LogClient
+    lease: Lease
     # Reported to the other gateways, which take over this one's requests while it is false.
     is_serving: bool
 

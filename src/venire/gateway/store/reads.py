@@ -1,7 +1,7 @@
 """Linearizable reads of requests from the ledger.
 
-An outcome is final until it is erased, so it is served at once. Any other state may be stale, so
-"pending" and "unknown" are served only after a barrier.
+An outcome is final until it is erased, so it is served at once under the lease. Any other state
+may be stale, so "pending" and "unknown" are served only after a barrier.
 """
 
 import time
@@ -94,10 +94,8 @@ class LedgerReads:
             if read.text is not None:
                 raise UnavailableError("the log did not confirm the request")
             raise UnknownRequestError("no request has been acknowledged under this ID")
-        if not (is_after_barrier or self._follower.has_recent_erasures()):
-            raise UnavailableError(
-                "the gateway is behind the log, so it may have missed an erasure"
-            )
+        if not is_after_barrier:
+            self._follower.lease.require_validity()
         if isinstance(state, Outcome) or (is_after_barrier and not read.is_waiting):
             return self._reader.build_answer(read, state)
         self._reader.check_submission(read, state)

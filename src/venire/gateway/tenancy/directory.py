@@ -29,6 +29,10 @@ class TenantDirectory:
         self._sources: object = None
         self._merge_sources()
 
+    def list_tenants(self) -> list[Tenant]:
+        self._merge_sources()
+        return self.tenants
+
     def get_rate_limit(self, tenant_id: bytes) -> int | None:
         return self._rate_limits.get(tenant_id)
 
@@ -73,7 +77,6 @@ class TenantDirectory:
         return None
 
     def _merge_sources(self) -> None:
-        self.is_current = self._store.is_current()
         records = [
             item for item in self._records.iterate_values() if isinstance(item, TenantsRecord)
         ]
