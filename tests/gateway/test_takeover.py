@@ -7,7 +7,7 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LOG_NAME
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.takeover import Takeover
-from venire.protocol.entries import Settle
+from venire.protocol.entries import Accept, Settle, decode_record
 from venire.protocol.messages import Task
 
 
@@ -48,6 +48,19 @@ def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, cl
     cluster.loop.run_for(1)
     cluster.loop.intercept_messages(Task, record_task)
     retries = [clients.start_operation(gateway, "id", "text") for gateway in gateways]
+    # A `Commit` that overtakes every `Accept` is drawn before any gateway can know the binding.
+    nodes, record_count = cluster.list_machines("node"), len(cluster.log.records)
+    for node in nodes:
+        node.process.is_paused = True
+    assert cluster.loop.run_until(
+        lambda: any(
+            isinstance(decode_record(record.data)[0], Accept)
+            for record in cluster.log.records[record_count:]
+        ),
+        timeout_s=1,
+    )
+    for node in nodes:
+        node.process.resume()
     clients.wait_for_results(retries)
     cluster.loop.run_for(1)
     assert {retry.get_status() for retry in retries} == {"certified"}
