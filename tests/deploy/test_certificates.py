@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 from tests.system.helpers import run_command
@@ -40,3 +42,14 @@ def test_wrong_certificate_replaces_nothing(issue_certificate, tmp_path, options
 
 def test_init_never_replaces_the_operator_key(issue_certificate):
     run_command("admin init --operator operator", expected_error="already initialized")
+
+
+def test_ca_is_replaced_by_a_later_one_and_never_by_an_earlier_one(issue_certificate, tmp_path):
+    shutil.copytree("operator", "old-operator")
+    for _ in range(2):
+        run_command("admin rotate ca --operator operator")
+    issue_certificate()
+    assert "until it restarts" in run_command("admin certificate install new.pem --tls tls")
+    assert (tmp_path / "tls/ca.pem").read_text() == (tmp_path / "operator/ca.pem").read_text()
+    issue_certificate(operator="old-operator")
+    run_command("admin certificate install new.pem --tls tls", expected_error="from another CA")

@@ -59,6 +59,14 @@ def test_only_a_majority_changes_the_stored_gateways(cluster, gateway_names):
     assert read_json(path, Identity).gateways == (stored if len(reported) == 1 else reported)
 
 
+@pytest.mark.parametrize("gateway_names", [["gateway-0"], ["gateway-0", "gateway-2"]])
+def test_only_a_majority_replaces_the_ca(cluster, gateway_names):
+    challenge = messages.Challenge(1, bytes(32), 0.0, ca_pem="other")
+    restart_with_false_messages(cluster, challenge, gateway_names)
+    identity = read_json(cluster.directory / "node-0.json", Identity)
+    assert identity.ca_pem == ("" if len(gateway_names) == 1 else "other")
+
+
 def test_gateways_that_are_behind_the_log_reject_nobody(cluster):
     for machine in cluster.list_machines("signer"):
         machine.process.crash()

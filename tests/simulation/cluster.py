@@ -173,7 +173,7 @@ class SimulatedCluster:
         return machine
 
     def _add_replicas(self):
-        keys, unused_path = self.keys, self.directory / "unused"
+        keys, unused_path = self.keys, self._write_file("unused", b"")
         common = {
             "genesis_path": self._write_file("genesis.json", msgspec.json.encode(keys.genesis)),
             "tls": TlsFiles(unused_path, unused_path, unused_path),

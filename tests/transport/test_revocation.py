@@ -1,8 +1,15 @@
 import pytest
+from cryptography import x509
 
-from venire.transport.authority import create_authority, issue_crl
+from tests.transport.peers import open_connection, start_server
+from venire.transport.authority import (
+    create_authority,
+    create_successor,
+    issue_crl,
+    issue_tls_files,
+)
 from venire.transport.revocation import RevocationSet
-from venire.transport.tls import TlsError
+from venire.transport.tls import TlsError, create_client_context, create_server_context
 
 
 def test_sets_that_share_a_file_reach_their_union(authority, server_files):
@@ -47,3 +54,25 @@ def test_repeated_crl_in_the_file_does_not_prevent_storing_a_new_one(authority, 
     revocations.merge_pem(issue_crl(authority, [2]))
     revocations.synchronize_file()
     assert RevocationSet(server_files.ca_path).list_serial_numbers() == [1, 2]
+
+
+async def test_holder_of_the_first_ca_accepts_a_later_one_that_the_first_cannot_revoke(
+    authority, client_files, tmp_path
+):
+    latest = create_successor(create_successor(authority))
+    files = issue_tls_files(latest, tmp_path / "server", role="gateway", name="gateway-0")
+    serial_number = x509.load_pem_x509_certificate(
+        files.certificate_path.read_bytes()
+    ).serial_number
+    old_set, new_set = RevocationSet(client_files.ca_path), RevocationSet(files.ca_path)
+    old_set.merge_pem(issue_crl(authority, [serial_number]))
+    new_set.merge_pem(issue_crl(latest, [serial_number]))
+    async with (
+        start_server(create_server_context(files, require_client_certificate=False)) as (port, _),
+        open_connection(port, create_client_context(client_files)) as client,
+    ):
+        assert not old_set.is_revoked_peer(client.transport)
+        assert new_set.is_revoked_peer(client.transport)
+    old_set.synchronize_file()
+    client_files.ca_path.write_text(latest.certificate_pem)
+    assert RevocationSet(client_files.ca_path).list_serial_numbers() == []

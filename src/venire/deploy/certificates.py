@@ -1,6 +1,7 @@
 """A process's TLS directory. Its private key is generated there and never leaves it."""
 
 import time
+from itertools import pairwise, product
 from pathlib import Path
 
 from cryptography import x509
@@ -9,7 +10,7 @@ from cryptography.hazmat.primitives import serialization
 
 from venire.deploy.errors import DeploymentError
 from venire.files import write_file_atomically
-from venire.transport.authority import generate_key_and_request
+from venire.transport.authority import generate_key_and_request, is_issued_by
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import RELOAD_INTERVAL_S
 
@@ -22,6 +23,9 @@ class TlsDirectory:
         self._key_path = directory / "key.pem"
         self._next_key_path = directory / "next-key.pem"
 
+    def read_ca_pem(self) -> str | None:
+        return self._ca_path.read_text() if self._ca_path.exists() else None
+
     def create_request(self) -> None:
         """Generate the next key, unless one is awaiting its certificate."""
         if not (self._next_key_path.exists() and self.request_path.exists()):
@@ -33,27 +37,34 @@ class TlsDirectory:
         """Switch to the next key and its certificate, and revoke the earlier certificates.
 
         A running process reloads all three, and forwards the revocations to the other processes.
+        A CA that succeeds the installed one replaces it, which takes effect at a restart.
         """
-        certificate, authority = _read_chain(chain_path)
+        certificate, authority, *cross_certificates = _read_chain(chain_path)
         if not self._next_key_path.exists():
             raise DeploymentError(f"{self._key_path.parent} has no pending certificate request")
         key_pem = self._next_key_path.read_bytes()
         key = serialization.load_pem_private_key(key_pem, password=None)
         if key.public_key() != certificate.public_key():
             raise DeploymentError(f"{chain_path} was not issued for {self.request_path}")
+        is_trusted = False
         if self._certificate_path.exists():
             previous = x509.load_pem_x509_certificate(self._certificate_path.read_bytes())
-            if authority not in x509.load_pem_x509_certificates(self._ca_path.read_bytes()):
+            trusted = x509.load_pem_x509_certificates(self._ca_path.read_bytes())
+            is_trusted = authority in trusted
+            if not is_trusted and not any(
+                item.subject == issuer.subject and is_issued_by(item, issuer)
+                for item, issuer in product(cross_certificates, trusted)
+            ):
                 raise DeploymentError(f"{chain_path} is from another CA than {self._ca_path}")
             if get_identity(certificate) != get_identity(previous):
                 raise DeploymentError(
                     f"{chain_path} is for {get_identity(certificate)}, "
                     f"expected {get_identity(previous)}"
                 )
-        else:
-            _write_certificate(self._ca_path, authority)
+        if not is_trusted:
+            _write_certificates(self._ca_path, authority)
         write_file_atomically(self._key_path, key_pem)
-        _write_certificate(self._certificate_path, certificate)
+        _write_certificates(self._certificate_path, certificate, *cross_certificates)
         if crl_pem := "".join(chain_path.read_text().partition("-----BEGIN X509 CRL")[1:]):
             # The process must have the new certificate when its connections are aborted.
             time.sleep(2 * RELOAD_INTERVAL_S)
@@ -71,14 +82,18 @@ def get_identity(certificate: x509.Certificate) -> str:
     return names.get_values_for_type(x509.DNSName)[1]
 
 
-def _read_chain(path: Path) -> tuple[x509.Certificate, x509.Certificate]:
+def _read_chain(path: Path) -> list[x509.Certificate]:
     try:
-        certificate, authority = x509.load_pem_x509_certificates(path.read_bytes())
+        chain = x509.load_pem_x509_certificates(path.read_bytes())
+        certificate, authority, *cross_certificates = chain
         certificate.verify_directly_issued_by(authority)
+        for subject, issuer in pairwise((certificate, *cross_certificates)):
+            subject.verify_directly_issued_by(issuer)
     except (ValueError, InvalidSignature) as error:
         raise DeploymentError(f"{path} is not a PEM certificate followed by its CA's") from error
-    return certificate, authority
+    return chain
 
 
-def _write_certificate(path: Path, certificate: x509.Certificate) -> None:
-    write_file_atomically(path, certificate.public_bytes(serialization.Encoding.PEM), mode=0o644)
+def _write_certificates(path: Path, *certificates: x509.Certificate) -> None:
+    content = b"".join(item.public_bytes(serialization.Encoding.PEM) for item in certificates)
+    write_file_atomically(path, content, mode=0o644)

@@ -4,8 +4,10 @@ A signature cannot be withdrawn, so each change is checked before it is signed.
 """
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Any, Final
 
+import msgspec
 from msgspec.structs import asdict, replace
 
 from venire.deploy.ceremony import Ceremony
@@ -14,6 +16,7 @@ from venire.deploy.invites import issue_invites
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.deploy.rotation import rotate_gateway_secret
+from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
 from venire.protocol.entries import MAX_ISSUED_INVITE_COUNT
@@ -66,6 +69,9 @@ class Administrator:
             yield from invites
 
     def _decode_invite_key(self, invite: str) -> bytes:
+        """`invite` may also be its key as the public log writes it."""
+        with suppress(msgspec.ValidationError):
+            return msgspec.convert(invite, ed25519.Key)
         invitation = decode_invitation(invite)
         if invitation.network_id != self.network.network_id:
             raise DeploymentError("the invite is for another network")

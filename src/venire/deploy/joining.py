@@ -72,9 +72,12 @@ class MachineSetup:
 
     def _check_directory(self, process: ProcessAssignment) -> None:
         directory = self._directory / process.role
-        ca_path, config_path = directory / "tls/ca.pem", directory / "config.toml"
-        if ca_path.exists() and ca_path.read_text() != self._assignment.ca_pem:
-            raise DeploymentError(f"{directory} belongs to another network")
+        config_path = directory / "config.toml"
+        if TlsDirectory(directory / "tls").read_ca_pem() not in (None, self._assignment.ca_pem):
+            # `install_chain` rejects a CA that does not succeed the installed one.
+            if not process.renews_certificate:
+                raise DeploymentError(f"{directory} belongs to another network")
+            (directory / "restart-pending").touch()
         if config_path.exists():
             name = msgspec.toml.decode(config_path.read_text(encoding="utf-8-sig")).get("name")
             if name != process.name:

@@ -1,6 +1,7 @@
 """The operator's directory: its signing key, its certificate authority and the genesis file."""
 
 import secrets
+import shutil
 from pathlib import Path
 from typing import Any, Final, Literal
 
@@ -15,7 +16,13 @@ from venire.protocol import ed25519
 from venire.protocol.encoding import Record
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Genesis, Policy
-from venire.transport.authority import Authority, create_authority, issue_certificate, issue_crl
+from venire.transport.authority import (
+    Authority,
+    create_authority,
+    create_successor,
+    issue_certificate,
+    issue_crl,
+)
 
 # The revocations of this many certificates fit one message of the log.
 MAX_CERTIFICATE_COUNT: Final = 2_000
@@ -45,6 +52,8 @@ class OperatorDirectory:
         self.genesis_path = directory / "genesis.json"
         # Exists while a rotation of the operator key is incomplete.
         self.next_secret_path = directory / "next-operator.secret"
+        # Exists from a replacement of the CA until `venire deploy apply` has distributed it.
+        self.pending_authority_path = directory / "ca-pending"
 
     def is_initialized(self) -> bool:
         return self._keys_path.exists() or self.genesis_path.exists()
@@ -68,13 +77,24 @@ class OperatorDirectory:
         keys = msgspec.structs.replace(self.read_keys(), operator_secret=secret)
         write_json(self._keys_path, keys)
 
+    def replace_authority(self) -> None:
+        """Forget the earlier certificates, which a process that has the new CA rejects."""
+        keys = self.read_keys()
+        authority = create_successor(keys.authority)
+        write_file_atomically(self.pending_authority_path, b"")
+        write_json(self._keys_path, msgspec.structs.replace(keys, authority=authority))
+        write_file_atomically(self.ca_path, authority.certificate_pem.encode(), mode=0o644)
+        if self._issued_directory.exists():
+            shutil.rmtree(self._issued_directory)
+
     def issue_chain(self, request_pem: str, *, role: str, name: str, **options: Any) -> str:
-        """Return a new certificate, the CA's, and revocations of the process's earlier ones."""
+        """Return a new certificate, the CA's chain, and revocations of its earlier ones."""
         authority = self.read_keys().authority
         certificate_pem = issue_certificate(authority, request_pem, role=role, name=name, **options)
         crl_pem = self.issue_revocations(role=role, name=name)
         self.record_certificate(certificate_pem, role=role, name=name)
-        return certificate_pem + authority.certificate_pem + crl_pem
+        chain_pem = certificate_pem + authority.certificate_pem + authority.cross_certificates_pem
+        return chain_pem + crl_pem
 
     def read_latest_certificate(self, *, role: str, name: str) -> x509.Certificate:
         # The validity period has a resolution of one second.

@@ -61,15 +61,23 @@ class Rollout:
         self._https_ca_path = None if inventory.has_public_https() else operator.ca_path
         self._applied: Inventory | None = None
         self._policy: Policy | None = None
+        self._has_new_authority = operator.pending_authority_path.exists()
         if self._applied_path.exists():
             self._applied = read_json(self._applied_path, Inventory)
             _check_log_members(inventory, self._applied)
+        if self._has_new_authority and operator.genesis_path.exists():
+            if reshares_key or self._applied not in (None, inventory):
+                raise DeploymentError("apply the new CA first, with the previous inventory")
+            # No gateway has a certificate of this CA yet, so the policy cannot be fetched.
+            self._policy = operator.read_genesis().policy
+            self._renewed_machines = inventory.machines.keys()
+        elif self._applied:
             self._policy = self._create_administrator().network.fetch_policy()
         elif operator.genesis_path.exists():
             self._policy = self._find_policy()
         signers, listed = _list_signers(inventory), self._policy.signers if self._policy else ()
         # An interrupted rollout may have changed the policy without deleting the old shares.
-        self._has_ceremony = (
+        self._has_ceremony = not (self._has_new_authority and self._policy) and (
             reshares_key
             or signers != {(spec.name, spec.peer_address) for spec in listed}
             or signers != _list_signers(self._applied or inventory)
@@ -97,6 +105,7 @@ class Rollout:
             self._start_machines()
             self._change_policy(ceremony)
             write_json(self._applied_path, self._inventory)
+            self._operator.pending_authority_path.unlink(missing_ok=True)
             self._broadcast_file("in-force", b"")
             self._wait_for_file("finished", self._mailboxes)
         for old in self._removed_processes:
@@ -204,6 +213,8 @@ class Rollout:
         """Processes that are not running start together. The others restart one at a time."""
         self._wait_for_file("configured", self._mailboxes)
         running = [name for name, box in self._mailboxes.items() if "running" in box.received]
+        if self._has_new_authority:
+            running = []  # A restarted log member cannot reach one that has the previous CA.
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
                 self._mailboxes[name].sent["start"] = b""

@@ -75,9 +75,8 @@ class Node:
             decline_task=self._decline_task,
             charge_cpu_time=self.meter.charge_cpu_time,
         )
-        self._tls_context = create_anonymous_client_context(self.identity.ca_pem)
         self._ca_path = config.data_directory / f"tls-{self.identity.network_id[:4].hex()}/ca.pem"
-        self.revocations = RevocationSet(self._ca_path)
+        self._load_authority(self.identity.ca_pem)
         self._dialers = DialerSet(self._dial_gateway)
         self._sessions: dict[Session, messages.Directory] = {}
         self._blob_client = BlobClient(
@@ -174,6 +173,7 @@ class Node:
                 session.record_send_time(message.sent_ms)
                 if not message.has_ledger:
                     self._membership_reports.light_names.add(session.gateway_name)
+                self._handle_reported_authority(session, message.ca_pem)
                 challenge = message.compute_message(self.identity.network_id, session.gateway_name)
                 signature = bls.sign_message(self.secret_key, challenge)
                 session.send_message(
@@ -316,11 +316,31 @@ class Node:
         else:
             self._finished.set_exception(error)
 
+    def _load_authority(self, ca_pem: str) -> None:
+        self._tls_context = create_anonymous_client_context(ca_pem)
+        self._reported_ca_pems: dict[str, str] = {}  # By gateway name.
+        if self._ca_path.exists() and self._ca_path.read_text() != ca_pem:
+            write_file_atomically(self._ca_path, ca_pem.encode())
+        self.revocations = RevocationSet(self._ca_path)
+
+    def _handle_reported_authority(self, session: Session, reported_pem: str) -> None:
+        """Trust only the CA that a majority reports, and end the sessions of the previous one."""
+        self._reported_ca_pems[session.gateway_name] = reported_pem
+        ca_pem = find_majority(self._reported_ca_pems, self.identity.gateways)
+        if ca_pem and ca_pem != self.identity.ca_pem:
+            self._load_authority(ca_pem)
+            self.identity = replace(self.identity, ca_pem=ca_pem)
+            save_identity(self.config.identity_path, self.identity)
+            logger.info("replaced the CA")
+            self._dialers.set_targets(())
+            self._update_dialers()
+
     def _store_revocations(self, pem: str) -> None:
         try:
             if not self._ca_path.exists():
                 write_file_atomically(self._ca_path, self.identity.ca_pem.encode())
-            self.revocations.merge_pem(pem)
+            # The gateway may have a CA that this node has not adopted yet.
+            self.revocations.merge_pem(pem, skips_other_issuers=True)
             self.revocations.synchronize_file()
         except OSError as error:
             logger.warning("cannot store the revocations", extra={"error": error})

@@ -58,6 +58,7 @@ class Challenge(Message, frozen=True):
     nonce: Hash
     sent_ms: float  # On the gateway's monotonic clock.
     has_ledger: bool = True  # Without one, it sends no `MembershipUpdate`.
+    ca_pem: str = ""  # The operator's present CA.
 
     def compute_message(self, network_id: bytes, gateway_name: str) -> bytes:
         return hash_fields("challenge", network_id, gateway_name, self.nonce)

@@ -9,6 +9,7 @@ from typing import Final
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -32,6 +33,9 @@ DNS_LABEL_PATTERN: Final = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 class Authority(msgspec.Struct, frozen=True):
     certificate_pem: str
     key_pem: str
+    # This CA's key certified by its predecessor, and so on back to the first. Processes present
+    # them, so that a node or client which still trusts an earlier CA can connect.
+    cross_certificates_pem: str = ""
 
     def __repr__(self) -> str:
         return "Authority(<redacted>)"
@@ -46,6 +50,33 @@ def create_authority() -> Authority:
         .sign(key, hashes.SHA256())
     )
     return Authority(_encode_pem(certificate), _encode_key(key))
+
+
+def create_successor(previous: Authority) -> Authority:
+    """The subject stays the same, so the cross-certificate is exempt from `path_length` 0."""
+    authority = create_authority()
+    (certificate, key), (_, issuer_key) = _load_authority(authority), _load_authority(previous)
+    cross_certificate = (
+        _create_builder(
+            certificate.subject, key.public_key(), AUTHORITY_VALIDITY_DAYS, is_authority=True
+        )
+        .issuer_name(certificate.subject)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()),
+            critical=False,
+        )
+        .sign(issuer_key, hashes.SHA256())
+    )
+    chain_pem = _encode_pem(cross_certificate) + previous.cross_certificates_pem
+    return msgspec.structs.replace(authority, cross_certificates_pem=chain_pem)
+
+
+def is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (ValueError, InvalidSignature):
+        return False
+    return True
 
 
 def generate_key_and_request() -> tuple[str, str]:
@@ -119,7 +150,9 @@ def issue_tls_files(
     files = TlsFiles(directory / "ca.pem", directory / "certificate.pem", directory / "key.pem")
     write_file_atomically(files.ca_path, authority.certificate_pem.encode())
     write_file_atomically(files.key_path, key_pem.encode())
-    write_file_atomically(files.certificate_path, certificate_pem.encode())
+    write_file_atomically(
+        files.certificate_path, (certificate_pem + authority.cross_certificates_pem).encode()
+    )
     return files
 
 

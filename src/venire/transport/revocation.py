@@ -6,6 +6,7 @@ The CA signs each CRL, so any peer may forward one, and none can undo a revocati
 import asyncio
 import hashlib
 import logging
+from functools import cached_property
 from pathlib import Path
 from typing import Final
 from weakref import WeakKeyDictionary
@@ -15,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from venire.files import write_file_atomically
+from venire.transport.authority import is_issued_by
 from venire.transport.framing import FrameConnection
 from venire.transport.tls import RELOAD_INTERVAL_S, TlsError
 
@@ -39,6 +41,10 @@ class RevocationSet:
         self._synchronized_state = ("", self.digest)
         self.synchronize_file()
 
+    @cached_property
+    def _authority(self) -> x509.Certificate:
+        return x509.load_pem_x509_certificate(self._ca_path.read_bytes())
+
     def list_serial_numbers(self) -> list[int]:
         return sorted(self._crls_by_serial)
 
@@ -46,36 +52,44 @@ class RevocationSet:
         return "".join(f"{text}\n" for text in self._crls_by_serial.values())
 
     def is_revoked_peer(self, transport: asyncio.BaseTransport) -> bool:
+        """A replaced CA cannot revoke its successor's certificates by their serial numbers."""
         is_checked = self._crls_by_serial and transport.get_extra_info("peercert")
-        return bool(is_checked) and _get_serial_number(transport) in self._crls_by_serial
+        if not is_checked or _get_serial_number(transport) not in self._crls_by_serial:
+            return False
+        data = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        return is_issued_by(x509.load_der_x509_certificate(data), self._authority)
 
     def admit_connection(self, connection: FrameConnection) -> None:
         """Raise TlsError if the peer's certificate is revoked. A later revocation aborts it."""
         serial_number = _get_serial_number(connection.transport)
-        if serial_number in self._crls_by_serial:
+        if self.is_revoked_peer(connection.transport):
             raise TlsError(f"the peer's certificate {serial_number:x} is revoked")
         self._connections[connection] = serial_number
 
-    def merge_pem(self, pem: str) -> None:
+    def merge_pem(self, pem: str, *, skips_other_issuers: bool = False) -> None:
         """Add the CRLs in `pem`. If a new one is invalid, add none and raise TlsError."""
         new_crls = {}
         for text in _split_crls(pem).difference(self._crls_by_serial.values()):
             serial_number, crl = _parse_crl(text)
-            if serial_number not in self._crls_by_serial:
+            if serial_number in self._crls_by_serial:
+                continue
+            key = self._authority.public_key()
+            if isinstance(key, ec.EllipticCurvePublicKey) and crl.is_signature_valid(key):
                 new_crls[serial_number] = crl
+            elif not skips_other_issuers:
+                raise TlsError("a revocation is not signed by this network's CA")
         if not new_crls:
             return
-        key = x509.load_pem_x509_certificate(self._ca_path.read_bytes()).public_key()
-        if not isinstance(key, ec.EllipticCurvePublicKey) or not all(
-            crl.is_signature_valid(key) for crl in new_crls.values()
-        ):
-            raise TlsError("a revocation is not signed by this network's CA")
         for serial_number, crl in new_crls.items():
             self._crls_by_serial[serial_number] = crl.public_bytes(Encoding.PEM).decode().strip()
         self.digest = hashlib.sha256(str(self.list_serial_numbers()).encode()).digest()
         logger.info("loaded revocations", extra={"revoked_count": len(self._crls_by_serial)})
         for connection, serial_number in list(self._connections.items()):
-            if serial_number in new_crls:
+            if (
+                serial_number in new_crls
+                and connection.is_open
+                and self.is_revoked_peer(connection.transport)
+            ):
                 connection.abort()
 
     def synchronize_file(self) -> None:
@@ -84,7 +98,8 @@ class RevocationSet:
         if (pem, self.digest) == self._synchronized_state:
             return
         try:
-            self.merge_pem(pem)
+            # The file may date from before `ca.pem` was replaced.
+            self.merge_pem(pem, skips_other_issuers=True)
         except TlsError as error:
             raise TlsError(f"cannot load {self._path}: {error}") from error
         if self._crls_by_serial.keys() - {_parse_crl(text)[0] for text in _split_crls(pem)}:

@@ -77,10 +77,16 @@ def issue_certificate(
 @click.argument("chain_path", metavar="CERTIFICATE", type=EXISTING_FILE)
 @_add_tls_directory
 def install_certificate(chain_path: Path, tls_directory: TlsDirectory) -> None:
-    """Switch to the new certificate and revoke the earlier ones. It needs no restart."""
+    """Switch to the new certificate and revoke the earlier ones. Only a new CA needs a restart."""
+    previous_ca_pem = tls_directory.read_ca_pem()
     certificate = tls_directory.install_chain(chain_path)
     expiry_date = certificate.not_valid_after_utc.date()
     click.echo(f"Installed {get_identity(certificate)}, valid until {expiry_date}.")
+    if previous_ca_pem not in (None, tls_directory.read_ca_pem()):
+        click.echo(
+            "The process trusts the previous CA until it restarts. Restart all processes together "
+            "once each has its new certificate."
+        )
 
 
 @command.command("revoke")

@@ -63,7 +63,10 @@ def reissue_invites(
 @click.argument("invite")
 @_options.pass_administrator
 def revoke_invite(administrator: "Administrator", invite: str) -> None:
-    """Invalidate an invite, and remove the node that joined with it."""
+    """Invalidate an invite, and remove the node that joined with it.
+
+    INVITE may also be its key in base64, as the public log writes it.
+    """
     administrator.revoke_invite(invite)
     click.echo("The invite is revoked.")
 

@@ -136,7 +136,11 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
     def handle_open(self) -> None:
         enable_keepalive(self.transport)
         self._challenge = messages.Challenge(
-            1, secrets.token_bytes(HASH_SIZE_BYTES), read_clock_ms(), self._relay.config.has_ledger
+            1,
+            secrets.token_bytes(HASH_SIZE_BYTES),
+            read_clock_ms(),
+            self._relay.config.has_ledger,
+            self._relay.ca_pem,
         )
         self.send_message(self._challenge)
 
@@ -213,6 +217,7 @@ class Relay(ProcessConnection[RelayCommand]):
         super().__init__()
         self.config = config
         self.network_id = network_id
+        self.ca_pem = config.tls.ca_path.read_text()
         self.links: dict[int, _NodeLink] = {}
         self.hello_verifier = BatchVerifier()
         self._events: RelayEvents = []
