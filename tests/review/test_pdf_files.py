@@ -7,7 +7,9 @@ from PIL import Image
 from reportlab.lib.pdfencrypt import StandardEncryption
 from reportlab.lib.styles import getSampleStyleSheet
 from reportlab.lib.utils import ImageReader
+from reportlab.pdfbase.cidfonts import UnicodeCIDFont
 from reportlab.pdfbase.pdfdoc import PDFDictionary, PDFObjectReference
+from reportlab.pdfbase.pdfmetrics import registerFont
 from reportlab.pdfgen.canvas import Canvas
 from reportlab.platypus import Paragraph, SimpleDocTemplate
 
@@ -96,7 +98,8 @@ def draw_running_lines(canvas, document):
 
 
 def draw_scanned_page(canvas):
-    canvas.drawImage(ImageReader(Image.new("L", (8, 8))), 0, 0, 500, 700)
+    stripes = Image.frombytes("L", (500, 1), b"\x00\xff" * 250)
+    canvas.drawImage(ImageReader(stripes), 0, 0, 500, 700)
     canvas.showPage()
 
 
@@ -130,11 +133,12 @@ def test_form_field_value_is_read(pdf_path):
 def test_typed_annotation_is_read(pdf_path):
     canvas = Canvas(str(pdf_path))
     canvas.beginForm("typed", 0, 0, 100, 20)
+    canvas.setFont("Helvetica", 12)
     canvas.drawString(0, 5, "Delaware")
     canvas.endForm()
     canvas.drawString(72, 700, "The governing law is that of")
     appearance = PDFDictionary({"N": PDFObjectReference("FormXob.typed")})
-    canvas.freeTextAnnotation("Delaware", "", Rect=(230, 695, 330, 715), AP=appearance)
+    canvas.freeTextAnnotation("Delaware", "()", Rect=(230, 695, 330, 715), AP=appearance)
     canvas.save()
     assert " ".join(read_document(pdf_path).clauses) == "The governing law is that of Delaware"
 
@@ -162,6 +166,80 @@ def test_content_outside_text_layer_is_recorded(name):
     content, lines, description = INCOMPLETE_FILES[name]
     expected = [FIRST_PAGE_TEXT, *lines, f"[Not reviewed: {description}.]"]
     assert extract_clauses(content, suffix=".pdf", encoding="") == expected
+
+
+BOX = b"72 596 100 14 re f "
+SECRET = b"BT /F 12 Tf 72 600 Td (Secret $5,000.) Tj ET "
+RETYPED = b"BT /F 12 Tf 72 600 Td (Taxes apply too.) Tj ET "
+AREA = b"/Rect[70 595 172 612]/QuadPoints[70 612 172 612 70 595 172 595]"
+STRIPES = build_stream(
+    b"\x00\xff" * 300, b"/Subtype/Image/Width 600/Height 1/BitsPerComponent 8/ColorSpace/DeviceGray"
+)
+SCAN = b"q 600 0 0 640 0 0 cm /X Do Q "
+HIDDEN = "[Not reviewed: hidden text on page 2.]"
+STRUCK = "[Not reviewed: struck text.]"
+
+
+@pytest.mark.parametrize("rotation", [0, 90])
+@pytest.mark.parametrize(
+    ("operations", "annotation", "expected"),
+    [
+        pytest.param(SECRET + BOX, b"", [HIDDEN], id="black box"),
+        pytest.param(SECRET + b"72 599 100 8 re f", b"", [HIDDEN], id="low box"),
+        pytest.param(SECRET + b"109 596 60 14 re f", b"", ["Secret", HIDDEN], id="part of line"),
+        pytest.param(BOX + SECRET, b"", [HIDDEN], id="black highlight"),
+        pytest.param(SECRET + b"q 100 0 0 14 72 596 cm /X Do Q", b"", [HIDDEN], id="image"),
+        pytest.param(b"0.97 g " + SECRET, b"", [HIDDEN], id="white"),
+        pytest.param(b"/T gs " + SECRET, b"", [HIDDEN], id="transparent"),
+        pytest.param(b"0 0 9 9 re W n " + SECRET, b"", [HIDDEN], id="clipped"),
+        pytest.param(
+            SECRET + b"1 g " + BOX + b"0 g " + RETYPED,
+            b"",
+            ["Taxes apply too.", HIDDEN],
+            id="retyped",
+        ),
+        pytest.param(SECRET, b"/Subtype/Square/IC[0 0 0]", [HIDDEN], id="box annotation"),
+        pytest.param(SECRET, b"/Subtype/Redact", [HIDDEN], id="unapplied redaction"),
+        pytest.param(SECRET, b"/Subtype/StrikeOut", [STRUCK], id="strike annotation"),
+        pytest.param(SECRET + b"72 603 78 0.6 re f", b"", [STRUCK], id="strike"),
+        pytest.param(BOX + b"1 g " + SECRET, b"", ["Secret $5,000."], id="white on black"),
+        pytest.param(SECRET, b"/Subtype/Highlight/C[1 1 0]", ["Secret $5,000."], id="highlight"),
+        pytest.param(SECRET + b"72 598 78 0.6 re f", b"", ["Secret $5,000."], id="underline"),
+        pytest.param(SECRET + b"9 603 500 0.6 re f", b"", ["Secret $5,000."], id="rule"),
+    ],
+)
+def test_only_legible_text_is_read(operations, annotation, expected, rotation):
+    annotations = b"/Annots[<<%s%s>>]" % (annotation, AREA) if annotation else b""
+    content = build_pdf(
+        build_stream(draw_lines("Fees apply.") + operations),
+        STRIPES,
+        page_entries=b"/Rotate %d/CropBox[5 7 600 780]%s" % (rotation, annotations),
+        resources=b"/ExtGState<</T<</ca 0>>>>",
+    )
+    clauses = extract_clauses(content, suffix=".pdf", encoding="")
+    assert sorted(" ".join(clauses[1:]).split()) == sorted(
+        " ".join(["Fees apply.", *expected]).split()
+    )
+
+
+@pytest.mark.parametrize(
+    "operations", [SCAN + b"3 Tr " + SECRET, SECRET + SCAN], ids=["over", "under"]
+)
+@pytest.mark.parametrize("has_box", [False, True])
+def test_box_on_scan_covers_its_ocr_text(operations, has_box):
+    content = build_pdf(build_stream(HEADING + operations + BOX * has_box), STRIPES)
+    text = " ".join(extract_clauses(content, suffix=".pdf", encoding=""))
+    assert ("Secret $5,000." in text, HIDDEN in text) == (not has_box, has_box)
+
+
+def test_text_in_font_that_is_not_installed_is_read():
+    registerFont(UnicodeCIDFont("STSong-Light"))
+    canvas = Canvas(None)
+    canvas.setFont("STSong-Light", 12)
+    canvas.drawString(72, 700, "The buyer is 华为.")
+    assert extract_clauses(canvas.getpdfdata(), suffix=".pdf", encoding="") == [
+        "The buyer is 华为."
+    ]
 
 
 # Objects 8 and 9 are layers with equal content, and object 10 is the condition under test.

@@ -13,8 +13,8 @@ MAX_CLAUSE_COUNT: Final = 20_000
 MAX_PAGE_COUNT: Final = MAX_CLAUSE_COUNT
 # For the process that reads one file. An XML tree takes over 10 times the size of its source.
 MAX_EXTRACTION_MEMORY_BYTES: Final = 16 * MAX_FILE_SIZE_BYTES
-# Several times what a contract of MAX_CHARACTER_COUNT characters takes in any format.
-MAX_EXTRACTION_CPU_TIME_S: Final = 60
+# A contract of MAX_CHARACTER_COUNT characters takes longest as a scan, whose pages are rendered.
+MAX_EXTRACTION_CPU_TIME_S: Final = 600
 # MAX_CLAUSE_COUNT replies of up to 8 KiB, their texts and the epoch records.
 MAX_BUNDLE_SIZE_BYTES: Final = 256 * 2**20
 

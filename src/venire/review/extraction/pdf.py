@@ -31,6 +31,8 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
             omissions = ["an image" if item.has_image else "blank or unreadable content"]
         for description in omissions:
             page.extend(["", format_omission_notice(f"{description} on page {page_number}"), ""])
+    if any(item.has_struck_text for item in contents):
+        notices.append(format_omission_notice("struck text"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
     return unwrap_lines([lines]) + notices + running_lines + embedded_lines
 

@@ -9,7 +9,7 @@ from pypdf.errors import PyPdfError
 from pypdf.generic import ArrayObject, DictionaryObject, NameObject, NumberObject, StreamObject
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pdf_visibility import HIDDEN_LAYER_KEY
+from venire.review.extraction.pdf_objects import HIDDEN_LAYER_KEY
 
 _HIDDEN_ANNOTATION_FLAG: Final = 2
 # pypdf does not check the types of a file's objects.

@@ -2,6 +2,7 @@
 
 import ctypes
 import re
+from collections.abc import Iterator
 from contextlib import closing
 from itertools import pairwise
 from statistics import median_low
@@ -11,7 +12,8 @@ import pypdfium2
 from pypdfium2 import raw
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pdf_visibility import compute_bounds, deactivate_hidden_text
+from venire.review.extraction.pdf_objects import Bounds, compute_bounds
+from venire.review.extraction.pdf_visibility import VisibleText
 
 # Images may be a scan without OCR if they cover this share of their page and fewer characters.
 _MIN_SCAN_AREA_RATIO: Final = 0.1
@@ -38,6 +40,7 @@ class PageContent(NamedTuple):
     text: str
     has_image: bool
     omissions: list[str]
+    has_struck_text: bool
 
 
 class _ImageCoverage(NamedTuple):
@@ -51,12 +54,17 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
     with closing(document[page_index]) as page:
         indices = range(raw.FPDFPage_GetAnnotCount(page))
         omissions = sorted(filter(None, {_prepare_annotation(page, index) for index in indices}))
+        redaction_marks = [item for index in indices for item in _read_redaction_mark(page, index)]
+        if indices:
+            # Rendering generates the appearance of a box or a strike that has none.
+            page.render(1 / max(*page.get_size(), 1), may_draw_forms=False)
         if raw.FPDFPage_Flatten(page, raw.FLAT_NORMALDISPLAY) == raw.FLATTEN_FAIL:
             raise DocumentError(f"the annotations of page {page_index + 1} are unreadable")
     with closing(document[page_index]) as page:
-        if deactivate_hidden_text(page):
+        visible_text = VisibleText(page, redaction_marks)
+        text_page = visible_text.text_page
+        if visible_text.hidden_indices:
             omissions.append("hidden text")
-        text_page = page.get_textpage()
         images = [
             _measure_image(image, text_page)
             for image in page.get_objects(filter=[raw.FPDF_PAGEOBJ_IMAGE])
@@ -66,21 +74,31 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
             omissions.append("an image")
         if _has_unmapped_text(text_page):
             omissions.append("text in an unreadable font")
-        text = _read_text(text_page)
+        text = _read_text(text_page, visible_text.hidden_indices | visible_text.struck_indices)
     text = _CONTROL_CHARACTER.sub("\N{REPLACEMENT CHARACTER}", text)
-    return PageContent(text, has_image=bool(images), omissions=omissions)
+    return PageContent(
+        text,
+        has_image=bool(images),
+        omissions=omissions,
+        has_struck_text=bool(visible_text.struck_indices),
+    )
 
 
-def _read_text(text_page: pypdfium2.PdfTextPage) -> str:
+def _read_text(text_page: pypdfium2.PdfTextPage, omitted_indices: set[int]) -> str:
     """Return the lines of a page, with a blank line wherever they are unusually far apart."""
     lines = _LINE.findall(text_page.get_text_range(errors="replace"))
+    omitted_text_indices = {
+        raw.FPDFText_GetTextIndexFromCharIndex(text_page, index) for index in omitted_indices
+    }
     baselines = []
     text_index = 0
     x, y = ctypes.c_double(), ctypes.c_double()
-    for line in lines:
+    for line_index, line in enumerate(lines):
         character_index = raw.FPDFText_GetCharIndexFromTextIndex(text_page, text_index)
         raw.FPDFText_GetCharOrigin(text_page, character_index, x, y)
         baselines.append(y.value)
+        if omitted_text_indices:
+            lines[line_index] = _omit_characters(line, text_index, omitted_text_indices)
         text_index += len(line.encode("utf-16-le")) // 2
     gaps = [upper - lower for upper, lower in pairwise(baselines)]
     line_spacing = median_low([gap for gap in gaps if gap > 0] or [0])
@@ -89,6 +107,27 @@ def _read_text(text_page: pypdfium2.PdfTextPage) -> str:
         for line, gap in zip(lines, [*gaps, 0], strict=False)
     )
     return text.replace("\ufffe", "-\n")
+
+
+def _omit_characters(line: str, text_index: int, omitted_text_indices: set[int]) -> str:
+    """`line` starts at `text_index`, which counts UTF-16 code units."""
+    remainder = ""
+    for character in line:
+        if text_index not in omitted_text_indices:
+            remainder += character
+        text_index += 1 + (ord(character) > 0xFFFF)
+    # A blank line would end the paragraph.
+    return remainder if remainder.strip() or not line.strip() else ""
+
+
+def _read_redaction_mark(page: pypdfium2.PdfPage, annotation_index: int) -> Iterator[Bounds]:
+    """Yield the areas that an annotation marks for a redaction that was never applied."""
+    annotation = raw.FPDFPage_GetAnnot(page, annotation_index)
+    if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_REDACT:
+        raw.FPDFAnnot_GetRect(annotation, rectangle := raw.FS_RECTF())
+        xs, ys = (rectangle.left, rectangle.right), (rectangle.bottom, rectangle.top)
+        yield min(xs), min(ys), max(xs), max(ys)
+    raw.FPDFPage_CloseAnnot(annotation)
 
 
 def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str | None:
@@ -100,6 +139,8 @@ def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str |
         raw.FPDFAnnot_SetFlags(annotation, raw.FPDF_ANNOT_FLAG_HIDDEN)
         description = "a hidden annotation"
     elif subtype == raw.FPDF_ANNOT_FREETEXT and not has_appearance:
+        # A generated appearance would not wrap the text.
+        raw.FPDFAnnot_SetFlags(annotation, raw.FPDF_ANNOT_FLAG_HIDDEN)
         description = "a typed annotation"
     else:
         description = None

@@ -1,72 +1,164 @@
-"""Text that is in a PDF page's text layer, but that a viewer does not draw."""
+"""Text that is in a PDF page's text layer, but that a reader cannot see, or sees struck out."""
 
 import ctypes
-import secrets
-from typing import Final, TypeAlias
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Sequence
+from typing import Final, NamedTuple
 
 import pypdfium2
 from pypdfium2 import raw
 
-# Left, bottom, right and top, in the coordinates of the page.
-Bounds: TypeAlias = tuple[float, float, float, float]
+from venire.review.extraction.pdf_objects import (
+    UNPAINTED_MODES,
+    Bounds,
+    PageObject,
+    collect_objects,
+    contains_center,
+    select_doubtful_texts,
+)
+from venire.review.extraction.pdf_rendering import PageRendering
 
-# PDFium shows the keys of a marked sequence's layer. A file cannot predict and forge this one.
-HIDDEN_LAYER_KEY: Final = f"Hidden{secrets.token_hex(8)}"
-_UNPAINTED_MODES: Final = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
-# More than PDFium parses.
-_MAX_FORM_DEPTH: Final = 100
-
-
-def deactivate_hidden_text(page: pypdfium2.PdfPage) -> bool:
-    """Exclude hidden text from the page's text. Return whether any was outside a hidden layer."""
-    crop_box = page.get_bbox()
-    hidden_texts, unpainted_texts, image_bounds = [], [], []
-    has_painted_text = False
-    object_types = [raw.FPDF_PAGEOBJ_TEXT, raw.FPDF_PAGEOBJ_IMAGE]
-    for item in page.get_objects(filter=object_types, max_depth=_MAX_FORM_DEPTH):
-        if _is_in_hidden_layer(item):
-            raw.FPDFPageObj_SetIsActive(item, False)
-        elif item.type == raw.FPDF_PAGEOBJ_IMAGE:
-            image_bounds.append(compute_bounds(item))
-        elif not _is_overlapping(compute_bounds(item), crop_box):
-            hidden_texts.append(item)
-        elif raw.FPDFTextObj_GetTextRenderMode(item) in _UNPAINTED_MODES:
-            unpainted_texts.append(item)
-        else:
-            has_painted_text = True
-    # Unpainted text also transcribes a scan, or a whole page that is drawn as outlines.
-    for item in unpainted_texts if has_painted_text else ():
-        bounds = compute_bounds(item)
-        if not any(_is_overlapping(bounds, other) for other in image_bounds):
-            hidden_texts.append(item)
-    for item in hidden_texts:
-        raw.FPDFPageObj_SetIsActive(item, False)
-    return bool(hidden_texts)
+# An image that covers this share of its page is a scan, which can lie over its painted OCR text.
+_MIN_SCAN_AREA_RATIO: Final = 0.5
+_MAX_STRIKE_THICKNESS_POINTS: Final = 3
+# Where a strike crosses a letter or a digit, as shares of its height. An underline is lower.
+_STRIKE_HEIGHT_RATIOS: Final = (0.25, 0.85)
 
 
-def compute_bounds(item: pypdfium2.PdfObject) -> Bounds:
-    bounds: Bounds = item.get_bounds()
-    # The bounds of an object in a form XObject are in the coordinates of that form.
-    while (item := item.container) is not None:
-        bounds = item.get_matrix().on_rect(*bounds)
-    return bounds
+class _Character(NamedTuple):
+    character_index: int
+    is_alphanumeric: bool
+    bounds: Bounds
+    object_address: bytes
 
 
-def _is_overlapping(first: Bounds, second: Bounds) -> bool:
-    return all(
-        first[axis] <= second[axis + 2] and second[axis] <= first[axis + 2] for axis in (0, 1)
-    )
+class VisibleText:
+    """A page's text layer, and the indices of the characters to omit from it."""
+
+    def __init__(self, page: pypdfium2.PdfPage, redaction_marks: Sequence[Bounds]) -> None:
+        objects = collect_objects(page)
+        self.text_page = page.get_textpage()
+        self.hidden_indices: set[int] = set()
+        self.struck_indices: set[int] = set()
+        all_texts = objects.pop(raw.FPDF_PAGEOBJ_TEXT, [])
+        graphics = [item.bounds for items in objects.values() for item in items]
+        texts = select_doubtful_texts(page, all_texts, [*graphics, *redaction_marks])
+        if not texts:
+            return
+        rendering = PageRendering(page, all_texts, [item for item in texts if item.is_painted])
+        transcripts = _find_transcripts(page, all_texts, objects[raw.FPDF_PAGEOBJ_IMAGE])
+        words = list(self._read_words({bytes(item.handle.raw) for item in texts}))
+        for word in words:
+            self.hidden_indices.update(self._find_hidden_part(word, rendering, transcripts))
+            for bounds in redaction_marks:
+                flags = [contains_center(bounds, item.bounds) for item in word]
+                self.hidden_indices.update(_select_part(word, flags))
+        self._find_struck_text(words, [item.bounds for item in objects[raw.FPDF_PAGEOBJ_PATH]])
+
+    def _read_words(self, object_addresses: set[bytes]) -> Iterator[list[_Character]]:
+        handle, word = self.text_page.raw, []
+        left, right, bottom, top = (ctypes.c_double() for _ in range(4))
+        for index in range(self.text_page.count_chars()):
+            character = chr(min(raw.FPDFText_GetUnicode(handle, index), 0x10FFFF))
+            address = bytes(raw.FPDFText_GetTextObject(handle, index))
+            if address in object_addresses and not character.isspace():
+                raw.FPDFText_GetCharBox(handle, index, left, right, bottom, top)
+                bounds = (left.value, bottom.value, right.value, top.value)
+                word.append(_Character(index, character.isalnum(), bounds, address))
+            elif word:
+                yield word
+                word = []
+        if word:
+            yield word
+
+    def _find_hidden_part(
+        self, word: list[_Character], rendering: PageRendering, transcripts: set[bytes]
+    ) -> Iterator[int]:
+        flags = [not rendering.has_text_mark(item.object_address, item.bounds) for item in word]
+        if word[0].object_address in transcripts and any(flags):
+            # OCR locates words, not characters, and its font can have empty glyphs.
+            boxes = [self.text_page.get_charbox(item.character_index, loose=True) for item in word]
+            blank_count = sum(not rendering.has_background_mark(box) for box in boxes)
+            is_hidden = any(item.is_alphanumeric for item in word) and 2 * blank_count > len(word)
+            flags = [is_hidden] * len(word)
+        elif any(flags):
+            flags = [
+                flag and not self._lacks_glyph(item) for item, flag in zip(word, flags, strict=True)
+            ]
+        return _select_part(word, flags)
+
+    def _lacks_glyph(self, character: _Character) -> bool:
+        """Return whether a painted character's font is neither embedded nor on this machine."""
+        left, bottom, right, top = character.bounds
+        item = raw.FPDFText_GetTextObject(self.text_page, character.character_index)
+        return (
+            100 * (top - bottom) < right - left
+            and raw.FPDFTextObj_GetTextRenderMode(item) not in UNPAINTED_MODES
+        )
+
+    def _find_struck_text(self, words: list[list[_Character]], paths: list[Bounds]) -> None:
+        lines = [
+            (left, (bottom + top) / 2, right)
+            for left, bottom, right, top in paths
+            if top - bottom <= _MAX_STRIKE_THICKNESS_POINTS and top - bottom < right - left
+        ]
+        characters = [item for word in words for item in word] if lines else []
+        characters.sort(key=_get_bottom)
+        max_height = max((item.bounds[3] - item.bounds[1] for item in characters), default=0)
+        low_ratio, high_ratio = _STRIKE_HEIGHT_RATIOS
+        crossed_indices: set[int] = set()
+        for left, y, right in lines:
+            start = bisect_left(characters, y - max_height, key=_get_bottom)
+            crossed = [
+                item
+                for item in characters[start : bisect_right(characters, y, key=_get_bottom)]
+                for item_left, bottom, item_right, top in [item.bounds]
+                if left <= (item_left + item_right) / 2 <= right
+                and bottom + low_ratio * (top - bottom) <= y <= bottom + high_ratio * (top - bottom)
+            ]
+            # A table's rule, or a form's line under misaligned text, is longer than that text.
+            if crossed:
+                lefts, bottoms, rights, tops = zip(*(item.bounds for item in crossed), strict=True)
+                if (right - left) - (max(rights) - min(lefts)) <= 4 * (max(tops) - min(bottoms)):
+                    crossed_indices.update(item.character_index for item in crossed)
+        for word in words if crossed_indices else ():
+            flags = [item.character_index in crossed_indices for item in word]
+            self.struck_indices.update(_select_part(word, flags))
+        self.struck_indices -= self.hidden_indices
 
 
-def _is_in_hidden_layer(item: pypdfium2.PdfObject | None) -> bool:
-    while item is not None:
-        for index in range(raw.FPDFPageObj_CountMarks(item)):
-            mark = raw.FPDFPageObj_GetMark(item, index)
-            if raw.FPDFPageObjMark_GetParamValueType(mark, HIDDEN_LAYER_KEY.encode()):
-                # A layer has no effect under another tag.
-                tag, size = (ctypes.c_ushort * 3)(), ctypes.c_ulong()
-                raw.FPDFPageObjMark_GetName(mark, tag, ctypes.sizeof(tag), size)
-                if bytes(tag).decode("utf-16-le") == "OC\0":
-                    return True
-        item = item.container
-    return False
+def _get_bottom(character: _Character) -> float:
+    return character.bounds[1]
+
+
+def _select_part(word: list[_Character], flags: list[bool]) -> Iterator[int]:
+    """Yield the flagged characters' indices. Punctuation is small, so it follows its neighbor."""
+    pairs = list(zip(word, flags, strict=True))
+    is_selected = next((flag for item, flag in pairs if item.is_alphanumeric), all(flags))
+    for item, flag in pairs:
+        is_selected = flag if item.is_alphanumeric else is_selected
+        if is_selected:
+            yield item.character_index
+
+
+def _find_transcripts(
+    page: pypdfium2.PdfPage, texts: list[PageObject], images: list[PageObject]
+) -> set[bytes]:
+    """Return the addresses of the text objects that may transcribe an image or outlines."""
+    min_area = _MIN_SCAN_AREA_RATIO * page.get_width() * page.get_height()
+    scans = [
+        image
+        for image in images
+        for left, bottom, right, top in [image.bounds]
+        if (right - left) * (top - bottom) >= min_area
+    ]
+    has_painted_text = any(item.is_painted for item in texts)
+    return {
+        bytes(item.handle.raw)
+        for item in texts
+        if not has_painted_text
+        or any(
+            contains_center(image.bounds, item.bounds)
+            for image in (scans if item.is_painted else images)
+        )
+    }

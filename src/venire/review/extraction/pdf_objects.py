@@ -1,0 +1,114 @@
+"""The objects of a PDF page, and which of its text objects may be illegible."""
+
+import ctypes
+import secrets
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import product
+from typing import Final, NamedTuple, TypeAlias
+
+import pypdfium2
+from pypdfium2 import raw
+
+# Left, bottom, right and top, in the coordinates of the page.
+Bounds: TypeAlias = tuple[float, float, float, float]
+
+# PDFium shows the keys of a marked sequence's layer. A file cannot predict and forge this one.
+HIDDEN_LAYER_KEY: Final = f"Hidden{secrets.token_hex(8)}"
+UNPAINTED_MODES: Final = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
+# More than PDFium parses.
+_MAX_FORM_DEPTH: Final = 100
+# The rows and columns of the grid on which text and graphics are tested for overlap.
+_GRID_SIZE: Final = 32
+_MAX_DARK_LEVEL: Final = 160
+
+
+class PageObject(NamedTuple):
+    handle: pypdfium2.PdfObject
+    bounds: Bounds
+
+    @property
+    def is_painted(self) -> bool:
+        return raw.FPDFTextObj_GetTextRenderMode(self.handle) not in UNPAINTED_MODES
+
+
+def collect_objects(page: pypdfium2.PdfPage) -> defaultdict[int, list[PageObject]]:
+    """Deactivate the objects of hidden layers, and return the others, except forms, by type."""
+    objects = defaultdict(list)
+    for item in page.get_objects(max_depth=_MAX_FORM_DEPTH):
+        if _is_in_hidden_layer(item):
+            raw.FPDFPageObj_SetIsActive(item, False)
+        elif item.type != raw.FPDF_PAGEOBJ_FORM:
+            objects[item.type].append(PageObject(item, compute_bounds(item)))
+    return objects
+
+
+def select_doubtful_texts(
+    page: pypdfium2.PdfPage, texts: Sequence[PageObject], graphics: Sequence[Bounds]
+) -> list[PageObject]:
+    """Return the texts that need a rendering: all but dark text that is alone on the page."""
+    page_bounds = page.get_bbox()
+    ranges = {_locate_cells(bounds, page_bounds) for bounds in graphics}
+    occupied_cells = {cell for columns, rows in ranges for cell in product(columns, rows)}
+    return [
+        item
+        for item in texts
+        if not _is_plain_text(item, page_bounds)
+        or not occupied_cells.isdisjoint(product(*_locate_cells(item.bounds, page_bounds)))
+    ]
+
+
+def _locate_cells(bounds: Bounds, page_bounds: Bounds) -> tuple[range, ...]:
+    def locate_range(axis: int) -> range:
+        origin, size = page_bounds[axis], max(page_bounds[axis + 2] - page_bounds[axis], 1)
+        first, last = (
+            int(min(_GRID_SIZE, max(0, (value - origin) / size * _GRID_SIZE)))
+            for value in bounds[axis::2]
+        )
+        return range(first, last + 1)
+
+    return locate_range(0), locate_range(1)
+
+
+def _is_plain_text(item: PageObject, page_bounds: Bounds) -> bool:
+    handle, (left, bottom, right, top) = item
+    red, green, blue, alpha = (ctypes.c_uint() for _ in range(4))
+    return bool(
+        handle.container is None
+        and page_bounds[0] <= left < right <= page_bounds[2]
+        and page_bounds[1] <= bottom < top - 1 <= page_bounds[3]
+        and raw.FPDFTextObj_GetTextRenderMode(handle) == raw.FPDF_TEXTRENDERMODE_FILL
+        and not raw.FPDFPageObj_HasTransparency(handle)
+        # PDFium discards a rectangular clip path that contains the object.
+        and raw.FPDFClipPath_CountPaths(raw.FPDFPageObj_GetClipPath(handle)) <= 0
+        and raw.FPDFPageObj_GetFillColor(handle, red, green, blue, alpha)
+        and min(red.value, green.value, blue.value) <= _MAX_DARK_LEVEL
+    )
+
+
+def compute_bounds(item: pypdfium2.PdfObject) -> Bounds:
+    bounds: Bounds = item.get_bounds()
+    # The bounds of an object in a form XObject are in the coordinates of that form.
+    while (item := item.container) is not None:
+        bounds = item.get_matrix().on_rect(*bounds)
+    return bounds
+
+
+def contains_center(outer: Bounds, inner: Bounds) -> bool:
+    return all(
+        outer[axis] <= (inner[axis] + inner[axis + 2]) / 2 <= outer[axis + 2] for axis in (0, 1)
+    )
+
+
+def _is_in_hidden_layer(item: pypdfium2.PdfObject | None) -> bool:
+    while item is not None:
+        for index in range(raw.FPDFPageObj_CountMarks(item)):
+            mark = raw.FPDFPageObj_GetMark(item, index)
+            if raw.FPDFPageObjMark_GetParamValueType(mark, HIDDEN_LAYER_KEY.encode()):
+                # A layer has no effect under another tag.
+                tag, size = (ctypes.c_ushort * 3)(), ctypes.c_ulong()
+                raw.FPDFPageObjMark_GetName(mark, tag, ctypes.sizeof(tag), size)
+                if bytes(tag).decode("utf-16-le") == "OC\0":
+                    return True
+        item = item.container
+    return False
