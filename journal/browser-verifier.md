@@ -43,3 +43,5 @@ another step, because the certificate's version was checked after the signature.
 | A hidden copy of all rows for print | Render them on `beforeprint` and on the print media query | Tried first: a headless printout lacked rows. |
 | Build the page in a wheel hook | Committing it; failing the install without npm | The page bundles fetched libraries. A git install without Node.js took 50 s on a loaded host, with the download from conda-forge. A volunteer who reaches only PyPI must still be able to install. |
 | Puppeteer | Playwright | It drives the distribution's Firefox through WebDriver BiDi. |
+| The page reads each file for the worker | Reading a `File` in the worker | In WebKitGTK 2.50 that fails with "The I/O read operation failed" when the page is a local file, so no evidence verified. The first run in WebKit found it. |
+| Another file in the document box is amber, and keeps the findings | Red | The bundle is intact, and the usual cause is a slip. Red read as a forgery. |

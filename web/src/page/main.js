@@ -54,6 +54,13 @@ function showProgress({ completedCount, totalCount }) {
   );
 }
 
+function sendContent(file, port) {
+  file.arrayBuffer().then(
+    (buffer) => port.postMessage({ buffer }, [buffer]),
+    ({ message }) => port.postMessage({ message }),
+  );
+}
+
 function startVerification() {
   for (const input of fileInputs) input.nextElementSibling.hidden = input.files.length === 0;
   const inputs = Object.fromEntries(fileInputs.map(({ name, files }) => [name, [...files]]));
@@ -63,9 +70,10 @@ function startVerification() {
   }
   stopVerification(createParagraph("Reading the files…"), createElement("progress", {}));
   worker = new Worker(workerUrl);
-  worker.onmessage = ({ target, data: { progress, report } }) => {
+  worker.onmessage = ({ target, ports, data: { file, progress, report } }) => {
     if (target !== worker) return;
-    if (progress) showProgress(progress);
+    if (file) sendContent(file, ports[0]);
+    else if (progress) showProgress(progress);
     else showReport(report);
   };
   worker.onerror = ({ message }) =>
