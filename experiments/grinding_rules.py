@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from experiments.hostile.gateway import FORGED_SEGMENT, HOSTILE_GATEWAY_NAME
 from venire.gateway.delivery.links import deliver_message
-from venire.model.weights import build_model, encode_model, load_model
+from venire.model.weights import build_model, install_model, load_model
 from venire.protocol import bls, entries
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import SETTLE_WINDOW_MS
@@ -92,7 +92,7 @@ async def distribute_unlisted_model(gateway, model_directory):
     shipped = load_model()
     weights = shipped.weights._replace(head_weights=shipped.weights.head_weights[:, ::-1])
     model = build_model(weights, shipped.manifest.labels)
-    (model_directory / f"{model.model_id.hex()}.model").write_bytes(encode_model(model))
+    install_model(model, model_directory)
     directory = replace(
         gateway.registrar._build_directory(), model_ids=(gateway.model_id, model.model_id)
     )

@@ -12,7 +12,7 @@ import numpy as np
 from venire.model.datasets import Example, read_records
 from venire.model.training import trainer, weighting
 from venire.model.training.network import NetworkPass
-from venire.model.weights import encode_model
+from venire.model.weights import save_model
 from venire.protocol.output import TARGET_LOGIT
 
 
@@ -45,7 +45,7 @@ def main():
     )
     examples = list(read_records(arguments.directory / "examples.jsonl", Example))
     model = trainer.train_model(examples, report_progress=partial(print, flush=True))
-    arguments.output_path.write_bytes(encode_model(model))
+    save_model(model, arguments.output_path)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 from tests.system.helpers import export_verifier
 from venire.model.reference import ReferenceEngine
-from venire.model.weights import encode_model, load_model
+from venire.model.weights import load_model, save_model
 from venire.protocol.certificate import decode_reply
 
 TEXTS = [CLAUSE, "law"]
@@ -39,7 +39,7 @@ def classifier_id():
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, encoder):
     model_path = tmp_path_factory.mktemp("models") / "tiny.model"
-    model_path.write_bytes(encode_model(encoder))
+    save_model(encoder, model_path)
     cluster = create_running_cluster(
         tmp_path_factory.mktemp("cluster"),
         4,

@@ -1,28 +1,23 @@
 """Model files reach nodes in paced chunks, through caches, and across restarts."""
 
-import random
-from hashlib import sha256
-from types import SimpleNamespace
-
 import pytest
 
 from tests.delivery.test_tasks import FAULTS
+from tests.model.samples import encode_model, generate_encoder
 from tests.support.fakes import FakeEngine
 from venire.model.weights import get_model_path
 from venire.node import engines
 from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, FetchModel
 from venire.runtime import cancel_tasks
 
-MODEL_DATA = random.Random(0).randbytes(4 * MODEL_CHUNK_SIZE_BYTES - 1000)
-MODEL_ID = sha256(MODEL_DATA).digest()
+# Its file has four chunks.
+MODEL = generate_encoder("typical", hidden_channel_count=2336)
+MODEL_DATA, MODEL_ID = encode_model(MODEL), MODEL.model_id
 
 
 @pytest.fixture(autouse=True)
 async def install_model(network, monkeypatch):
-    monkeypatch.setattr(
-        engines, "decode_model", lambda data: SimpleNamespace(model_id=sha256(data).digest())
-    )
-    monkeypatch.setattr(engines, "_create_engine", lambda model: FakeEngine())
+    monkeypatch.setattr(engines, "_create_engine", lambda model, directory: FakeEngine())
     get_model_path(network.directory, MODEL_ID).write_bytes(MODEL_DATA)
     network.start_gateway()
 

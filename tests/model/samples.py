@@ -1,12 +1,22 @@
 """Clauses written for these tests (model-labeled), and generators of extreme tensors."""
 
+import tempfile
+from pathlib import Path
+
 import numpy as np
 
 from venire.model.architecture import MAX_BIAS_MAGNITUDE
 from venire.model.transformer.architecture import EncoderConfig
 from venire.model.transformer.tokenizer import TokenizerTables
-from venire.model.transformer.weights import EncoderWeights, describe_encoder_tensors
-from venire.model.weights import Weights, build_encoder_model, build_model, describe_tensors
+from venire.model.transformer.weights import Description, describe_encoder_tensors
+from venire.model.weights import (
+    Weights,
+    build_encoder_model,
+    build_model,
+    describe_tensors,
+    read_model,
+    save_model,
+)
 
 CLAUSES = {
     "governing_law": b"This Agreement shall be governed by the laws of the State of Oregon.",
@@ -43,6 +53,19 @@ TABLES = TokenizerTables(
     replacements={},
     isolated_ranges=((33, 47),),
 )
+
+
+def encode_model(model):
+    with tempfile.TemporaryDirectory() as directory:
+        save_model(model, path := Path(directory, "model"))
+        return path.read_bytes()
+
+
+def decode_model(data):
+    with tempfile.TemporaryFile() as file:
+        file.write(data)
+        file.seek(0)
+        return read_model(file)
 
 
 def generate_int8(random, shape, pattern):
@@ -91,7 +114,8 @@ def generate_encoder(pattern, **options):
             values[:] = 0 if pattern == "zero" else low if is_low else high
         tensors[name] = values.astype(dtype)
     return build_encoder_model(
-        EncoderWeights(config, TABLES, tensors),
+        Description(config, TABLES),
+        tensors.items(),
         [f"label_{index}" for index in range(config.label_count)],
         output_kind="softmax" if config.label_count else "embedding",
         min_confidence_percent=80,

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.model.samples import CLAUSES, generate_encoder
+from tests.model.samples import CLAUSES, decode_model, encode_model, generate_encoder
 from venire.model.engine import Engine
 from venire.model.interface import InvalidInputError
 from venire.model.kernels.backends import list_supported_backends
 from venire.model.known_answers import check_known_answers
 from venire.model.reference import ReferenceEngine
-from venire.model.weights import InvalidModelError, build_encoder_model, decode_model, encode_model
+from venire.model.weights import InvalidModelError, build_encoder_model
 from venire.protocol.limits import SEGMENT_COUNT
 
 TEXTS = [b"a" * count for count in (0, 1, 5, 14, 31, 38, 39)] + [b"\xff[SEP] b.a"]
@@ -107,10 +107,17 @@ def test_manifest_that_understates_its_model_is_refused(field):
     [("0.expand.bias", 2**29 + 1), ("1.norm.bias", -(2**31)), ("1.gelu_shift", 14)],
 )
 def test_tensor_that_could_overflow_is_refused(name, value):
-    weights = generate_encoder("zero").weights
-    weights.tensors[name] = np.full_like(weights.tensors[name], value)
+    model = generate_encoder("zero")
+    tensors = dict(model.weights.tensors)
+    tensors[name] = np.full_like(tensors[name], value)
     with pytest.raises(InvalidModelError, match=name):
-        build_encoder_model(weights, (), output_kind="embedding", min_confidence_percent=80)
+        build_encoder_model(
+            model.outline.description,
+            tensors.items(),
+            (),
+            output_kind="embedding",
+            min_confidence_percent=80,
+        )
 
 
 def test_character_cannot_become_more_tokens_than_bytes():

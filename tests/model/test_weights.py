@@ -8,21 +8,18 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.model.samples import generate_model
+from tests.model.samples import decode_model, encode_model, generate_model
 from venire.model.architecture import MAX_BIAS_MAGNITUDE
 from venire.model.weights import (
     DEFAULT_MODEL_PATH,
-    MAX_MODEL_SIZE_BYTES,
     InvalidModelError,
     build_model,
-    decode_model,
-    encode_model,
 )
 
 MODEL_DATA = DEFAULT_MODEL_PATH.read_bytes()
 
 
-def test_encode_model_inverts_decode_model():
+def test_save_model_inverts_read_model():
     assert encode_model(decode_model(MODEL_DATA)) == MODEL_DATA
 
 
@@ -46,13 +43,12 @@ def test_model_id_depends_on_weights_and_labels(model):
         (lambda data: b"X" + data[1:], "not a model file"),
         (lambda data: data[:11] + b"\2" + data[12:], "format_version=2"),
         (lambda data: data[:12] + b"\xff" * 4 + data[16:], "invalid model manifest"),
-        (lambda data: data[:-1], "bytes of weights"),
-        (lambda data: data + b"\0", "bytes of weights"),
-        (lambda data: data[:-1] + bytes([data[-1] ^ 1]), "weights_hash"),
-        (lambda data: bytes(MAX_MODEL_SIZE_BYTES + 1), "exceeds the limit"),
+        (lambda data: data[:-1], "has 8134252 bytes, expected 8134253"),
+        (lambda data: data + b"\0", "has 8134254 bytes"),
+        (lambda data: data[:9000] + bytes([data[9000] ^ 1]) + data[9001:], "weights_hash"),
     ],
 )
-def test_decode_model_rejects_corrupt_file(corrupt_data, expected_message):
+def test_read_model_rejects_corrupt_file(corrupt_data, expected_message):
     with pytest.raises(InvalidModelError, match=expected_message):
         decode_model(corrupt_data(MODEL_DATA))
 
@@ -65,10 +61,10 @@ def test_decode_model_rejects_corrupt_file(corrupt_data, expected_message):
         ({"labels": ("a",)}, "labels"),
         ({"labels": ("a", "a")}, "duplicate label"),
         ({"labels": ("a", "")}, "empty"),
-        ({"labels": ("a", "b")}, "bytes of weights"),
+        ({"labels": ("a", "b")}, "bytes, expected"),
     ],
 )
-def test_decode_model_rejects_invalid_manifest(model, changes, expected_message):
+def test_read_model_rejects_invalid_manifest(model, changes, expected_message):
     manifest = msgspec.structs.asdict(model.manifest) | changes
     with pytest.raises(InvalidModelError, match=expected_message):
         decode_model(encode_model(dataclasses.replace(model, manifest=manifest)))

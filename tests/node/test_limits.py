@@ -2,7 +2,7 @@ import time
 
 import pytest
 
-from venire.node.limits import HoursError, UsageMeter, parse_hours
+from venire.node.limits import HoursError, SizeError, UsageMeter, parse_hours, parse_size
 from venire.node.status import StatusReport
 
 
@@ -28,3 +28,16 @@ def test_node_works_only_within_its_hours(monkeypatch, hours, expected_hours):
 def test_malformed_hours_are_refused(hours):
     with pytest.raises(HoursError, match="22:00-07:00"):
         parse_hours(hours)
+
+
+@pytest.mark.parametrize(
+    ("size", "expected"), [("500MB", 5 * 10**8), ("1.5 GiB", 3 << 29), ("2g", 2 * 10**9)]
+)
+def test_size_has_a_decimal_or_binary_unit(size, expected):
+    assert parse_size(size) == expected
+
+
+@pytest.mark.parametrize("size", ["500", "-1MB", "nanGB", "1 MB each", ""])
+def test_malformed_size_is_refused(size):
+    with pytest.raises(SizeError, match="a number and a unit"):
+        parse_size(size)

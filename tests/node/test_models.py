@@ -1,15 +1,16 @@
 import weakref
-from types import SimpleNamespace
 
 import pytest
 
+from tests.model.samples import encode_model, generate_encoder
 from tests.support.fakes import FakeEngine
 from venire.files import write_file_atomically
 from venire.gateway.delivery.links import deliver_message
 from venire.node import engines
 from venire.protocol.messages import Directory, ModelChunk
 
-EXTRA_MODEL_ID = b"\1" * 32
+EXTRA_MODEL = generate_encoder("zero")
+EXTRA_MODEL_ID = EXTRA_MODEL.model_id
 GATEWAY_NAMES = ["gateway-0", "gateway-1", "gateway-2"]
 
 
@@ -17,14 +18,13 @@ GATEWAY_NAMES = ["gateway-0", "gateway-1", "gateway-2"]
 def live_engines(cluster, monkeypatch):
     """Make every download deliver the extra model, and return weak references to its engines."""
 
-    def create_engine(model):
+    def create_engine(model, directory):
         references.add(engine := FakeEngine())
         return engine
 
     references = weakref.WeakSet()
-    cluster.loop.intercept_messages(ModelChunk, lambda *_: [ModelChunk(EXTRA_MODEL_ID)])
+    cluster.loop.intercept_messages(ModelChunk, lambda *_: [ModelChunk(encode_model(EXTRA_MODEL))])
     with monkeypatch.context() as context:
-        context.setattr(engines, "decode_model", lambda data: SimpleNamespace(model_id=data))
         context.setattr(engines, "_create_engine", create_engine)
         yield references
 

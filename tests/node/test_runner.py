@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.node.test_execution import KEYED_SALTS, TEXTS, build_task
+from venire.model.segments import Footprint
 from venire.node.runner import MAX_INLINE_MACS, MAX_QUEUED_TASK_COUNT, TaskRunner
 
 
@@ -20,6 +21,7 @@ class Harness:
         self._runner = TaskRunner(
             handle_result=lambda session, task, result: self.events.put_nowait(task.task_id),
             decline_task=lambda session, task: self.events.put_nowait(f"declined {task.task_id}"),
+            discard_engine=lambda engine: None,
             charge_cpu_time=lambda cpu_time_s: None,
         )
 
@@ -35,7 +37,9 @@ class Harness:
             return inputs
 
         manifest = SimpleNamespace(compute_max_segment_macs=lambda text_size: segment_macs)
-        engine = SimpleNamespace(model=SimpleNamespace(manifest=manifest), run_segment=run_segment)
+        engine = SimpleNamespace(
+            model=SimpleNamespace(manifest=manifest), run_segment=run_segment, footprint=Footprint()
+        )
         task = replace(build_task(0, TEXTS, KEYED_SALTS), task_id=task_id, ttl_ms=ttl_ms, **fields)
         self._runner.submit_task(self, task, engine)
 

@@ -20,7 +20,7 @@ from venire.client.errors import AuthenticationError, GatewayError, PrunedError
 from venire.cluster.layout import ClusterError
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.keyring import Keyring
-from venire.model.weights import build_model, encode_model, load_model
+from venire.model.weights import build_model, load_model, save_model
 from venire.node.signals import STATUS_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.requests import compute_request_key
@@ -214,7 +214,7 @@ def test_model_is_rolled_out_while_a_request_for_the_old_one_is_pending(network,
 
     old_model, path = load_model(), tmp_path / "new.model"
     labels = [label.upper() for label in old_model.manifest.labels]
-    path.write_bytes(encode_model(build_model(old_model.weights, labels)))
+    save_model(build_model(old_model.weights, labels), path)
     old_id = old_model.model_id.hex()
     with open_client(network.config_path) as client:
         assert client.infer("A clause.", model="clauses").status == "certified"

@@ -11,7 +11,6 @@ import msgspec
 
 from venire.cli._types import EXISTING_FILE, FILE, FiniteFloatRange
 from venire.errors import VenireError
-from venire.files import write_file_atomically
 from venire.model.datasets import (
     Example,
     TextRecord,
@@ -102,7 +101,7 @@ def create_model(
     """
     from venire.model.training.evaluation import count_correct_labels
     from venire.model.training.trainer import train_model
-    from venire.model.weights import encode_model
+    from venire.model.weights import save_model
 
     _check_output_path(output_path)
     examples = list(read_records(examples_path, Example))
@@ -113,7 +112,7 @@ def create_model(
     model = train_model(
         examples, epoch_count=epoch_count, seed=seed, report_progress=report_progress
     )
-    write_file_atomically(output_path, encode_model(model), mode=0o644)
+    save_model(model, output_path)
     if validation:
         accuracy = count_correct_labels(model, validation) / len(validation)
         report_progress(f"validation accuracy: {accuracy:.2%} of {len(validation)} examples")
@@ -152,16 +151,19 @@ def import_model(
             f"`venire model import` needs the module {error.name}. "
             "In venire's source directory, run: pip install '.[node,import]'"
         ) from error
-    from venire.model.weights import encode_model
+    from venire.model.weights import save_model
 
     _check_output_path(output_path)
     texts = read_default_samples()
     if samples_path:
         texts = [record.text for record in read_records(samples_path, TextRecord)]
     model, agreements = import_checkpoint(
-        locate_checkpoint(source), texts, min_confidence_percent=round(100 * min_confidence)
+        locate_checkpoint(source),
+        texts,
+        min_confidence_percent=round(100 * min_confidence),
+        temporary_directory=output_path.parent,
     )
-    write_file_atomically(output_path, encode_model(model), mode=0o644)
+    save_model(model, output_path)
 
     report_progress = partial(click.echo, err=True)
     profile = model.manifest.profile

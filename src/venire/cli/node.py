@@ -92,6 +92,13 @@ def _add_location_options(callback: CallbackT) -> CallbackT:
     help="The average Mbit/s to use, for download and upload together.",
 )
 @click.option(
+    "--memory-limit",
+    envvar="VENIRE_MEMORY_LIMIT",
+    metavar="SIZE",
+    show_default="half of this machine's memory",
+    help="The memory for the weights and scratch space of all models: 500MB, 2GiB.",
+)
+@click.option(
     "--hours",
     envvar="VENIRE_HOURS",
     metavar="INTERVALS",
@@ -156,6 +163,8 @@ def print_status(**location: Any) -> None:
     }
     for title, text in rows.items():
         click.echo(f"{title:<17}{text}")
+    for error in report.model_errors:
+        click.echo(f"{'Unserved model':<17}{error}")
 
 
 @command.command("leave")

@@ -1,6 +1,7 @@
 """The tuned engine that nodes run. It matches `ReferenceEngine` bit for bit."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.model.features import replace_typography
@@ -15,32 +16,50 @@ from venire.model.kernels.layout import (
     pack_head,
     pack_segments,
 )
-from venire.model.transformer.engine import TunedEncoder
-from venire.model.weights import Model, Weights
+from venire.model.segments import Footprint, SegmentCache
+from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
+from venire.model.weights import Model, Outline, Weights
 from venire.protocol.limits import SEGMENT_COUNT
 
 
 class Engine(BaseEngine):
-    """Compiles and packs everything in the constructor, and is immutable afterward.
+    """Compiles and packs everything in the constructor.
 
     Forked processes therefore share the code and the weights, and threads may call it
-    concurrently. `backend` defaults to the fastest one that the CPU supports.
+    concurrently. `backend` defaults to the fastest one that the CPU supports. An encoder's segments
+    are temporary files in `temporary_directory`, of which `cache` keeps some resident.
     """
 
-    def __init__(self, model: Model, backend: type[Backend] | None = None) -> None:
+    def __init__(
+        self,
+        model: Model,
+        backend: type[Backend] | None = None,
+        *,
+        cache: SegmentCache | None = None,
+        temporary_directory: Path | None = None,
+    ) -> None:
         super().__init__(model)
         supported_backends = list_supported_backends()
         self.backend = backend or supported_backends[0]
         if self.backend not in supported_backends:
             raise ValueError(f"this CPU does not support backend={self.backend.name!r}")
+        self.footprint = estimate_footprint(model.outline, self.backend)
         self._network = (
             TunedMixer(model.weights, self.backend)
             if isinstance(model.weights, Weights)
-            else TunedEncoder(model.manifest, model.weights, self.backend)
+            else TunedEncoder(model, self.backend, cache or SegmentCache(), temporary_directory)
         )
 
     def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         return self._network.run_segment(segment_index, inputs)
+
+
+def estimate_footprint(outline: Outline, backend: type[Backend] | None = None) -> Footprint:
+    if outline.description is None:
+        # A mixer is small, so it stays in memory: as read, and packed into whole huge pages.
+        return Footprint(fixed_bytes=3 * outline.file_size_bytes)
+    backend = backend or list_supported_backends()[0]
+    return estimate_encoder_footprint(outline, outline.description.config, backend)
 
 
 class TunedMixer:

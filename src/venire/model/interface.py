@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from venire.errors import VenireError
+from venire.model.segments import Footprint
 from venire.model.weights import Model
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.output import Output, build_output
@@ -16,6 +17,8 @@ class InvalidInputError(VenireError, ValueError):
 
 class BaseEngine(ABC):
     """Runs one model. A request's result is independent of the rest of its batch."""
+
+    footprint = Footprint()
 
     def __init__(self, model: Model) -> None:
         self.model = model

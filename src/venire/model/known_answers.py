@@ -38,9 +38,12 @@ def check_known_answers(engine: BaseEngine) -> None:
         shake_128(b"activation").digest(size),
         (b"\x80\x7f\x01\xff" * 3).ljust(size, b"\0"),
     )
-    inputs = list(KNOWN_TEXTS)
+    inputs, cases = list(KNOWN_TEXTS), []
+    # The reference finishes first, so its tensors are never in memory with the engine's segments.
     for segment_index in range(SEGMENT_COUNT):
         expected = reference.run_segment(segment_index, inputs)
+        cases.append((inputs, expected))
+        inputs = [*expected, *activations] if segment_index == 0 else expected
+    for segment_index, (inputs, expected) in enumerate(cases):
         if engine.run_segment(segment_index, inputs) != expected:
             raise KnownAnswerError(segment_index=segment_index)
-        inputs = [*expected, *activations] if segment_index == 0 else expected

@@ -1,7 +1,7 @@
 """The plain NumPy implementation that defines a mixer's arithmetic.
 
 A state is int32 [request, token, channel] with values in the int8 range. `>>` rounds toward
-negative infinity. No intermediate value overflows int32 for any model that `decode_model` accepts.
+negative infinity. No intermediate value overflows int32 for any model that `read_model` accepts.
 """
 
 import math

@@ -1,11 +1,15 @@
 """The validated encoding of tensors: consecutive, row-major and little-endian."""
 
 import math
-from collections.abc import Mapping
-from typing import Any, NamedTuple, TypeAlias
+import os
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import accumulate
+from typing import Any, BinaryIO, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from venire.errors import VenireError
 
@@ -22,31 +26,82 @@ class TensorFormat(NamedTuple):
     # The bound that prevents overflow, if the range of `dtype` does not.
     max_magnitude: int | None = None
 
+    @property
+    def size_bytes(self) -> int:
+        return self.dtype.itemsize * math.prod(self.shape)
+
+
+class StoredTensors(Mapping[str, Tensor]):
+    """Validated tensors that stay in a file. Each access reads one, and checks it is unchanged."""
+
+    def __init__(
+        self,
+        file: BinaryIO,
+        formats: Mapping[str, TensorFormat],
+        update_hash: Callable[[bytes], None],
+    ) -> None:
+        """Validate the untrusted tensors at the position of `file`, which the caller may close."""
+        self._descriptor = retain_descriptor(self, file)
+        self._formats = formats
+        self._offsets = _compute_offsets(formats, file.tell())
+        self._checksums = {}
+        for name, (dtype, _, max_magnitude) in formats.items():
+            update_hash(data := self._read_data(name))
+            self._checksums[name] = xxh3_64_intdigest(data)
+            values = np.frombuffer(data, dtype)
+            if max_magnitude and max(-int(values.min()), int(values.max())) > max_magnitude:
+                raise InvalidModelError(f"model {name} exceeds the magnitude {max_magnitude}")
+
+    def __getitem__(self, name: str) -> Tensor:
+        if xxh3_64_intdigest(data := self._read_data(name)) != self._checksums[name]:
+            raise InvalidModelError(f"model {name} has changed since the file was validated")
+        return np.frombuffer(data, self._formats[name].dtype).reshape(self._formats[name].shape)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._formats)
+
+    def __len__(self) -> int:
+        return len(self._formats)
+
+    def _read_data(self, name: str) -> bytes:
+        size_bytes = self._formats[name].size_bytes
+        try:
+            data = os.pread(self._descriptor, size_bytes, self._offsets[name])
+        except OSError as error:
+            raise InvalidModelError(f"cannot read model {name}: {error.strerror}") from error
+        if len(data) < size_bytes:
+            raise InvalidModelError(f"model file ends within {name}")
+        return data
+
+
+def retain_descriptor(owner: object, file: BinaryIO) -> int:
+    """Return a descriptor of `file` that stays open for the lifetime of `owner`."""
+    descriptor = os.dup(file.fileno())
+    weakref.finalize(owner, os.close, descriptor)
+    return descriptor
+
 
 def compute_tensors_size(formats: Mapping[str, TensorFormat]) -> int:
-    return sum(dtype.itemsize * math.prod(shape) for dtype, shape, _ in formats.values())
+    return sum(item.size_bytes for item in formats.values())
 
 
-def encode_tensors(tensors: Mapping[str, Tensor], formats: Mapping[str, TensorFormat]) -> bytes:
-    for name, (dtype, shape, _) in formats.items():
-        if (actual := (tensors[name].dtype, tensors[name].shape)) != (dtype, shape):
-            raise ValueError(f"{name} has the type and shape {actual}, expected {dtype, shape}")
-    return b"".join(tensors[name].tobytes() for name in formats)
+def write_tensors(
+    file: BinaryIO, tensors: Iterable[tuple[str, Tensor]], formats: Mapping[str, TensorFormat]
+) -> None:
+    """Store `tensors`, which may arrive in any order, from the position of `file` on."""
+    offsets = _compute_offsets(formats, file.tell())
+    for name, tensor in tensors:
+        if (actual := (tensor.dtype, tensor.shape)) != (expected := formats[name][:2]):
+            raise ValueError(f"{name} has the type and shape {actual}, expected {expected}")
+        file.seek(offsets.pop(name))
+        file.write(np.ascontiguousarray(tensor).data)
+    if offsets:
+        raise ValueError(f"the tensor {min(offsets)} is missing")
 
 
-def decode_tensors(data: memoryview, formats: Mapping[str, TensorFormat]) -> dict[str, Tensor]:
-    """Validate untrusted `data`, and return views of it, or copies where it is misaligned."""
-    if len(data) != (expected_size := compute_tensors_size(formats)):
-        raise InvalidModelError(f"model has {len(data)} bytes of weights, expected {expected_size}")
-    tensors = {}
-    offset = 0
-    for name, (dtype, shape, max_magnitude) in formats.items():
-        tensor = np.frombuffer(data, dtype, math.prod(shape), offset).reshape(shape)
-        offset += tensor.nbytes
-        if max_magnitude and max(-int(tensor.min()), int(tensor.max())) > max_magnitude:
-            raise InvalidModelError(f"model {name} exceeds the magnitude {max_magnitude}")
-        tensors[name] = np.require(tensor, requirements=["ALIGNED"])
-    return tensors
+def _compute_offsets(formats: Mapping[str, TensorFormat], start: int) -> dict[str, int]:
+    offsets = accumulate((item.size_bytes for item in formats.values()), initial=start)
+    return dict(zip(formats, offsets, strict=False))
 
 
 def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:

@@ -4,17 +4,21 @@ A file is `FILE_HEADER` (magic, format version, manifest size), the manifest as 
 weights. A mixer's are the tensors of `describe_tensors`; `transformer.weights` has an encoder's.
 """
 
+import os
 import re
 import struct
-from collections.abc import Sequence
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
-from hashlib import sha256
+from hashlib import file_digest, sha256
+from itertools import chain
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import BinaryIO, Final, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from venire.files import write_file_atomically
@@ -30,23 +34,42 @@ from venire.model.architecture import (
     TOKEN_COUNT,
 )
 from venire.model.tensors import InvalidModelError as InvalidModelError
-from venire.model.tensors import TensorFormat, decode_tensors, encode_tensors
+from venire.model.tensors import (
+    StoredTensors,
+    Tensor,
+    TensorFormat,
+    compute_tensors_size,
+    write_tensors,
+)
 from venire.model.transformer import architecture as encoder_architecture
 from venire.model.transformer.weights import (
+    LENGTH_SIZE_BYTES,
+    MAX_DESCRIPTION_SIZE_BYTES,
+    Description,
     EncoderWeights,
     compute_profile,
-    decode_encoder_weights,
-    encode_encoder_weights,
+    encode_description,
+    read_description,
 )
+from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.manifest import ModelManifest, OutputKind
 
 DEFAULT_MODEL_PATH: Final = Path(__file__).with_name("clauses.model")
-# BERT-large takes 336 MB.
-MAX_MODEL_SIZE_BYTES: Final = 512 << 20
+MAX_MODEL_SIZE_BYTES: Final = 8 << 30
+MAX_MANIFEST_SIZE_BYTES: Final = 1 << 20
 
 FILE_MAGIC: Final = b"VENIREMD"
 FILE_FORMAT_VERSION: Final = 1
 FILE_HEADER: Final = struct.Struct(">8sII")
+MAX_OUTLINE_SIZE_BYTES: Final = (
+    FILE_HEADER.size + MAX_MANIFEST_SIZE_BYTES + LENGTH_SIZE_BYTES + MAX_DESCRIPTION_SIZE_BYTES
+)
+_ENCODER_ARITHMETIC: Final = (
+    encoder_architecture.ARITHMETIC_VERSION,
+    encoder_architecture.ARCHITECTURE,
+)
+# The encoding of a manifest has the same size for every hash.
+_PLACEHOLDER_HASH: Final = bytes(HASH_SIZE_BYTES)
 
 WEIGHT_DTYPE: Final = np.dtype("i1")
 BIAS_DTYPE: Final = np.dtype("<i4")
@@ -66,13 +89,25 @@ class Weights(NamedTuple):
     head_bias: NDArray[np.int32]
 
 
+class Outline(NamedTuple):
+    """What precedes the tensors in a file. It tells what a model needs before it is downloaded."""
+
+    manifest: ModelManifest
+    # Only an encoder has a description.
+    description: Description | None
+    description_data: bytes
+    formats: dict[str, TensorFormat]
+    file_size_bytes: int
+
+
 @dataclass(frozen=True, eq=False)
 class Model:
-    """A validated model. Create one with `decode_model`, `load_model` or `build_model`."""
+    """A validated model. Create one with `read_model`, `load_model` or `build_model`."""
 
     manifest: ModelManifest
     model_id: bytes
     weights: Weights | EncoderWeights
+    outline: Outline
 
 
 def describe_tensors(label_count: int) -> dict[str, TensorFormat]:
@@ -91,61 +126,83 @@ def describe_tensors(label_count: int) -> dict[str, TensorFormat]:
     return formats
 
 
-def encode_model(model: Model) -> bytes:
-    return _encode_file(model.manifest, _encode_weights(model.weights))
-
-
 def build_model(weights: Weights, labels: Sequence[str]) -> Model:
     """Return the model of `weights` and `labels`, validated exactly as a file would be."""
-    tensor_data = _encode_weights(weights)
-    manifest = ModelManifest(
-        arithmetic_version=ARITHMETIC_VERSION,
-        architecture=ARCHITECTURE,
-        weights_hash=sha256(tensor_data).digest(),
-        labels=tuple(labels),
-    )
-    return decode_model(_encode_file(manifest, tensor_data))
+    manifest = ModelManifest(ARITHMETIC_VERSION, ARCHITECTURE, _PLACEHOLDER_HASH, tuple(labels))
+    return _build_model(manifest, b"", describe_tensors(len(labels)), weights._asdict().items())
 
 
 def build_encoder_model(
-    weights: EncoderWeights,
+    description: Description,
+    tensors: Iterable[tuple[str, Tensor]],
     labels: Sequence[str],
     *,
     output_kind: OutputKind,
     min_confidence_percent: int,
+    temporary_directory: Path | None = None,
 ) -> Model:
-    data = _encode_weights(weights)
-    manifest = ModelManifest(
-        arithmetic_version=encoder_architecture.ARITHMETIC_VERSION,
-        architecture=encoder_architecture.ARCHITECTURE,
-        weights_hash=sha256(data).digest(),
-        labels=tuple(labels),
-        profile=compute_profile(
-            weights.config,
-            data,
-            output_kind=output_kind,
-            min_confidence_percent=min_confidence_percent,
-        ),
+    """Like `build_model`. Only one of `tensors` is in memory at a time."""
+    data = encode_description(description)
+    profile = compute_profile(
+        description, data, output_kind=output_kind, min_confidence_percent=min_confidence_percent
     )
-    return decode_model(_encode_file(manifest, data))
+    manifest = ModelManifest(*_ENCODER_ARITHMETIC, _PLACEHOLDER_HASH, tuple(labels), profile)
+    formats = description.describe_tensors()
+    return _build_model(manifest, data, formats, tensors, temporary_directory)
 
 
-def decode_model(data: bytes) -> Model:
-    """Validate untrusted `data`. The tensors of the result are read-only views of it.
+def read_outline(file: BinaryIO) -> Outline:
+    """Read the untrusted `file` up to its tensors, which takes at most MAX_OUTLINE_SIZE_BYTES."""
+    manifest = _read_manifest(file)
+    description, data = read_description(file) if manifest.profile else (None, b"")
+    if description and (profile := manifest.profile):
+        expected_profile = compute_profile(
+            description,
+            data,
+            output_kind=profile.output_kind,
+            min_confidence_percent=profile.min_confidence_percent,
+        )
+        label_count = description.config.label_count
+        if (profile, len(manifest.labels)) != (expected_profile, label_count):
+            raise InvalidModelError(
+                f"model manifest does not describe its weights, which have "
+                f"{label_count} labels and {expected_profile}"
+            )
+    formats = (
+        description.describe_tensors() if description else describe_tensors(len(manifest.labels))
+    )
+    size_bytes = _check_file_size(file.tell() + compute_tensors_size(formats))
+    return Outline(manifest, description, data, formats, size_bytes)
+
+
+def read_model(file: BinaryIO) -> Model:
+    """Validate the untrusted `file`, one tensor at a time. An encoder's tensors stay in it.
 
     A caller that requested a specific model must compare `model_id` itself.
     """
-    if len(data) > MAX_MODEL_SIZE_BYTES:
-        raise InvalidModelError(f"model file exceeds the limit of {MAX_MODEL_SIZE_BYTES} bytes")
-    if len(data) < FILE_HEADER.size or not data.startswith(FILE_MAGIC):
-        raise InvalidModelError(f"not a model file: expected a header that starts {FILE_MAGIC!r}")
-    _, format_version, manifest_size = FILE_HEADER.unpack_from(data)
-    if format_version != FILE_FORMAT_VERSION:
-        raise InvalidModelError(f"model file has {format_version=}, expected {FILE_FORMAT_VERSION}")
-    body = memoryview(data)[FILE_HEADER.size :]
-    manifest = _decode_manifest(body[:manifest_size])
-    weights = _decode_weights(body[manifest_size:], manifest)
-    return Model(manifest, manifest.compute_model_id(), weights)
+    outline = read_outline(file)
+    manifest, description = outline.manifest, outline.description
+    if (size_bytes := os.fstat(file.fileno()).st_size) != outline.file_size_bytes:
+        raise InvalidModelError(
+            f"model file has {size_bytes} bytes, expected {outline.file_size_bytes}"
+        )
+    weights_hash = sha256(outline.description_data)
+    tensors = StoredTensors(file, outline.formats, weights_hash.update)
+    if weights_hash.digest() != manifest.weights_hash:
+        raise InvalidModelError("the model's weights do not match its manifest's weights_hash")
+    weights = (
+        EncoderWeights(description.config, description.tokenizer, tensors)
+        if description
+        else Weights(**tensors)
+    )
+    return Model(manifest, manifest.compute_model_id(), weights, outline)
+
+
+def save_model(model: Model, path: Path) -> None:
+    weights = model.weights
+    tensors = weights.tensors.values() if isinstance(weights, EncoderWeights) else weights
+    prefix = _encode_header(model.manifest), model.outline.description_data
+    write_file_atomically(path, chain(prefix, (item.tobytes() for item in tensors)), mode=0o644)
 
 
 def get_model_path(model_directory: Path, model_id: bytes) -> Path:
@@ -153,8 +210,7 @@ def get_model_path(model_directory: Path, model_id: bytes) -> Path:
 
 
 def install_model(model: Model, model_directory: Path) -> None:
-    path = get_model_path(model_directory, model.model_id)
-    write_file_atomically(path, encode_model(model), mode=0o644)
+    save_model(model, get_model_path(model_directory, model.model_id))
 
 
 def derive_model_name(path: Path) -> str:
@@ -163,10 +219,9 @@ def derive_model_name(path: Path) -> str:
 
 
 def load_model(path: Path = DEFAULT_MODEL_PATH) -> Model:
-    with path.open("rb") as file:
-        data = file.read(MAX_MODEL_SIZE_BYTES + 1)
     try:
-        return decode_model(data)
+        with path.open("rb") as file:
+            return read_model(file)
     except InvalidModelError as error:
         raise InvalidModelError(f"{path}: {error}") from error
 
@@ -176,27 +231,55 @@ def read_shipped_model_id() -> bytes:
     return load_model().model_id
 
 
-def _encode_weights(weights: Weights | EncoderWeights) -> bytes:
-    if isinstance(weights, EncoderWeights):
-        return encode_encoder_weights(weights)
-    return encode_tensors(weights._asdict(), describe_tensors(len(weights.head_bias)))
+def _build_model(
+    manifest: ModelManifest,
+    description_data: bytes,
+    formats: Mapping[str, TensorFormat],
+    tensors: Iterable[tuple[str, Tensor]],
+    temporary_directory: Path | None = None,
+) -> Model:
+    with tempfile.TemporaryFile(dir=temporary_directory) as file:
+        header_size = file.write(_encode_header(manifest))
+        file.write(description_data)
+        _check_file_size(file.tell() + compute_tensors_size(formats))
+        write_tensors(file, tensors, formats)
+        file.seek(header_size)
+        manifest = replace(manifest, weights_hash=file_digest(file, sha256).digest())
+        file.seek(0)
+        file.write(_encode_header(manifest))
+        file.flush()
+        file.seek(0)
+        return read_model(file)
 
 
-def _encode_file(manifest: ModelManifest, tensor_data: bytes) -> bytes:
-    manifest_data = msgspec.json.encode(manifest)
-    header = FILE_HEADER.pack(FILE_MAGIC, FILE_FORMAT_VERSION, len(manifest_data))
-    return header + manifest_data + tensor_data
+def _check_file_size(size_bytes: int) -> int:
+    if size_bytes > MAX_MODEL_SIZE_BYTES:
+        raise InvalidModelError(
+            f"a model of {size_bytes} bytes exceeds the limit of {MAX_MODEL_SIZE_BYTES} bytes"
+        )
+    return size_bytes
 
 
-def _decode_manifest(data: memoryview) -> ModelManifest:
+def _encode_header(manifest: ModelManifest) -> bytes:
+    data = msgspec.json.encode(manifest)
+    return FILE_HEADER.pack(FILE_MAGIC, FILE_FORMAT_VERSION, len(data)) + data
+
+
+def _read_manifest(file: BinaryIO) -> ModelManifest:
+    header = file.read(FILE_HEADER.size)
+    if len(header) < FILE_HEADER.size or not header.startswith(FILE_MAGIC):
+        raise InvalidModelError(f"not a model file: expected a header that starts {FILE_MAGIC!r}")
+    _, format_version, manifest_size = FILE_HEADER.unpack(header)
+    if format_version != FILE_FORMAT_VERSION:
+        raise InvalidModelError(f"model file has {format_version=}, expected {FILE_FORMAT_VERSION}")
+    data = file.read(min(manifest_size, MAX_MANIFEST_SIZE_BYTES))
     try:
         manifest = msgspec.json.decode(data, type=ModelManifest)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidModelError(f"invalid model manifest: {error}") from error
-    version, architecture = ARITHMETIC_VERSION, ARCHITECTURE
-    if manifest.profile:
-        version = encoder_architecture.ARITHMETIC_VERSION
-        architecture = encoder_architecture.ARCHITECTURE
+    version, architecture = (
+        _ENCODER_ARITHMETIC if manifest.profile else (ARITHMETIC_VERSION, ARCHITECTURE)
+    )
     if (manifest.arithmetic_version, manifest.architecture) != (version, architecture):
         raise InvalidModelError(
             f"model has arithmetic_version={manifest.arithmetic_version} and "
@@ -206,27 +289,3 @@ def _decode_manifest(data: memoryview) -> ModelManifest:
     if len(set(manifest.labels) - {""}) != len(manifest.labels):
         raise InvalidModelError("model manifest has an empty or duplicate label")
     return manifest
-
-
-def _decode_weights(data: memoryview, manifest: ModelManifest) -> Weights | EncoderWeights:
-    if sha256(data).digest() != manifest.weights_hash:
-        raise InvalidModelError(
-            f"the model's {len(data)} bytes of weights do not match its manifest's weights_hash"
-        )
-    weights: Weights | EncoderWeights
-    if profile := manifest.profile:
-        weights = decode_encoder_weights(data)
-        expected_profile = compute_profile(
-            weights.config,
-            data,
-            output_kind=profile.output_kind,
-            min_confidence_percent=profile.min_confidence_percent,
-        )
-        if (profile, len(manifest.labels)) != (expected_profile, weights.config.label_count):
-            raise InvalidModelError(
-                f"model manifest does not describe its weights, which have "
-                f"{weights.config.label_count} labels and {expected_profile}"
-            )
-    else:
-        weights = Weights(**decode_tensors(data, describe_tensors(len(manifest.labels))))
-    return weights

@@ -1,5 +1,6 @@
 """A node's configuration and its durable identity."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -8,7 +9,7 @@ from msgspec import Meta, Struct
 
 from venire.config import ConfigError
 from venire.files import read_json, write_file_atomically
-from venire.node.limits import parse_hours
+from venire.node.limits import parse_hours, parse_size
 from venire.protocol import bls
 from venire.protocol.authorization import sign_join
 from venire.protocol.encoding import Hash, Name, Record
@@ -27,6 +28,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     # together, within these limits.
     cpu_limit: Annotated[float, Meta(gt=0, le=1)] = 1.0
     bandwidth_limit_mbit_s: Annotated[float, Meta(gt=0)] | None = None
+    # Bounds the resident weights and scratch memory of all models: "500MB". The default is half of
+    # the machine's memory.
+    memory_limit: str | None = None
     # When the node works, in local time: "22:00-07:00,12:00-13:00".
     hours: str | None = None
     # Where to serve as an activation cache. It has an effect once the operator lists its URL.
@@ -36,10 +40,16 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     niceness: Annotated[int, Meta(ge=0, le=19)] = 10
 
     def __post_init__(self) -> None:
+        self.compute_memory_limit()
         if self.hours is not None:
             parse_hours(self.hours)
         if self.cache_listen_address is not None:
             parse_address(self.cache_listen_address)
+
+    def compute_memory_limit(self) -> int:
+        if self.memory_limit is None:
+            return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
+        return parse_size(self.memory_limit)
 
 
 class Identity(Record, frozen=True, kw_only=True):

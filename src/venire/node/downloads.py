@@ -4,13 +4,16 @@ import asyncio
 import logging
 import random
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from typing import Final
 
-from venire.model.weights import MAX_MODEL_SIZE_BYTES
-from venire.node.engines import EngineSet
+from venire.model.segments import CorruptSegmentError
+from venire.model.weights import MAX_OUTLINE_SIZE_BYTES, InvalidModelError
+from venire.node.engines import EngineSet, InsufficientSpaceError
 from venire.node.fetching import BlobFetch
 from venire.node.limits import UsageMeter
 from venire.node.session import Session
+from venire.protocol.encoding import format_key
 from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, Directory, FetchModel, ModelChunk
 from venire.transport.blob_client import BlobClient
 from venire.transport.messaging import PeerError
@@ -36,6 +39,7 @@ class ModelDownloader:
         self._client = client
         self._meter = meter
         self.directory_event = asyncio.Event()  # The caller sets it after each change.
+        self._errors: dict[bytes, str] = {}
         # The result is None if the caches fail or the session closes.
         self._pending_chunks: dict[Session, asyncio.Future[bytes | None]] = {}
 
@@ -49,11 +53,22 @@ class ModelDownloader:
                 try:
                     if not await self._engine_set.load_model(model_id):
                         await self._download_model(session, model_id)
-                except OSError as error:
-                    logger.warning("cannot store a model", extra={"error": error})
+                except (OSError, InsufficientSpaceError, CorruptSegmentError) as error:
+                    logger.error(
+                        "cannot serve a model", extra={"id": model_id.hex(), "error": error}
+                    )
+                    self._errors[model_id] = f"{format_key(model_id)}: {error}"
                     session.unavailable_model_ids.add(model_id)
                 if model_id in self._engine_set.engines:
+                    self._errors.pop(model_id, None)
                     handle_new_model()
+
+    def list_errors(self) -> list[str]:
+        """Return why this node cannot serve the models that gateways list."""
+        listed_ids = {
+            model_id for item in self._directories.values() for model_id in item.model_ids
+        }
+        return [error for model_id, error in self._errors.items() if model_id in listed_ids]
 
     def handle_chunk(self, session: Session, chunk: ModelChunk) -> None:
         future = self._pending_chunks.get(session)
@@ -90,28 +105,49 @@ class ModelDownloader:
         """Continue from what an earlier session or process has stored."""
         path = self._engine_set.get_partial_path(model_id)
         path.parent.mkdir(parents=True, exist_ok=True)
+        is_resumed = path.exists() and path.stat().st_size >= MODEL_CHUNK_SIZE_BYTES
+        try:
+            if not await self._fetch_file(session, model_id, path):
+                return
+            if await self._engine_set.load_download(model_id):
+                return
+        except InvalidModelError as error:
+            logger.warning("invalid model file", extra={"error": error})
+            path.unlink(missing_ok=True)
+        logger.warning("no valid model", extra={"gateway": session.gateway_name})
+        # A stored part may have been corrupt, so a resumed download is repeated from its start.
+        if not is_resumed:
+            session.unavailable_model_ids.add(model_id)
+
+    async def _fetch_file(self, session: Session, model_id: bytes, path: Path) -> bool:
+        """Return whether `path` has its full size. A model that cannot fit is refused early."""
         with path.open("ab") as file:
-            offset = start_offset = file.tell() - file.tell() % MODEL_CHUNK_SIZE_BYTES
+            offset = file.tell() - file.tell() % MODEL_CHUNK_SIZE_BYTES
             file.truncate(offset)
+            size_bytes, is_last = None, False
             while True:
+                if size_bytes is None and (
+                    offset >= MAX_OUTLINE_SIZE_BYTES or (is_last and offset)
+                ):
+                    outline = await asyncio.to_thread(
+                        self._engine_set.check_model_file, path, model_id
+                    )
+                    size_bytes = outline.file_size_bytes
+                if size_bytes is not None and offset >= size_bytes:
+                    return True
+                if is_last:
+                    # The gateway lacks the file, which says nothing about the stored part.
+                    logger.warning("no complete model", extra={"gateway": session.gateway_name})
+                    session.unavailable_model_ids.add(model_id)
+                    return False
                 data = await self._fetch_chunk(session, FetchModel(model_id, offset, True))
                 if data is None:
                     data = await self._fetch_chunk(session, FetchModel(model_id, offset))
                 if data is None:
-                    return
+                    return False
                 offset += file.write(data)
                 file.flush()
-                if len(data) != MODEL_CHUNK_SIZE_BYTES or offset > MAX_MODEL_SIZE_BYTES:
-                    break
-        if await self._engine_set.load_model(model_id, is_partial=True):
-            return
-        logger.warning("no valid model", extra={"gateway": session.gateway_name, "size": offset})
-        # A gateway that lacks the file sends nothing, which says nothing about the stored part.
-        if offset > start_offset or offset == 0:
-            path.unlink(missing_ok=True)
-        # A stored part may have been corrupt, so a resumed download is repeated from its start.
-        if start_offset in (0, offset):
-            session.unavailable_model_ids.add(model_id)
+                is_last = len(data) != MODEL_CHUNK_SIZE_BYTES
 
     async def _fetch_chunk(self, session: Session, query: FetchModel) -> bytes | None:
         while self._meter.find_pause_reason():

@@ -1,70 +1,103 @@
 """The checked engines of this process, by model ID. Forked nodes share their parent's."""
 
 import asyncio
+import logging
+import shutil
 from collections.abc import Set
 from functools import cache
 from pathlib import Path
 from typing import Final
 
-from venire.model.engine import Engine
+from venire.errors import VenireError
+from venire.model.engine import Engine, estimate_footprint
 from venire.model.known_answers import check_known_answers
+from venire.model.segments import Footprint, SegmentCache
 from venire.model.weights import (
-    DEFAULT_MODEL_PATH,
     InvalidModelError,
     Model,
-    decode_model,
+    Outline,
     get_model_path,
+    load_model,
+    read_outline,
 )
 from venire.node.hashing import compile_hash_kernel
 
+logger = logging.getLogger(__name__)
+
 _PRELOADED_ENGINES: Final[dict[bytes, Engine]] = {}
+_SEGMENT_CACHE: Final = SegmentCache()
 
 
-def _create_engine(model: Model) -> Engine:
-    engine = Engine(model)
+class InsufficientSpaceError(VenireError):
+    """A model does not fit the node's memory limit or its free disk space."""
+
+
+def _create_engine(model: Model, directory: Path | None = None) -> Engine:
+    # Packing and the reference need memory for a few tensors, which the segments give up.
+    _SEGMENT_CACHE.release_segments()
+    engine = Engine(model, cache=_SEGMENT_CACHE, temporary_directory=directory)
     check_known_answers(engine)
+    _SEGMENT_CACHE.release_segments()
     compile_hash_kernel()
     return engine
 
 
 @cache
 def load_shipped_engine() -> tuple[bytes, Engine]:
-    model = decode_model(DEFAULT_MODEL_PATH.read_bytes())
+    model = load_model()
     return model.model_id, _create_engine(model)
 
 
 def preload_model(path: Path) -> None:
     """Give every later node of this process, or of its forks, this model without a download."""
-    model = decode_model(path.read_bytes())
+    model = load_model(path)
     if model.model_id not in _PRELOADED_ENGINES:
-        _PRELOADED_ENGINES[model.model_id] = _create_engine(model)
-
-
-def _load_engine(path: Path, model_id: bytes) -> Engine | None:
-    try:
-        model = decode_model(path.read_bytes())
-    except (FileNotFoundError, InvalidModelError):
-        return None
-    return _create_engine(model) if model.model_id == model_id else None
+        _PRELOADED_ENGINES[model.model_id] = _create_engine(model, path.parent)
 
 
 class EngineSet:
-    def __init__(self, cache_directory: Path) -> None:
+    def __init__(self, cache_directory: Path, *, memory_limit_bytes: int) -> None:
         self._cache_directory = cache_directory
+        self._memory_limit_bytes = memory_limit_bytes
         self.engines = _PRELOADED_ENGINES | dict([load_shipped_engine()])
         self._permanent_ids = set(self.engines)
+        _SEGMENT_CACHE.capacity_bytes = self._compute_capacity(Footprint())
 
     def get_partial_path(self, model_id: bytes) -> Path:
         return self._get_path(model_id).with_suffix(".partial")
 
-    async def load_model(self, model_id: bytes, *, is_partial: bool = False) -> bool:
-        """Return whether the stored file, or the one being downloaded, is the complete model."""
-        path = self.get_partial_path(model_id) if is_partial else self._get_path(model_id)
-        # Hashing, packing and checking a large model takes seconds.
-        if path.exists() and (engine := await asyncio.to_thread(_load_engine, path, model_id)):
-            path.replace(self._get_path(model_id))
-            self.engines[model_id] = engine
+    def check_model_file(self, path: Path, model_id: bytes) -> Outline:
+        """Check that `path` starts the model `model_id`, and that the whole model would fit."""
+        with path.open("rb") as file:
+            outline = read_outline(file)
+        if outline.manifest.compute_model_id() != model_id:
+            raise InvalidModelError(f"{path} holds another model")
+        footprint = estimate_footprint(outline)
+        self._compute_capacity(footprint)
+        required_bytes = outline.file_size_bytes - path.stat().st_size + footprint.disk_bytes
+        if required_bytes > (free_bytes := shutil.disk_usage(path).free):
+            raise InsufficientSpaceError(
+                f"the model needs {required_bytes / 1e6:,.1f} MB more disk space, "
+                f"but {path.parent} has {free_bytes / 1e6:,.1f} MB free"
+            )
+        return outline
+
+    async def load_model(self, model_id: bytes) -> bool:
+        """Return whether the stored file is the model. Delete it if it is corrupt."""
+        if not (path := self._get_path(model_id)).exists():
+            return False
+        try:
+            # Hashing, packing and checking a large model takes seconds.
+            self.engines[model_id] = await asyncio.to_thread(self._load_engine, path, model_id)
+        except InvalidModelError as error:
+            logger.warning("invalid model file", extra={"error": error})
+            path.unlink(missing_ok=True)
         return model_id in self.engines
+
+    async def load_download(self, model_id: bytes) -> bool:
+        """Like `load_model`, for the file at `get_partial_path`."""
+        self.get_partial_path(model_id).replace(self._get_path(model_id))
+        return await self.load_model(model_id)
 
     def remove_models(self, retained_ids: Set[bytes], *, includes_unloaded: bool) -> None:
         """Remove the engine and the file of each other model, except the shipped one."""
@@ -79,6 +112,23 @@ class EngineSet:
             paths -= {self._get_path(model_id), self.get_partial_path(model_id)}
         for path in paths:
             path.unlink(missing_ok=True)
+
+    def _load_engine(self, path: Path, model_id: bytes) -> Engine:
+        footprint = estimate_footprint(self.check_model_file(path, model_id))
+        _SEGMENT_CACHE.capacity_bytes = self._compute_capacity(footprint)
+        return _create_engine(load_model(path), path.parent)
+
+    def _compute_capacity(self, added_footprint: Footprint) -> int:
+        """Return the memory left for segments. It must hold the largest one of every model."""
+        footprints = [added_footprint, *(item.footprint for item in list(self.engines.values()))]
+        fixed_bytes = sum(footprint.fixed_bytes for footprint in footprints)
+        required_bytes = fixed_bytes + max(footprint.task_bytes for footprint in footprints)
+        if required_bytes > self._memory_limit_bytes:
+            raise InsufficientSpaceError(
+                f"the node's models need {required_bytes / 1e6:,.1f} MB of memory, "
+                f"but --memory-limit is {self._memory_limit_bytes / 1e6:,.1f} MB"
+            )
+        return self._memory_limit_bytes - fixed_bytes
 
     def _get_path(self, model_id: bytes) -> Path:
         return get_model_path(self._cache_directory, model_id)

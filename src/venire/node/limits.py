@@ -1,4 +1,4 @@
-"""The volunteer's limits on CPU time, bandwidth and hours."""
+"""The volunteer's limits on CPU time, memory, bandwidth and hours."""
 
 import re
 import time
@@ -16,6 +16,18 @@ _TIME_PATTERN: Final = r"\s*([01]?\d|2[0-3]|24(?=:00)):([0-5]\d)\s*"
 
 class HoursError(VenireError, ValueError):
     """A list of daily intervals is malformed."""
+
+
+class SizeError(VenireError, ValueError):
+    """A size is malformed."""
+
+
+def parse_size(size: str) -> int:
+    """Return the bytes of a size such as 500MB or 1.5GiB. The unit is required."""
+    match = re.fullmatch(r"\s*(\d{1,15}(?:\.\d+)?)\s*([KMGT])(I?)B?\s*", size.upper(), re.ASCII)
+    if match is None:
+        raise SizeError(f"{size=} must be a number and a unit, such as 500MB or 1.5GiB")
+    return int(float(match[1]) * (1024 if match[3] else 1000) ** ("KMGT".index(match[2]) + 1))
 
 
 def parse_hours(hours: str) -> list[tuple[int, int]]:

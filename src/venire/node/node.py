@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from venire.errors import VenireError
 from venire.files import write_file_atomically
+from venire.model.interface import BaseEngine
 from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
@@ -54,7 +55,9 @@ class Node:
         self.config = config
         self.identity = load_identity(config)
         self.secret_key = int.from_bytes(self.identity.secret_key)
-        self._engine_set = EngineSet(config.data_directory / "models")
+        self._engine_set = EngineSet(
+            config.data_directory / "models", memory_limit_bytes=config.compute_memory_limit()
+        )
         self.engines = self._engine_set.engines
         self.report = replace(
             read_status(config.data_directory) or StatusReport(),
@@ -73,6 +76,7 @@ class Node:
         self._runner = TaskRunner(
             handle_result=self._handle_result,
             decline_task=self._decline_task,
+            discard_engine=self._discard_engine,
             charge_cpu_time=self.meter.charge_cpu_time,
         )
         self._ca_path = config.data_directory / f"tls-{self.identity.network_id[:4].hex()}/ca.pem"
@@ -111,7 +115,7 @@ class Node:
         self._update_dialers()
         if self.meter.has_limits:
             self._poll_limits()
-        services = [asyncio.create_task(self._downloader.run(self._handle_new_model))]
+        services = [asyncio.create_task(self._downloader.run(self._handle_model_change))]
         if address := self.config.cache_listen_address:
             services.append(asyncio.create_task(self._cache.serve_address(address)))
         try:
@@ -382,7 +386,15 @@ class Node:
         model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
         session.send_message(messages.Ready(() if self.report.pause_reason else tuple(model_ids)))
 
-    def _handle_new_model(self) -> None:
+    def _discard_engine(self, engine: BaseEngine) -> None:
+        """Withdraw a model with a corrupt segment until the downloader has loaded it again."""
+        if self.engines.get(model_id := engine.model.model_id) is engine:
+            logger.warning("a segment is corrupt on disk", extra={"id": model_id.hex()})
+            del self.engines[model_id]
+            self._handle_model_change()
+            self._downloader.directory_event.set()
+
+    def _handle_model_change(self) -> None:
         self._remove_unlisted_models()
         for session in self._sessions:
             self._announce_models(session)
@@ -407,6 +419,7 @@ class Node:
     def _write_status(self) -> None:
         self.meter.charge_cpu_time()
         self.report.connected_gateways = sorted(session.gateway_name for session in self._sessions)
+        self.report.model_errors = self._downloader.list_errors()
         try:
             write_status(self.config.data_directory, self.report)
         except OSError as error:

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
+from venire.model.segments import CorruptSegmentError
 from venire.node.execution import TaskResult, run_task
 from venire.node.session import Session
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
@@ -31,11 +32,13 @@ class TaskRunner:
         *,
         handle_result: Callable[[Session, Task, TaskResult], None],
         decline_task: Callable[[Session, Task], None],
+        discard_engine: Callable[[BaseEngine], None],
         charge_cpu_time: Callable[[float], None],
     ) -> None:
         """`charge_cpu_time` receives the seconds that were spent outside the loop's thread."""
         self._handle_result = handle_result
         self._decline_task = decline_task
+        self._discard_engine = discard_engine
         self._charge_cpu_time = charge_cpu_time
         self._queue: list[_Job] = []
         self.is_busy = False
@@ -44,7 +47,9 @@ class TaskRunner:
         first_index = task.segment_index if type(task.inputs) is bytes else task.input_segment_index
         segment_count = task.segment_index + task.segment_count - first_index
         segment_macs = engine.model.manifest.compute_max_segment_macs(MAX_TEXT_SIZE_BYTES)
-        if segment_macs * segment_count * len(task.keyed_salts) <= MAX_INLINE_MACS:
+        is_short = segment_macs * segment_count * len(task.keyed_salts) <= MAX_INLINE_MACS
+        # A mapped segment may have to be read from the disk.
+        if is_short and not engine.footprint.task_bytes:
             self._handle_result(session, task, run_task(engine, task))
             return
         self._queue.append(_Job(session, task, engine))
@@ -67,6 +72,9 @@ class TaskRunner:
         self.is_busy = False
         try:
             result, cpu_time_s = future.result()
+        except CorruptSegmentError:
+            self._decline_task(job.session, job.task)
+            self._discard_engine(job.engine)
         except VenireError as error:
             job.session.reject_peer(error)
         else:

@@ -32,6 +32,7 @@ class StatusReport(msgspec.Struct, kw_only=True):
     # Why the node takes no work at present, if it does not.
     pause_reason: str = ""
     pause_count: int = 0
+    model_errors: list[str] = []
 
 
 def read_status(data_directory: Path) -> StatusReport | None:

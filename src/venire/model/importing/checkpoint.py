@@ -1,6 +1,7 @@
 """Reading of a checkpoint's configuration and float weights. No code of the checkpoint runs."""
 
 import re
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -8,7 +9,7 @@ import huggingface_hub
 import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy.
 import msgspec
 import numpy as np
-import safetensors.numpy
+import safetensors
 
 from venire.model.importing.options import CheckpointError as CheckpointError
 from venire.model.importing.options import (
@@ -20,6 +21,8 @@ from venire.model.tensors import Tensor
 from venire.model.transformer.architecture import EncoderConfig, HeadKind
 from venire.protocol.manifest import OutputKind
 
+WORDS_NAME: Final = "word_embeddings.weight"
+ATTENTION_PARTS: Final = ("query", "key", "value")
 # Each pattern is replaced in order, which gives BERT's and DistilBERT's tensors the same names.
 NAME_REPLACEMENTS: Final = {
     r"^(bert|distilbert)\.": "",
@@ -50,18 +53,89 @@ class Block(NamedTuple):
     norm: Affine
 
 
+class TensorFiles:
+    """Reads float32 tensors on demand. A file is mapped only during a read, to bound the memory."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._locations: dict[str, tuple[Path, str, tuple[int, ...]]] = {}
+        paths = list(directory.glob("model.safetensors")) or directory.glob("model-*.safetensors")
+        for path in paths:
+            try:
+                with safetensors.safe_open(path, "numpy") as file:
+                    shapes = {key: file.get_slice(key).get_shape() for key in file.offset_keys()}
+            except safetensors.SafetensorError as error:
+                raise CheckpointError(
+                    f"{path} is not a complete safetensors file: {error}"
+                ) from error
+            for key, shape in shapes.items():
+                name = key
+                for pattern, replacement in NAME_REPLACEMENTS.items():
+                    name = re.sub(pattern, replacement, name)
+                if name in self._locations:
+                    raise CheckpointError(f"{directory} has two tensors for {name}")
+                self._locations[name] = path, key, tuple(shape)
+        if not self._locations:
+            raise UnsupportedModelError("no model.safetensors")
+
+    def get_shape(self, name: str, *expected_shape: int | None) -> tuple[int, ...]:
+        """None in `expected_shape` accepts any size."""
+        if name not in self._locations:
+            raise CheckpointError(f"{self._directory} lacks the tensor {name}")
+        shape = self._locations[name][2]
+        if len(shape) != len(expected_shape) or any(
+            size != (expected or max(size, 1))
+            for size, expected in zip(shape, expected_shape, strict=True)
+        ):
+            raise CheckpointError(f"tensor {name} has the shape {shape}, expected {expected_shape}")
+        return shape
+
+    def read_tensor(self, name: str, *shape: int | None) -> Tensor:
+        return self.read_rows(name, [slice(0, self.get_shape(name, *shape)[0])])
+
+    def read_rows(self, name: str, row_slices: Iterable[slice]) -> Tensor:
+        path, key, _ = self._locations[name]
+        with safetensors.safe_open(path, "numpy") as file:
+            source = file.get_slice(key)
+            tensor = np.concatenate([source[rows] for rows in row_slices])
+        tensor = tensor.astype(np.float32, copy=False)
+        if not np.isfinite(tensor).all():
+            raise CheckpointError(f"tensor {name} has a value that is not finite")
+        return tensor
+
+    def read_affine(self, name: str, *shape: int | None) -> Affine:
+        weights = self.read_tensor(f"{name}.weight", *reversed(shape))
+        return Affine(weights.T, self.read_tensor(f"{name}.bias", len(weights)))
+
+
 class Checkpoint(NamedTuple):
     config: EncoderConfig
     labels: list[str]
     output_kind: OutputKind
     norm_epsilon: float
-    words: Tensor
+    files: TensorFiles
+    word_count: int
     # These include the embedding of the first token type.
     positions: Tensor
     embedding_norm: Affine
-    blocks: list[Block]
     # A classifier's pooler and output layer.
     head: list[Affine]
+
+    def read_words(self, row_slices: Iterable[slice]) -> Tensor:
+        return self.files.read_rows(WORDS_NAME, row_slices)
+
+    def read_block(self, block_index: int) -> Block:
+        read_affine, width = self.files.read_affine, self.config.channel_count
+        layer_index, inner_width = block_index // 2, width
+        if block_index % 2:
+            name, inner_width = f"{layer_index}.hidden", self.config.hidden_channel_count
+            expand = read_affine(name, width, inner_width)
+        else:
+            name = f"{layer_index}.attention"
+            parts = [read_affine(f"{layer_index}.{part}", width, width) for part in ATTENTION_PARTS]
+            expand = Affine(*map(np.hstack, zip(*parts, strict=True)))
+        project = read_affine(f"{name}_project", inner_width, width)
+        return Block(expand, project, read_affine(f"{name}_norm", width))
 
 
 def locate_checkpoint(source: str) -> Path:
@@ -95,48 +169,21 @@ def locate_checkpoint(source: str) -> Path:
 def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
     settings = read_model_settings(directory)
     pooling = read_sentence_settings(directory).head_kind
-    tensors = _read_tensors(directory)
-
-    def get_tensor(name: str, *shape: int | None) -> Tensor:
-        """None in `shape` accepts any size."""
-        if (tensor := tensors.get(name)) is None:
-            raise CheckpointError(f"{directory} lacks the tensor {name}")
-        if tensor.ndim != len(shape) or any(
-            size != (expected or max(size, 1))
-            for size, expected in zip(tensor.shape, shape, strict=True)
-        ):
-            raise CheckpointError(f"tensor {name} has the shape {tensor.shape}, expected {shape}")
-        tensor = tensor.astype(np.float32, copy=False)
-        if not np.isfinite(tensor).all():
-            raise CheckpointError(f"tensor {name} has a value that is not finite")
-        return tensor
-
-    def get_affine(name: str, *shape: int | None) -> Affine:
-        weights = get_tensor(f"{name}.weight", *reversed(shape))
-        return Affine(weights.T, get_tensor(f"{name}.bias", len(weights)))
-
-    words = get_tensor("word_embeddings.weight", None, None)
-    width = words.shape[1]
-    hidden_width = len(get_tensor("0.hidden.bias", None))
+    files = TensorFiles(directory)
+    word_count, width = files.get_shape(WORDS_NAME, None, None)
     is_bert = settings.model_type == "bert"
-    positions = get_tensor("position_embeddings.weight", None, width)[:max_token_count]
+    positions = files.read_tensor("position_embeddings.weight", None, width)[:max_token_count]
     if is_bert:
-        positions = positions + get_tensor("token_type_embeddings.weight", None, width)[0]
-    blocks = []
-    for index in range(settings.num_hidden_layers if is_bert else settings.n_layers):
-        parts = [get_affine(f"{index}.{name}", width, width) for name in ("query", "key", "value")]
-        for name, expand, inner_width in (
-            ("attention", Affine(*map(np.hstack, zip(*parts, strict=True))), width),
-            ("hidden", get_affine(f"{index}.hidden", width, hidden_width), hidden_width),
-        ):
-            project = get_affine(f"{index}.{name}_project", inner_width, width)
-            blocks.append(Block(expand, project, get_affine(f"{index}.{name}_norm", width)))
+        positions = positions + files.read_tensor("token_type_embeddings.weight", None, width)[0]
 
     head, labels = [], []
     output_kind: OutputKind = "embedding"
     head_kind: HeadKind
     if not pooling and settings.get_task() == "ForSequenceClassification":
-        head = [get_affine("pooler", width, width), get_affine("classifier", width, None)]
+        head = [
+            files.read_affine("pooler", width, width),
+            files.read_affine("classifier", width, None),
+        ]
         labels = [
             settings.id2label.get(index, f"LABEL_{index}") for index in range(len(head[1].bias))
         ]
@@ -151,11 +198,11 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
     if head_count < 1 or width % head_count:
         raise CheckpointError(f"{head_count=} does not divide the hidden size {width}")
     fields = {
-        "layer_count": len(blocks) // 2,
+        "layer_count": settings.num_hidden_layers if is_bert else settings.n_layers,
         "channel_count": width,
         "head_count": head_count,
         "head_channel_count": width // head_count,
-        "hidden_channel_count": hidden_width,
+        "hidden_channel_count": files.get_shape("0.hidden.bias", None)[0],
         "max_token_count": len(positions),
         "head_kind": head_kind,
         "label_count": len(labels),
@@ -164,24 +211,7 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
         config = msgspec.convert(fields, EncoderConfig)
     except msgspec.ValidationError as error:
         raise CheckpointError(f"the model exceeds a size limit: {error}") from error
-    norm = get_affine("embeddings.LayerNorm", width)
+    norm, epsilon = files.read_affine("embeddings.LayerNorm", width), settings.layer_norm_eps
     return Checkpoint(
-        config, labels, output_kind, settings.layer_norm_eps, words, positions, norm, blocks, head
+        config, labels, output_kind, epsilon, files, word_count, positions, norm, head
     )
-
-
-def _read_tensors(directory: Path) -> dict[str, Tensor]:
-    paths = list(directory.glob("model.safetensors")) or directory.glob("model-*.safetensors")
-    tensors = {}
-    for path in paths:
-        try:
-            file_tensors = safetensors.numpy.load_file(path)
-        except safetensors.SafetensorError as error:
-            raise CheckpointError(f"{path} is not a complete safetensors file: {error}") from error
-        for name, tensor in file_tensors.items():
-            for pattern, replacement in NAME_REPLACEMENTS.items():
-                name = re.sub(pattern, replacement, name)
-            tensors[name] = tensor
-    if not tensors:
-        raise UnsupportedModelError("no model.safetensors")
-    return tensors

@@ -1,12 +1,11 @@
 """The checkpoint's floating-point forward pass, which can record its intermediate values."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 import numpy as np
 
-from venire.model.importing.checkpoint import Affine, Checkpoint
+from venire.model.importing.checkpoint import Affine, Block, Checkpoint
 from venire.model.tensors import Tensor
 
 # Formula 7.1.26 of Abramowitz and Stegun approximates erfc within 1.5e-7.
@@ -14,28 +13,42 @@ ERFC_RATE: Final = 0.3275911
 ERFC_COEFFICIENTS: Final = (1.061405429, -1.453152027, 1.421413741, -0.284496736, 0.254829592, 0)
 
 
-class FloatModel:
+class FloatPass:
+    """Runs `sequences` together, block by block, so that only one block's weights are in memory."""
+
     def __init__(
         self,
         checkpoint: Checkpoint,
+        sequences: Iterable[Sequence[int]],
         record_rows: Callable[[str, Tensor], None] = lambda name, rows: None,
     ) -> None:
         self._checkpoint = checkpoint
         self._record_rows = record_rows
+        self._states = []
+        for token_ids in sequences:
+            words = checkpoint.read_words(slice(index, index + 1) for index in token_ids)
+            state = words + checkpoint.positions[: len(token_ids)]
+            state = self._normalize_tokens("embedding", checkpoint.embedding_norm, state)
+            self._states.append(state)
 
-    def compute_output(self, token_ids: Sequence[int]) -> Tensor:
-        """Return the logits or the unit embedding."""
-        checkpoint = self._checkpoint
-        state = checkpoint.words[list(token_ids)] + checkpoint.positions[: len(token_ids)]
-        state = self._normalize_tokens("embedding", checkpoint.embedding_norm, state)
-        for index, block in enumerate(checkpoint.blocks):
+    def run_block(self, index: int, block: Block) -> None:
+        for sequence_index, state in enumerate(self._states):
             expanded = _apply_linear(block.expand, state)
             inner = _apply_gelu(expanded) if index % 2 else self._apply_attention(expanded)
             if index % 2 == 0:
                 self._record_rows(f"{index}.expanded", expanded)
             self._record_rows(f"{index}.inner", inner)
             state = state + _apply_linear(block.project, inner)
-            state = self._normalize_tokens(str(index), block.norm, state)
+            self._states[sequence_index] = self._normalize_tokens(str(index), block.norm, state)
+
+    def compute_outputs(self) -> list[Tensor]:
+        """Run all blocks, and return each sequence's logits or unit embedding."""
+        for index in range(self._checkpoint.config.block_count):
+            self.run_block(index, self._checkpoint.read_block(index))
+        return list(map(self._run_head, self._states))
+
+    def _run_head(self, state: Tensor) -> Tensor:
+        checkpoint = self._checkpoint
         head_kind = checkpoint.config.head_kind
         pooled: Tensor = state.mean(axis=0) if head_kind == "mean_embedding" else state[0]
         if not checkpoint.head:
@@ -59,15 +72,6 @@ class FloatModel:
         weights = np.exp(scores - scores.max(axis=-1, keepdims=True))
         contexts: Tensor = weights @ values / weights.sum(axis=-1, keepdims=True)
         return contexts.swapaxes(0, 1).reshape(len(expanded), -1)
-
-
-def record_values(checkpoint: Checkpoint, sequences: Iterable[Sequence[int]]) -> dict[str, Tensor]:
-    """Return the intermediate values [token, channel] of all tokens of `sequences`."""
-    parts = defaultdict(list)
-    model = FloatModel(checkpoint, lambda name, rows: parts[name].append(rows))
-    for token_ids in sequences:
-        model.compute_output(token_ids)
-    return {name: np.concatenate(parts.pop(name)) for name in list(parts)}
 
 
 def _apply_linear(linear: Affine, values: Tensor) -> Tensor:

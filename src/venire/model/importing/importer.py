@@ -8,20 +8,23 @@ from threadpoolctl import threadpool_limits
 
 from venire.model.engine import Engine
 from venire.model.importing.checkpoint import CheckpointError, read_checkpoint
-from venire.model.importing.float_model import FloatModel, record_values
+from venire.model.importing.float_model import FloatPass
 from venire.model.importing.quantization import Quantizer
 from venire.model.importing.tokenizer import (
     extract_tables,
     load_source_tokenizer,
     read_max_token_count,
 )
+from venire.model.segments import SegmentCache
 from venire.model.transformer.tokenizer import Tokenizer
-from venire.model.transformer.weights import EncoderWeights
+from venire.model.transformer.weights import Description
 from venire.model.weights import Model, build_encoder_model
 from venire.protocol.manifest import DEFAULT_MIN_CONFIDENCE_PERCENT
 
 CALIBRATION_PATH: Final = Path(__file__).with_name("calibration.txt")
 SAMPLES_PATH: Final = Path(__file__).with_name("samples.txt")
+# Each batch reads all weights, and holds one float state per text.
+SAMPLE_BATCH_SIZE: Final = 32
 
 
 class ImportResult(NamedTuple):
@@ -40,16 +43,17 @@ def import_checkpoint(
     sample_texts: Sequence[str] = (),
     *,
     min_confidence_percent: int = DEFAULT_MIN_CONFIDENCE_PERCENT,
+    temporary_directory: Path | None = None,
 ) -> ImportResult:
     """Quantize the checkpoint in `directory`. `sample_texts` do not influence the model."""
     checkpoint = read_checkpoint(directory, max_token_count=read_max_token_count(directory))
     config = checkpoint.config
     source_tokenizer = load_source_tokenizer(directory)
     tables = extract_tables(source_tokenizer)
-    token_count, embedding_count = len(tables.vocabulary), len(checkpoint.words)
+    token_count, embedding_count = len(tables.vocabulary), checkpoint.word_count
     if token_count > embedding_count:
         raise CheckpointError(f"the tokenizer has {token_count=}, but the model {embedding_count=}")
-    checkpoint = checkpoint._replace(words=checkpoint.words[:token_count])
+    checkpoint = checkpoint._replace(word_count=token_count)
     tokenizer = Tokenizer(tables)
 
     def encode_text(text: str) -> list[int]:
@@ -64,7 +68,6 @@ def import_checkpoint(
             f"cannot measure the agreement: all {len(sample_texts)} sample texts exceed the "
             f"model's limit of {config.max_token_count} tokens"
         )
-    float_model = FloatModel(checkpoint)
     calibration_text = CALIBRATION_PATH.read_text(encoding="utf-8")
     sequences = [
         [*token_ids[: config.max_token_count - 1], end_id]
@@ -74,15 +77,22 @@ def import_checkpoint(
     ]
     # With one thread the rounding of sums, and thus the model ID, is independent of the core count.
     with threadpool_limits(1):
-        tensors = Quantizer(checkpoint, record_values(checkpoint, sequences)).quantize_model()
         model = build_encoder_model(
-            EncoderWeights(config, tables, tensors),
+            Description(config, tables),
+            Quantizer(checkpoint).quantize_model(sequences),
             checkpoint.labels,
             output_kind=checkpoint.output_kind,
             min_confidence_percent=min_confidence_percent,
+            temporary_directory=temporary_directory,
         )
-        expected_outputs = [float_model.compute_output(encode_text(text)) for text in texts]
-    outputs = Engine(model).compute_outputs(texts) if texts else []
+        expected_outputs = []
+        for start in range(0, len(texts), SAMPLE_BATCH_SIZE):
+            batch = map(encode_text, texts[start : start + SAMPLE_BATCH_SIZE])
+            expected_outputs += FloatPass(checkpoint, batch).compute_outputs()
+    if not texts:
+        return ImportResult(model, [])
+    engine = Engine(model, cache=SegmentCache(0), temporary_directory=temporary_directory)
+    outputs = engine.compute_outputs(texts)
     agreements = [
         float(
             output.label == checkpoint.labels[expected.argmax()]

@@ -1,11 +1,13 @@
 """The choice of every fixed-point unit, and the rounding of the weights to those units."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from venire.model.importing.checkpoint import Affine, Checkpoint, CheckpointError
+from venire.model.importing.float_model import FloatPass
 from venire.model.tensors import Tensor
 from venire.model.transformer import architecture as constants
 from venire.model.transformer.architecture import (
@@ -27,6 +29,8 @@ MAX_MULTIPLIER: Final = 65_000
 # A channel is divided by this power of its range, and its weights are multiplied by it, so that
 # a few large channels do not take all levels of a token.
 SMOOTHING_EXPONENT: Final = 0.5
+# As floats, all word embeddings can take more memory than a segment.
+WORDS_PER_CHUNK: Final = 1024
 
 
 class Encoding(NamedTuple):
@@ -37,34 +41,47 @@ class Encoding(NamedTuple):
 
 
 class Quantizer:
-    def __init__(self, checkpoint: Checkpoint, values: Mapping[str, Tensor]) -> None:
-        """`values` is the result of `record_values` for the calibration texts."""
+    def __init__(self, checkpoint: Checkpoint) -> None:
         self._checkpoint = checkpoint
         self._config = checkpoint.config
-        self._values = values
-        self._formats = describe_encoder_tensors(self._config, len(checkpoint.words))
+        self._formats = describe_encoder_tensors(self._config, checkpoint.word_count)
+        # The intermediate values [token, channel] of the calibration texts in the current block.
+        self._rows: defaultdict[str, list[Tensor]] = defaultdict(list)
         self._tensors: dict[str, Tensor] = {}
 
-    def quantize_model(self) -> dict[str, Tensor]:
+    def quantize_model(self, sequences: Iterable[Sequence[int]]) -> Iterator[tuple[str, Tensor]]:
+        """Calibrate on `sequences`, and yield each block's tensors before reading the next."""
         checkpoint = self._checkpoint
         self._quantize_embeddings()
+        float_pass = FloatPass(
+            checkpoint, sequences, lambda name, rows: self._rows[name].append(rows)
+        )
         state = self._quantize_norm("embedding", checkpoint.embedding_norm)
-        for index, block in enumerate(checkpoint.blocks):
+        for index in range(self._config.block_count):
+            yield from self._tensors.items()
+            self._tensors.clear()
+            self._rows.clear()
+            block = checkpoint.read_block(index)
+            float_pass.run_block(index, block)
             quantize_inner = self._quantize_hidden if index % 2 else self._quantize_attention
             inner = quantize_inner(index, _fold_encoding(block.expand, state))
             self._quantize_projection(index, _fold_encoding(block.project, inner), state)
             state = self._quantize_norm(str(index), block.norm)
         self._quantize_head(state)
-        return self._tensors
+        yield from self._tensors.items()
 
-    def _store_tensor(self, name: str, values: Tensor) -> None:
+    def _take_values(self, name: str) -> Tensor:
+        return np.concatenate(self._rows.pop(name))
+
+    def _store_tensor(self, name: str, values: Tensor, first_row: int = 0) -> None:
         """Round `values`, and pad each axis with zeros."""
         dtype, shape, max_magnitude = self._formats[name]
         rounded = np.rint(values)
-        if not np.abs(rounded).max() <= (max_magnitude or np.iinfo(dtype).max):
+        if not max(-rounded.min(), rounded.max()) <= (max_magnitude or np.iinfo(dtype).max):
             raise CheckpointError(f"the model's {name} exceeds the range of its integer format")
-        self._tensors[name] = np.zeros(shape, dtype)
-        self._tensors[name][tuple(map(slice, rounded.shape))] = rounded
+        if first_row == 0:
+            self._tensors[name] = np.zeros(shape, dtype)
+        self._tensors[name][first_row:][tuple(map(slice, rounded.shape))] = rounded
 
     def _store_linear(self, name: str, linear: Affine, output_steps: Tensor | float) -> None:
         max_weight = np.iinfo(self._formats[f"{name}.matrix"].dtype).max
@@ -78,16 +95,22 @@ class Quantizer:
         self._store_tensor(f"{name}.bias", np.ceil(linear.bias / output_steps))
 
     def _quantize_embeddings(self) -> None:
-        words, positions = self._checkpoint.words, self._checkpoint.positions
-        step = max(np.abs(words).max(), np.abs(positions).max()) / constants.MAX_VALUE
-        words = words * (2**constants.WORD_MULTIPLIER_BITS / step)
-        multipliers = np.ceil(np.abs(words).max(axis=1, keepdims=True) / 127).clip(min=1)
-        self._store_tensor("words", words / multipliers)
-        self._store_tensor("word_multipliers", multipliers)
+        checkpoint, positions = self._checkpoint, self._checkpoint.positions
+        chunks = [
+            slice(start, min(start + WORDS_PER_CHUNK, checkpoint.word_count))
+            for start in range(0, checkpoint.word_count, WORDS_PER_CHUNK)
+        ]
+        max_word = max(np.abs(checkpoint.read_words([chunk])).max() for chunk in chunks)
+        step = max(max_word, np.abs(positions).max()) / constants.MAX_VALUE
+        for chunk in chunks:
+            words = checkpoint.read_words([chunk]) * (2**constants.WORD_MULTIPLIER_BITS / step)
+            multipliers = np.ceil(np.abs(words).max(axis=1, keepdims=True) / 127).clip(min=1)
+            self._store_tensor("words", words / multipliers, chunk.start)
+            self._store_tensor("word_multipliers", multipliers, chunk.start)
         self._store_tensor("positions", positions / step)
 
     def _quantize_norm(self, name: str, norm: Affine) -> Encoding:
-        values = self._values[f"{name}.state"]
+        values = self._take_values(f"{name}.state")
         centers = values.mean(axis=0)
         # The kernel normalizes a token to the length 1 instead of the variance 1.
         gains = norm.weights * len(centers) ** 0.5 * 2.0 ** (GAIN_BITS - FRACTION_BITS)
@@ -98,7 +121,7 @@ class Quantizer:
         return Encoding(steps, centers)
 
     def _quantize_hidden(self, index: int, expand: Affine) -> Encoding:
-        values = self._values[f"{index}.inner"]
+        values = self._take_values(f"{index}.inner")
         min_step = max(values.max() / TARGET_VALUE, _compute_min_steps(expand).max())
         shift = max(1, int(np.ceil(np.log2(min_step))) + constants.MAX_GELU_SHIFT)
         step = 2.0 ** (shift - constants.MAX_GELU_SHIFT)
@@ -107,7 +130,7 @@ class Quantizer:
         return Encoding(np.full(len(expand.bias), step), np.zeros(len(expand.bias)))
 
     def _quantize_attention(self, index: int, expand: Affine) -> Encoding:
-        config, values = self._config, self._values[f"{index}.expanded"]
+        config, values = self._config, self._take_values(f"{index}.expanded")
         centers = values.mean(axis=0)
         centers[: config.channel_count] = 0  # The queries' centers would change the scores.
         shape = (3, config.head_count, -1)
@@ -141,7 +164,7 @@ class Quantizer:
 
     def _quantize_projection(self, index: int, project: Affine, state: Encoding) -> None:
         step = max(
-            self._values[f"{index}.length"].max() / TARGET_LENGTH,
+            self._take_values(f"{index}.length").max() / TARGET_LENGTH,
             _compute_min_steps(project).max(),
             state.steps.max() * 2**FRACTION_BITS / MAX_MULTIPLIER,
         )

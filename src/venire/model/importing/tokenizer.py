@@ -4,7 +4,7 @@ import itertools
 import re
 import sys
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Final
 
@@ -26,6 +26,8 @@ from venire.protocol.manifest import CONTROL_TOKEN_COUNT
 # A word character that normalization neither changes nor produces from another character.
 SEPARATOR: Final = "0"
 SURROGATES: Final = range(0xD800, 0xE000)
+# The library takes hundreds of bytes per character.
+CODE_POINTS_PER_CHUNK: Final = 1 << 14
 REQUIRED_SETTINGS: Final = {
     ("normalizer", "type"): "BertNormalizer",
     ("normalizer", "clean_text"): True,
@@ -144,16 +146,8 @@ def extract_tables(tokenizer: Any) -> TokenizerTables:
     tokens = {index: token for token, index in document["model"]["vocab"].items()}
     _check_combining_marks(tokenizer, set("".join(tokens.values())))
 
-    characters = [
-        chr(code_point)
-        for code_point in range(sys.maxunicode + 1)
-        if code_point not in SURROGATES and code_point != ord(SEPARATOR)
-    ]
-    normalized = tokenizer.normalizer.normalize_str(SEPARATOR.join(["", *characters, ""]))
-    words = (word for word, _ in tokenizer.pre_tokenizer.pre_tokenize_str(normalized))
-    results = " ".join(words).split(SEPARATOR)[1:-1]
     deleted, isolated, replacements = [], [], {}
-    for character, result in zip(characters, results, strict=True):
+    for character, result in _normalize_characters(tokenizer):
         if not result:
             deleted.append(ord(character))
         elif result == f" {character} ":
@@ -171,6 +165,19 @@ def extract_tables(tokenizer: Any) -> TokenizerTables:
         replacements=replacements,
         isolated_ranges=_collect_ranges(isolated),
     )
+
+
+def _normalize_characters(tokenizer: Any) -> Iterator[tuple[str, str]]:
+    """Yield every character with its normalized form, in which spaces separate words."""
+    for start in range(0, sys.maxunicode + 1, CODE_POINTS_PER_CHUNK):
+        characters = [
+            chr(code_point)
+            for code_point in range(start, start + CODE_POINTS_PER_CHUNK)
+            if code_point not in SURROGATES and code_point != ord(SEPARATOR)
+        ]
+        normalized = tokenizer.normalizer.normalize_str(SEPARATOR.join(["", *characters, ""]))
+        words = (word for word, _ in tokenizer.pre_tokenizer.pre_tokenize_str(normalized))
+        yield from zip(characters, " ".join(words).split(SEPARATOR)[1:-1], strict=True)
 
 
 def _check_combining_marks(tokenizer: Any, characters: Iterable[str]) -> None:

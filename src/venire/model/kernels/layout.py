@@ -96,20 +96,16 @@ def pack_head(weights: Weights) -> bytes:
 
 
 def copy_to_huge_pages(data: bytes) -> memoryview:
-    view = allocate_huge_pages(len(data))
-    view[:] = data
-    return view.toreadonly()
-
-
-def allocate_huge_pages(size_bytes: int) -> memoryview:
     """Return aligned memory that forked processes share.
 
     Huge pages avoid a TLB miss for every 4 KiB of weights in a process that was just scheduled.
     """
     # One extra page allows for alignment, and another completes the last page.
-    region = mmap.mmap(-1, size_bytes + 2 * HUGE_PAGE_SIZE_BYTES, flags=mmap.MAP_PRIVATE)
+    region = mmap.mmap(-1, len(data) + 2 * HUGE_PAGE_SIZE_BYTES, flags=mmap.MAP_PRIVATE)
     # The advice exists only on Linux kernels that are built with transparent huge pages.
     with suppress(AttributeError, OSError):
         region.madvise(mmap.MADV_HUGEPAGE)
     start = -np.frombuffer(region, np.uint8).ctypes.data % HUGE_PAGE_SIZE_BYTES
-    return memoryview(region)[start : start + size_bytes]
+    view = memoryview(region)[start : start + len(data)]
+    view[:] = data
+    return view.toreadonly()

@@ -34,14 +34,16 @@ REMAINDER_ROW_COUNT: Final = 2
 HALF_VECTOR: Final = ir.VectorType(INT16, LANE_COUNT)
 
 
-def pack_matrix(matrix: Tensor, multipliers: Tensor, bias: Tensor, backend: type[Backend]) -> bytes:
+def pack_matrix(
+    matrix: Tensor, multipliers: Tensor, bias: Tensor, backend: type[Backend]
+) -> Tensor:
     headers = [matrix.sum(axis=0, dtype=np.int32), multipliers.astype(np.int32), bias]
     return pack_tiles(
         matrix[None],
         np.stack(headers)[None],
         group_size=backend.group_size,
         tile_size=backend.panel_vector_count * LANE_COUNT,
-    ).tobytes()
+    )
 
 
 class Product(NamedTuple):

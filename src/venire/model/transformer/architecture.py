@@ -4,6 +4,7 @@ An encoder is a sequence of blocks: attention at even indices, and feed-forward 
 Changing a constant changes the arithmetic and requires a new `ARITHMETIC_VERSION`.
 """
 
+from itertools import accumulate
 from typing import Annotated, Final, Literal, TypeAlias
 
 from msgspec import Meta
@@ -74,7 +75,7 @@ def pad_width(count: int) -> int:
 
 
 class EncoderConfig(Record, frozen=True, kw_only=True):
-    layer_count: Annotated[int, Meta(ge=1, le=48)]
+    layer_count: Annotated[int, Meta(ge=1, le=1024)]
     channel_count: Annotated[int, Meta(ge=2, le=MAX_CHANNEL_COUNT)]
     head_count: Annotated[int, Meta(ge=1, le=32)]
     head_channel_count: Annotated[int, Meta(ge=1, le=MAX_INNER_WIDTH // 32)]
@@ -122,14 +123,10 @@ class EncoderConfig(Record, frozen=True, kw_only=True):
         """Give each segment the blocks whose midpoints are in its share of the total cost."""
         costs = list(map(self.count_block_weights, range(self.block_count)))
         segments: list[list[int]] = [[] for _ in range(SEGMENT_COUNT)]
+        starts = list(accumulate(costs, initial=0))
         for index, cost in enumerate(costs):
-            segments[(sum(costs[:index]) + cost // 2) * SEGMENT_COUNT // sum(costs)].append(index)
+            segments[(starts[index] + cost // 2) * SEGMENT_COUNT // starts[-1]].append(index)
         return segments
-
-    def compute_packed_size(self) -> int:
-        """Return a bound in bytes on the kernels' copy of the weights."""
-        # Some back ends widen the matrices to int16. The third byte covers the other tensors.
-        return 3 * sum(map(self.count_block_weights, range(self.block_count)))
 
     def compute_scratch_sizes(self, token_count: int) -> dict[str, int]:
         """Return the size in bytes of each buffer of the kernels, on any back end."""

@@ -1,40 +1,54 @@
-"""An encoder whose blocks run in the compiled kernel."""
+"""An encoder whose blocks run in the compiled kernel, on segments that are mapped from disk."""
 
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
+from pathlib import Path
 
 import numpy as np
 
 from venire.model.kernels.backends import Backend
 from venire.model.kernels.encoder import Buffers, Dimensions, PackedBlock, compile_encoder_kernel
-from venire.model.kernels.layout import allocate_huge_pages
 from venire.model.kernels.matrices import pack_matrix
-from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
+from venire.model.kernels.vectors import VECTOR_SIZE_BYTES, WORD_SIZE_BYTES
+from venire.model.segments import Footprint, MappedSegment, SegmentCache
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
+from venire.model.transformer.architecture import EncoderConfig
 from venire.model.transformer.reference import ReferenceEncoder
-from venire.model.transformer.weights import EncoderWeights
+from venire.model.transformer.weights import EncoderWeights, estimate_tokenizer_size
+from venire.model.weights import Model, Outline
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.manifest import ModelManifest
 
 
 class TunedEncoder(ReferenceEncoder):
     def __init__(
-        self, manifest: ModelManifest, weights: EncoderWeights, backend: type[Backend]
+        self, model: Model, backend: type[Backend], cache: SegmentCache, directory: Path | None
     ) -> None:
-        super().__init__(manifest, weights)
+        weights = model.weights
+        assert isinstance(weights, EncoderWeights)
+        super().__init__(model.manifest, weights)
         config = weights.config
         self._run_kernel = compile_encoder_kernel(backend)  # type: ignore[arg-type]
         self._dimensions = Dimensions(config.channel_count, config.state_width, config.head_width)
-        # The kernel refers to this memory by address.
-        self._memory = allocate_huge_pages(config.compute_packed_size())
-        self._packed_size = 0
-        self._embedding_norm = self._pack_norm("embedding")
+        self._cache, self._scratch_bytes = cache, _compute_scratch_size(config)
         self._segments = [
-            np.array([self._pack_block(index, backend) for index in indices], np.int64).reshape(
+            MappedSegment(_pack_tensors(weights, names, backend), directory)
+            for names in _list_segment_tensors(model.outline, config)
+        ]
+        tensors = {name: view for item in self._segments for name, view in item.tensors.items()}
+        # NumPy computes the embedding and the head, from the mapped copies of their tensors.
+        self._weights = weights._replace(tensors=tensors)
+        self._embedding_norm = tensors["embedding.norm"].ctypes.data
+        self._block_tables = [
+            np.array([self._locate_block(index, weights) for index in indices], np.int64).reshape(
                 -1, len(PackedBlock._fields)
             )
             for indices in self._segment_blocks
         ]
+
+    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        with self._cache.load_segment(self._segments[segment_index], self._scratch_bytes):
+            return super().run_segment(segment_index, inputs)
 
     def _run_blocks(self, segment_index: int, source: bytes | Tensor) -> bytes:
         config = self._weights.config
@@ -54,7 +68,7 @@ class TunedEncoder(ReferenceEncoder):
         data = np.frombuffer(source, np.uint8)
         view_buffer(buffers.activation if segment_index else buffers.updates, len(data))[:] = data
         embedding_norm = 0 if segment_index else self._embedding_norm
-        blocks = self._segments[segment_index]
+        blocks = self._block_tables[segment_index]
         self._run_kernel(self._dimensions, blocks, embedding_norm, buffers, token_count)
         if segment_index < SEGMENT_COUNT - 1:
             return view_buffer(buffers.activation, sizes["activation"]).tobytes()
@@ -63,39 +77,77 @@ class TunedEncoder(ReferenceEncoder):
             self._weights, state.reshape(-1, config.state_width)[:token_count]
         )
 
-    def _append_data(self, data: bytes) -> int:
-        """Copy `data` to the next cache line of the packed weights, and return its address."""
-        start = _align_size(self._packed_size)
-        self._packed_size = start + len(data)
-        self._memory[start : self._packed_size] = data
-        return np.frombuffer(self._memory, np.uint8).ctypes.data + start
+    def _locate_block(self, index: int, source: EncoderWeights) -> PackedBlock:
+        config = source.config
 
-    def _append_words(self, *names: str) -> int:
-        tensors = [self._weights.tensors[name] for name in names]
-        return self._append_data(np.concatenate(tensors, dtype=np.int32).tobytes())
-
-    def _pack_norm(self, name: str) -> int:
-        return self._append_words(f"{name}.norm.gains", f"{name}.norm.bias")
-
-    def _pack_block(self, index: int, backend: type[Backend]) -> PackedBlock:
-        config, _, tensors = self._weights
-
-        def pack_linear(name: str) -> int:
-            matrix, multipliers, bias = self._weights.get_linear(f"{index}.{name}")
-            return self._append_data(pack_matrix(matrix, multipliers, bias, backend))
+        def get_address(name: str) -> int:
+            return self._weights.tensors[f"{index}.{name}"].ctypes.data
 
         return PackedBlock(
             *config.get_inner_widths(index),
             max_output_count=config.get_output_token_count(index, config.max_token_count),
-            gelu_shift=tensors[f"{index}.gelu_shift"].item() if index % 2 else 0,
-            expand=pack_linear("expand"),
-            head_gains=0
-            if index % 2
-            else self._append_data(tensors[f"{index}.head_gains"].tobytes()),
-            project=pack_linear("project"),
-            residual_gains=self._append_words(f"{index}.residual_gains"),
-            norm=self._pack_norm(str(index)),
+            gelu_shift=source.tensors[f"{index}.gelu_shift"].item() if index % 2 else 0,
+            expand=get_address("expand"),
+            head_gains=0 if index % 2 else get_address("head_gains"),
+            project=get_address("project"),
+            residual_gains=get_address("residual_gains"),
+            norm=get_address("norm"),
         )
+
+
+def estimate_encoder_footprint(
+    outline: Outline, config: EncoderConfig, backend: type[Backend]
+) -> Footprint:
+    def estimate_packed_size(name: str) -> int:
+        size_bytes = outline.formats[name].size_bytes
+        if name.endswith(("expand.matrix", "project.matrix")):
+            size_bytes *= WORD_SIZE_BYTES // backend.group_size
+        elif name.endswith((".multipliers", "gains")):
+            # These become int32. A packed matrix also holds its column sums.
+            size_bytes *= 4
+        return _align_size(size_bytes)
+
+    sizes = [
+        sum(map(estimate_packed_size, names)) + VECTOR_SIZE_BYTES
+        for names in _list_segment_tensors(outline, config)
+    ]
+    tokenizer_size = estimate_tokenizer_size(outline.description_data)
+    return Footprint(tokenizer_size, max(sizes) + _compute_scratch_size(config), sum(sizes))
+
+
+def _compute_scratch_size(config: EncoderConfig) -> int:
+    sizes = config.compute_scratch_sizes(config.max_token_count)
+    # NumPy holds the embedded tokens, which have the size of "updates".
+    return sum(sizes.values()) + sizes["updates"]
+
+
+def _list_segment_tensors(outline: Outline, config: EncoderConfig) -> list[list[str]]:
+    """Return the names of the tensors that each segment reads."""
+    indices = dict.fromkeys(("words", "word_multipliers", "positions", "embedding"), 0)
+    for index, blocks in enumerate(config.list_segment_blocks()):
+        indices |= dict.fromkeys(map(str, blocks), index)
+    segments: list[list[str]] = [[] for _ in range(SEGMENT_COUNT)]
+    for name in outline.formats:
+        segments[indices.get(name.partition(".")[0], -1)].append(name)
+    return segments
+
+
+def _pack_tensors(
+    weights: EncoderWeights, names: Sequence[str], backend: type[Backend]
+) -> Iterator[tuple[str, Tensor]]:
+    """Yield what the kernel reads in its layout, and the other tensors unchanged."""
+    tensors = weights.tensors
+    for name in names:
+        group, _, part = name.rpartition(".")
+        if group.endswith(("expand", "project")):
+            if part == "matrix":
+                matrix, multipliers, bias = weights.get_linear(group)
+                yield group, pack_matrix(matrix, multipliers, bias, backend)
+        elif group.endswith("norm"):
+            if part == "gains":
+                yield group, np.concatenate([tensors[name], tensors[f"{group}.bias"]], dtype="i4")
+        else:
+            yield name, tensors[name].astype("i4") if part == "residual_gains" else tensors[name]
 
 
 def _align_size(size: int) -> int:

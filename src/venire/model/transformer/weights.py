@@ -1,6 +1,7 @@
 """An encoder's weights: the 4-byte size of its description, that as JSON, and its tensors."""
 
-from typing import Final, NamedTuple
+from collections.abc import Mapping
+from typing import BinaryIO, Final, NamedTuple
 
 import msgspec
 import numpy as np
@@ -9,8 +10,7 @@ from venire.model.tensors import (
     InvalidModelError,
     Tensor,
     TensorFormat,
-    decode_tensors,
-    encode_tensors,
+    compute_tensors_size,
 )
 from venire.model.transformer.architecture import (
     MAX_BIAS,
@@ -33,11 +33,14 @@ class Description(Record, frozen=True):
     config: EncoderConfig
     tokenizer: TokenizerTables
 
+    def describe_tensors(self) -> dict[str, TensorFormat]:
+        return describe_encoder_tensors(self.config, len(self.tokenizer.vocabulary))
+
 
 class EncoderWeights(NamedTuple):
     config: EncoderConfig
     tokenizer: TokenizerTables
-    tensors: dict[str, Tensor]
+    tensors: Mapping[str, Tensor]
 
     def get_linear(self, name: str) -> list[Tensor]:
         return [self.tensors[f"{name}.{part}"] for part in ("matrix", "multipliers", "bias")]
@@ -86,40 +89,43 @@ def describe_encoder_tensors(
     return formats
 
 
-def encode_encoder_weights(weights: EncoderWeights) -> bytes:
-    description = msgspec.json.encode(Description(weights.config, weights.tokenizer))
-    formats = describe_encoder_tensors(weights.config, len(weights.tokenizer.vocabulary))
-    prefix = len(description).to_bytes(LENGTH_SIZE_BYTES) + description
-    return prefix + encode_tensors(weights.tensors, formats)
+def encode_description(description: Description) -> bytes:
+    data = msgspec.json.encode(description)
+    return len(data).to_bytes(LENGTH_SIZE_BYTES) + data
 
 
-def decode_encoder_weights(data: memoryview) -> EncoderWeights:
-    size, data = int.from_bytes(data[:LENGTH_SIZE_BYTES]), data[LENGTH_SIZE_BYTES:]
-    if size > MAX_DESCRIPTION_SIZE_BYTES:
+def read_description(file: BinaryIO) -> tuple[Description, bytes]:
+    """Return the description at the position of `file`, and its encoding."""
+    prefix = file.read(LENGTH_SIZE_BYTES)
+    if (size := int.from_bytes(prefix)) > MAX_DESCRIPTION_SIZE_BYTES:
         raise InvalidModelError(
             f"model description has {size} bytes, expected at most {MAX_DESCRIPTION_SIZE_BYTES}"
         )
+    data = file.read(size)
     try:
-        description = msgspec.json.decode(data[:size], type=Description)
+        return msgspec.json.decode(data, type=Description), prefix + data
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidModelError(f"invalid model description: {error}") from error
-    config, tokenizer = description.config, description.tokenizer
-    formats = describe_encoder_tensors(config, len(tokenizer.vocabulary))
-    return EncoderWeights(config, tokenizer, decode_tensors(data[size:], formats))
+
+
+def estimate_tokenizer_size(description_data: bytes) -> int:
+    return TOKENIZER_EXPANSION * (len(description_data) - LENGTH_SIZE_BYTES)
 
 
 def compute_profile(
-    config: EncoderConfig,
-    data: bytes | memoryview,
+    description: Description,
+    description_data: bytes,
     *,
     output_kind: OutputKind,
     min_confidence_percent: int,
 ) -> ModelProfile:
-    """Return the profile that the manifest of the encoded weights `data` must state."""
+    """Return the profile that a model's manifest must state. It is part of the model ID."""
+    config = description.config
+    size = len(description_data) + compute_tensors_size(description.describe_tensors())
     segments = config.list_segment_blocks()
     weight_counts = [sum(map(config.count_block_weights, blocks)) for blocks in segments]
     attention_count = max(sum(index % 2 == 0 for index in blocks) for blocks in segments)
-    tokenizer_size = TOKENIZER_EXPANSION * int.from_bytes(data[:LENGTH_SIZE_BYTES])
+    tokenizer_size = estimate_tokenizer_size(description_data)
     scratch_size = sum(config.compute_scratch_sizes(config.max_token_count).values())
     return ModelProfile(
         output_kind=output_kind,
@@ -129,6 +135,7 @@ def compute_profile(
         activation_bytes_per_token=config.token_size_bytes,
         segment_macs_per_token=max(weight_counts),
         segment_macs_per_token_pair=attention_count * 2 * config.head_count * config.head_width,
-        weights_size_bytes=len(data),
-        memory_size_bytes=len(data) + config.compute_packed_size() + tokenizer_size + scratch_size,
+        weights_size_bytes=size,
+        # The file, and the kernels' copy of the blocks at up to 3 bytes per weight.
+        memory_size_bytes=size + 3 * sum(weight_counts) + tokenizer_size + scratch_size,
     )

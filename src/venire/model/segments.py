@@ -1,0 +1,123 @@
+"""Segments that are mapped from disk, and the choice of which ones stay in memory."""
+
+import math
+import mmap
+import os
+import resource
+import tempfile
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final, NamedTuple
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from venire.errors import VenireError
+from venire.model.tensors import Tensor, retain_descriptor
+
+# A cache line.
+ALIGNMENT_BYTES: Final = 64
+
+
+class CorruptSegmentError(VenireError):
+    """A segment's file no longer holds what was written to it."""
+
+
+class Footprint(NamedTuple):
+    """Upper bounds on what an engine needs."""
+
+    # The memory that it occupies between tasks.
+    fixed_bytes: int = 0
+    # The largest mapped segment with its scratch memory, or 0 if the engine maps none.
+    task_bytes: int = 0
+    # The files of its mapped segments.
+    disk_bytes: int = 0
+
+
+class MappedSegment:
+    """Tensors in the kernel's layout, in a file of their own.
+
+    The layout depends on the CPU and the release, so the file has no name and ends with the
+    process. Its mapping is permanent, so the tensors' addresses are too.
+    """
+
+    def __init__(self, tensors: Iterable[tuple[str, Tensor]], directory: Path | None) -> None:
+        checksum, layouts = xxh3_64(), {}
+        with tempfile.TemporaryFile(dir=directory) as file:
+            for name, tensor in tensors:
+                layouts[name] = file.tell(), tensor.dtype, tensor.shape
+                for data in (tensor.data, bytes(-tensor.nbytes % ALIGNMENT_BYTES)):
+                    file.write(data)
+                    checksum.update(data)
+            # An empty file cannot be mapped.
+            checksum.update(padding := bytes(ALIGNMENT_BYTES))
+            file.write(padding)
+            file.flush()
+            self.descriptor = retain_descriptor(self, file)
+        self._checksum = checksum.intdigest()
+        self._memory = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
+        self.size_bytes = len(self._memory)
+        self.tensors: dict[str, Tensor] = {
+            name: np.ndarray(shape, dtype, self._memory, offset)
+            for name, (offset, dtype, shape) in layouts.items()
+        }
+        # The file's version when the resident pages were verified, or None if there are none.
+        self._verified_version: tuple[int, int] | None = None
+
+    def verify_pages(self, *, is_forced: bool = False) -> None:
+        """Read the segment into memory and check it, unless that has been done."""
+        status = os.fstat(self.descriptor)
+        version = status.st_size, status.st_mtime_ns
+        if version == self._verified_version and not is_forced:
+            return
+        # Reading beyond the end of a truncated file would raise SIGBUS.
+        if status.st_size != self.size_bytes or xxh3_64_intdigest(self._memory) != self._checksum:
+            self.release_pages()
+            raise CorruptSegmentError(f"a segment of {self.size_bytes} bytes is corrupt on disk")
+        self._verified_version = version
+
+    def release_pages(self) -> None:
+        self._verified_version = None
+        self._memory.madvise(mmap.MADV_DONTNEED)
+
+
+class SegmentCache:
+    """Keeps the most recently used segments of any engines resident. One runs at a time."""
+
+    def __init__(self, capacity_bytes: float = math.inf) -> None:
+        """A segment that exceeds `capacity_bytes` still runs, as the only resident one."""
+        self.capacity_bytes = capacity_bytes
+        self._lock = threading.Lock()
+        # The size of each resident segment, starting with the least recently used.
+        self._sizes: WeakKeyDictionary[MappedSegment, int] = WeakKeyDictionary()
+
+    @contextmanager
+    def load_segment(self, segment: MappedSegment, scratch_bytes: int) -> Iterator[None]:
+        """Raise CorruptSegmentError, possibly on exit, unless the body saw the right weights."""
+        with self._lock:
+            self._sizes.pop(segment, None)
+            self._trim_segments(self.capacity_bytes - segment.size_bytes - scratch_bytes)
+            segment.verify_pages()
+            self._sizes[segment] = segment.size_bytes
+            fault_count = _count_major_faults()
+            yield
+            # The operating system may have evicted a verified page, and read it again.
+            segment.verify_pages(is_forced=_count_major_faults() != fault_count)
+
+    def release_segments(self) -> None:
+        with self._lock:
+            self._trim_segments(0)
+
+    def _trim_segments(self, max_size_bytes: float) -> None:
+        for segment in list(self._sizes):
+            if sum(self._sizes.values()) <= max_size_bytes:
+                break
+            del self._sizes[segment]
+            segment.release_pages()
+
+
+def _count_major_faults() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
