@@ -1,0 +1,127 @@
+"""Everything that release 0.2.0 stored opens, and its records get the same verdicts and headers."""
+
+import json
+import shutil
+from typing import get_args
+
+import msgspec
+import pytest
+
+from tests.compatibility.schema import describe_type
+from tests.fixtures.archives import extract_version_2
+from tests.support.signed_log import is_valid_entry
+from tests.support.store import MemoryStore
+from tests.system.helpers import (
+    certify_clause,
+    finish_command,
+    open_client,
+    run_command,
+    start_command,
+    wait_for_node_status,
+)
+from venire.client.errors import AuthenticationError, PrunedError
+from venire.cluster.launcher import LocalCluster
+from venire.ledger.ledger import Ledger
+from venire.protocol.certificate import decode_reply
+from venire.protocol.entries import Entry, LoggedEntry, Version2Entry, decode_record
+from venire.protocol.policy import Genesis
+
+CONFIG = "--config cluster/cluster.json"
+GENESIS = "--genesis cluster/genesis.json"
+
+
+class ReleasedLog(msgspec.Struct):
+    genesis: Genesis
+    records: list[bytes]
+    verdicts: list[bool]
+    header_hashes: list[bytes]
+    signatures: list[bytes]
+
+
+@pytest.fixture
+def directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return extract_version_2(tmp_path)
+
+
+def test_released_entry_types_are_unchanged(directory):
+    assert describe_type(Version2Entry) == json.loads((directory / "entry-schema.json").read_text())
+
+
+def check_released_logs(path):
+    decoded_types = set()
+    for log in msgspec.msgpack.decode(path.read_bytes(), type=dict[str, ReleasedLog]).values():
+        ledger, header_hashes = Ledger(log.genesis, MemoryStore()), []
+        for position, record in enumerate(log.records, start=1):
+            entry, payload = decode_record(record)
+            decoded_types.add(type(entry))
+            is_valid = is_valid_entry(ledger, entry)
+            assert is_valid == log.verdicts[position - 1], entry
+            if ledger.apply_entry(LoggedEntry(position, entry, is_valid), payload):
+                signature = log.signatures[len(header_hashes)]
+                ledger.tables.write_signature(ledger.header.round, signature, with_round=True)
+                header_hashes.append(ledger.header.compute_hash())
+        assert header_hashes == log.header_hashes
+    return decoded_types
+
+
+def test_records_get_the_verdicts_and_headers_of_the_release(directory):
+    later_types = set(get_args(Entry)) - set(get_args(Version2Entry))
+    assert check_released_logs(directory / "logs.msgpack") >= later_types
+
+
+def test_answers_and_export_verify(directory):
+    assert "Verified 14 of 14" in run_command(f"verify answers.jsonl --log export {GENESIS}")
+    assert "The audit passed: 149 rounds" in run_command(f"audit export {GENESIS}")
+
+
+def check_stored_data(cluster, directory):
+    stored_replies = list(
+        map(decode_reply, (directory / "answers.jsonl").read_bytes().splitlines())
+    )
+    for url in cluster.gateway_urls:
+        with open_client(cluster.config_path, url=url) as client:
+            assert [client.get_reply(item.request_id) for item in stored_replies] == stored_replies
+            for request_id in ("pruned/0", "batch/11"):
+                with pytest.raises(PrunedError):
+                    client.get_reply(request_id)
+        certify_clause(cluster.config_path, url=url, api_key=(directory / "acme.key").read_text())
+        with pytest.raises(AuthenticationError):
+            api_key = (directory / "revoked.key").read_text()
+            certify_clause(cluster.config_path, url=url, api_key=api_key)
+
+
+def test_network_resumes_from_its_disks_and_backups_and_upgrades(directory, request):
+    cluster = LocalCluster(directory / "cluster")
+    request.addfinalizer(cluster.down)
+    for role in ("gateway", "signer"):
+        shutil.rmtree(cluster.layout.get_data_directory(f"{role}-0"))
+        run_command(f"admin restore {role} {role}-backup --config cluster/{role}-0.toml")
+    cluster.up()
+    check_stored_data(cluster, directory)
+    assert certify_clause(cluster.config_path).certificate.version == 2
+
+    run_command(f"admin policy upgrade {CONFIG} --operator cluster/operator")
+    run_command(f"admin rotate gateway-secret {CONFIG} --operator cluster/operator")
+    assert certify_clause(cluster.config_path).certificate.version == 3
+
+    # An empty disk must catch up across the change of rules.
+    cluster.stop("gateway-1", "signer-1")
+    for name in ("gateway-1", "signer-1"):
+        shutil.rmtree(cluster.layout.get_data_directory(name))
+    cluster.up()
+    check_stored_data(cluster, directory)
+
+    nodes = {
+        name: start_command(
+            f"node --invite {(directory / f'{name}.invite').read_text()} --dir {name}"
+        )
+        for name in ("unused", "revoked")
+    }
+    request.addfinalizer(nodes["unused"].kill)
+    assert "revoked" in finish_command(nodes["revoked"], expected_exit_code=1)
+    wait_for_node_status(directory / "unused/data", "active")
+
+    run_command(f"export --output export {CONFIG}")
+    assert "The audit passed" in run_command(f"audit export {GENESIS}")
+    run_command(f"verify pruned-answers.jsonl --log export {GENESIS}")
