@@ -1,5 +1,6 @@
 """`venire deploy`, with one directory per machine."""
 
+import base64
 import re
 import shutil
 import socket
@@ -25,6 +26,7 @@ from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json
 from venire.gateway.secret_file import read_secrets
 from venire.node.config import Identity
+from venire.protocol.invitation import decode_invitation
 from venire.signer.config import load_signer_keys
 from venire.transport.authority import issue_tls_files
 from venire.transport.dialing import parse_address
@@ -93,6 +95,8 @@ def test_copy_of_the_operator_directory_is_useless_after_the_recovery(site, tmp_
     site.start_nodes()
     old_reply, operator = certify_clause(site.config_path), tmp_path / "operator"
     leaked = shutil.copytree(operator, tmp_path / "leaked")
+    run_admin("policy add-gateway other 127.0.0.1:1 127.0.0.1:1", leaked)
+    invite = decode_invitation(run_admin("invite issue", leaked)).invite
     run_admin("rotate operator-key", operator)
     # The copy still disconnects a gateway, and the recovery must undo that.
     run_admin("certificate revoke --role gateway --name gateway-0", leaked)
@@ -102,6 +106,8 @@ def test_copy_of_the_operator_directory_is_useless_after_the_recovery(site, tmp_
     run_command(f"admin rotate ca --operator {operator}")
     assert len(site.apply_inventory()) == 3
     run_admin("rotate gateway-secret", operator)
+    run_admin(f"invite revoke {base64.b64encode(invite.invite_key).decode()}", operator)
+    assert "other" not in run_admin("policy show", operator)
     fleet.start("node-0")
     wait_until(lambda: list_node_authorities() == [(operator / "ca.pem").read_text()] * 4)
 

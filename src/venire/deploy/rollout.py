@@ -224,6 +224,11 @@ class Rollout:
         administrator, inventory = self._create_administrator(), self._inventory
         self._complete_removals(administrator)
         specs = {spec.name: spec for spec in inventory.list_gateway_specs()}
+        if self._has_new_authority:
+            # A gateway that a holder of the previous keys listed has no certificate to revoke.
+            policy = administrator.network.fetch_policy()
+            known_specs = tuple(spec for spec in policy.gateways if spec.name in specs)
+            administrator.change_policy(policy, gateways=known_specs or tuple(specs.values()))
         for spec in specs.values():
             administrator.add_gateway(spec)
         if self._policy and self._has_ceremony:
