@@ -93,7 +93,6 @@ class HostileGateway:
         self.registrar = LedgerRegistrar(self.follower, self.tasks)
         self.sender = TaskSender(config, self.registrar.links, self.ledger.membership.epoch)
         # Model downloads need no pacing on loopback.
-        self.sender._uplink.reserve_model_chunk = lambda size_bytes, *, has_alternative: True
         self.dishonest_keys = set()
         self._excluded = b""
         self.model_id = self.ledger.genesis.policy.models[0].compute_model_id()

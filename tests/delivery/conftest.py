@@ -5,8 +5,9 @@ import pytest
 from tests.delivery.harness import Network
 from tests.support.fakes import FakeEngine
 from venire.gateway.delivery import caches, sender
-from venire.node import engines, fetching
+from venire.node import engines
 from venire.runtime import cancel_tasks
+from venire.transport import blobs
 
 
 @pytest.fixture
@@ -14,10 +15,9 @@ async def network(tmp_path, monkeypatch):
     """No cache is late unless a test lowers the timeout, so a loaded machine changes no count."""
     engine, errors = FakeEngine(), []
     monkeypatch.setattr(engines, "load_shipped_engine", lambda: (engine.model.model_id, engine))
-    monkeypatch.setattr(fetching, "_TIMEOUT_MARGIN_MS", 30_000)
+    monkeypatch.setattr(blobs, "_TIMEOUT_MARGIN_MS", 30_000)
     monkeypatch.setattr(caches, "_MIN_BACKOFF_S", 600)
-    monkeypatch.setattr(caches, "_COUNT_DECAY_FACTOR", 1)
-    monkeypatch.setattr(sender, "_CONNECT_INTERVAL_S", 600)
+    monkeypatch.setattr(sender, "_CONNECT_INTERVAL_S", 60_000)
     asyncio.get_running_loop().set_exception_handler(lambda loop, context: errors.append(context))
     network = Network(tmp_path)
     yield network

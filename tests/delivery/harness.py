@@ -131,7 +131,7 @@ class Network:
 
     async def add_caches(self, cache_count):
         nodes = await self.add_nodes(cache_count, is_cache=True)
-        await self.list_caches([f"http://{node.config.cache_listen_address}" for node in nodes])
+        await self.list_caches(list(map(get_cache_url, nodes)))
         return nodes
 
     async def list_caches(self, urls):
@@ -151,11 +151,11 @@ class Network:
         }
         return messages.Task(**defaults | fields)
 
-    async def run_task(self, nodes, task=None, direct_nodes=()):
+    async def run_task(self, nodes, task=None):
         """Return the Delivery, once every node has replied with the same output."""
         task = task or self.build_task()
         replies = self.replies[task.task_id] = []
-        delivery = self.sender.send_task(task, list_keys(nodes), list_keys(direct_nodes))
+        delivery = self.sender.send_task(task, list_keys(nodes))
         await wait_until(lambda: len(replies) == len(nodes))
         assert len({reply.output_root if task.draw else reply.outputs for reply in replies}) == 1
         return delivery
@@ -163,6 +163,10 @@ class Network:
     def _build_epoch(self, cache_urls):
         policy = SimpleNamespace(caches=cache_urls, gateways=(SimpleNamespace(name=GATEWAY_NAME),))
         return SimpleNamespace(policy=policy, manifests={self.keys.model_id: self._manifest})
+
+
+def get_cache_url(node):
+    return f"http://{node.config.cache_listen_address}"
 
 
 def list_keys(nodes):

@@ -22,7 +22,9 @@ async def install_model(network, monkeypatch):
     network.start_gateway()
 
 
-@pytest.mark.parametrize(("bad_count", "expected_copy_counts"), [(1, range(5)), (3, range(13, 17))])
+@pytest.mark.parametrize(
+    ("bad_count", "expected_copy_counts"), [(1, range(3, 9)), (3, range(13, 17))]
+)
 async def test_rollout_uses_the_caches_that_work(network, bad_count, expected_copy_counts):
     nodes, caches = await network.add_nodes(10), await network.add_caches(3)
     for cache in caches[:bad_count]:

@@ -18,11 +18,20 @@ BENCH = (
         f"benchmarks.node {NODE_OPTIONS} --caches 2",
         f"experiments.node_variants {NODE_OPTIONS}",
         "benchmarks.relay --nodes 40 --processes 1 --rate 500",
-        f"benchmarks.wide_area {BENCH} --caches 6 --set max_direct_mbit_s=0",
+        f"benchmarks.wide_area {BENCH} --caches 6",
+        f"benchmarks.wide_area --variant experiments.scale_out.racing_caches {BENCH} --caches 6",
         f"benchmarks.wide_area --variant experiments.scale_out.site_relays {BENCH}",
         f"benchmarks.wide_area --variant experiments.scale_out.checkers_from_texts {BENCH}",
     ],
-    ids=["node", "node_variants", "relay", "wide_area", "site_relays", "checkers_from_texts"],
+    ids=[
+        "node",
+        "node_variants",
+        "relay",
+        "wide_area",
+        "racing",
+        "site_relays",
+        "checkers_from_texts",
+    ],
 )
 def test_command_runs(arguments):
     command = [sys.executable, "-m", *arguments.split()]

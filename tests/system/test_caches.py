@@ -10,7 +10,6 @@ def test_operator_lists_caches_that_carry_tasks(start_cluster):
         cache_count=10,
         dishonest_share=0.2,
         strategy="delay",
-        gateway_overrides=["max_direct_mbit_s=0"],
     )
     options = f"--operator {cluster.layout.operator_directory} --config {cluster.config_path}"
 

@@ -40,7 +40,7 @@ add_cache_count_option = click.option(
     "cache_count",
     type=click.IntRange(0, MAX_CACHE_COUNT),
     default=0,
-    help="Nodes that are also activation caches. `--set max_direct_mbit_s=0` forces their use.",
+    help="Nodes that are also activation caches.",
 )
 add_strategy_option = click.option(
     "--strategy",

@@ -26,9 +26,9 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     secret_path: Path
     # Holds `<model ID in hex>.model` for each model of the policy except the shipped one.
     model_directory: Path | None = None
-    # The budget for sending tasks and models directly while a cache could carry them. At 0, the
-    # caches are always tried first. Without a budget, only a congested uplink diverts to them.
-    max_direct_mbit_s: Annotated[float, Meta(ge=0)] | None = None
+    # The budget for sending tasks and models directly while a cache could carry them. It saves
+    # a round trip, so raise it if the uplink has room: docs/caches.md.
+    max_direct_mbit_s: Annotated[float, Meta(ge=0)] = 0
     # Where HTTP caches other than volunteers' pull ciphertext: docs/caches.md.
     origin_listen_address: str | None = None
     # False for a light gateway, which reads through the others. The policy must agree.

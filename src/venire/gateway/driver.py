@@ -169,7 +169,7 @@ class Driver:
         for effect in results:
             match effect:
                 case effects.SendTask(task=task):
-                    delivery = self.sender.send_task(task, effect.public_keys, effect.direct_keys)
+                    delivery = self.sender.send_task(task, effect.public_keys)
                     if delivery.cached_keys:
                         self.executor.handle_cached_delivery(task.task_id, delivery.cached_keys)
                 case effects.PrepareInputs():

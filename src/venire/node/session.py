@@ -1,6 +1,5 @@
 """A node's connection to one gateway."""
 
-from collections import deque
 from typing import Protocol
 
 import msgspec
@@ -36,8 +35,6 @@ class Session(MessageConnection[GatewayMessage]):
         self.unavailable_model_ids: set[bytes] = set()
         self.cache_urls: tuple[str, ...] = ()
         self.round_trip_ms = 0.0
-        # By how much the latest fetches from caches exceeded their expected times.
-        self.fetch_delays_ms = deque([0.0], maxlen=5)
         self._handler = handler
         self._gateway_clock = RemoteClock()
 

@@ -29,8 +29,10 @@ from venire.protocol.limits import (
     SEGMENT_COUNT,
 )
 
-# Version 2 added spans, activations of any length and caches. A node states its version in Hello.
-LINK_VERSION: Final = 2
+# A node states its version in Hello. Version 2 is that of 0.2.0, and version 3 added stripes.
+LINK_VERSION: Final = 3
+MIN_LINK_VERSION: Final = 2
+STRIPES_LINK_VERSION: Final = 3
 # 128 bytes per request for its key, its salt and lengths, and the other fields of a task or claim.
 MAX_METADATA_SIZE_BYTES: Final = 128 * MAX_BATCH_SIZE + 1024
 # Bounds every message of version 1, and every message but a task or a claim of version 2.
@@ -41,6 +43,7 @@ MAX_TASK_DATA_SIZE_BYTES: Final = 16 * 1024 * 1024
 MAX_TASK_SIZE_BYTES: Final = MAX_TASK_DATA_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
 # Per node, for all gateways together. Beyond it, the least recently used connection is closed.
 MAX_CACHE_CONNECTION_COUNT: Final = 96
+MAX_STRIPE_COUNT: Final = 16
 MODEL_CHUNK_SIZE_BYTES: Final = 256 * 1024
 
 KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
@@ -94,11 +97,21 @@ class BlobReference(Struct, frozen=True, array_like=True, kw_only=True, gc=False
     key: Hash  # For AES-256-GCM with a zero nonce.
     digest: Hash  # The SHA-256 of the ciphertext.
     size_bytes: Annotated[int, Meta(ge=1, le=2 * MAX_TASK_SIZE_BYTES)]
-    # Into the latest CacheList, in the order in which to ask.
-    cache_indices: Annotated[tuple[Uint, ...], Meta(min_length=1, max_length=8)]
+    # Into the latest CacheList. A node asks all at once. One of version 2 asks up to 8 in order.
+    cache_indices: Annotated[tuple[Uint, ...], Meta(min_length=1, max_length=MAX_STRIPE_COUNT)]
     # For the node's timeout: the caches' distance from the gateway, and their expected backlog.
     round_trip_ms: Uint
     queue_time_ms: Uint
+    # The SHA-256 of each cache's stripe, or empty if each cache holds the whole ciphertext.
+    stripe_digests: tuple[Hash, ...] = ()
+    data_stripe_count: Uint = 1  # Any this many stripes rebuild the ciphertext.
+
+    def __post_init__(self) -> None:
+        digest_count, data_count = len(self.stripe_digests), self.data_stripe_count
+        if digest_count not in (0, len(self.cache_indices)) or not (
+            data_count == 1 or 1 < data_count < digest_count
+        ):
+            raise ValueError(f"{data_count=} and {digest_count=} do not fit {self.cache_indices}")
 
 
 class StoreBlob(Message, frozen=True):
@@ -108,9 +121,11 @@ class StoreBlob(Message, frozen=True):
 
 
 class CacheMiss(Message, frozen=True):
-    """The first cache of a reference failed, or was late."""
+    """Some caches of a reference failed, or timed out."""
 
     digest: Hash
+    # Into the reference's `cache_indices`. A node of version 2 reports only the first.
+    stripe_indices: Annotated[tuple[Uint, ...], Meta(max_length=MAX_STRIPE_COUNT)] = (0,)
 
 
 class Echo(Message, frozen=True):

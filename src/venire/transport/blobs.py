@@ -1,5 +1,6 @@
 """Blobs: data that is encrypted once, named by its hash, and served by untrusted HTTP caches."""
 
+import math
 import re
 from functools import lru_cache
 from hashlib import sha256
@@ -15,6 +16,11 @@ from venire.protocol.limits import MAX_CACHE_COUNT
 from venire.protocol.messages import BlobReference
 
 DESCRIPTION_PATH: Final = "/v1/cache"
+# TCP sends this much in its first round trip, and doubles that in each further one.
+INITIAL_WINDOW_SIZE_BYTES: Final = 14_000
+# A fetch may take this much longer than its round trips and its queue, plus its size at 10 Mbit/s.
+_TIMEOUT_MARGIN_MS: Final = 300
+_MIN_BYTES_PER_MS: Final = 1_250
 # Each key encrypts one plaintext.
 _NONCE: Final = bytes(12)
 _URL_PATTERN: Final = re.compile(
@@ -56,6 +62,19 @@ def parse_cache_url(url: str) -> CacheUrl:
 
 def format_blob_path(gateway_name: str, digest: bytes) -> str:
     return f"/v1/blobs/{gateway_name}/{digest.hex()}"
+
+
+def compute_fetch_timeout_ms(reference: BlobReference, round_trip_ms: float) -> float:
+    """`round_trip_ms` is the node's to the gateway, which bounds its distance to the caches."""
+    stripe_size_bytes = reference.size_bytes / reference.data_stripe_count
+    # A new connection takes one more.
+    round_trip_count = math.ceil(math.log2(1 + stripe_size_bytes / INITIAL_WINDOW_SIZE_BYTES)) + 1
+    return (
+        round_trip_count * (round_trip_ms + reference.round_trip_ms)
+        + reference.queue_time_ms
+        + len(reference.cache_indices) * stripe_size_bytes / _MIN_BYTES_PER_MS
+        + _TIMEOUT_MARGIN_MS
+    )
 
 
 def encrypt_blob(key: bytes, plaintext: bytes) -> bytes:

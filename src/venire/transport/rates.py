@@ -19,8 +19,8 @@ class TokenBucket:
         self._refill_time_s = now_s
         return self.token_count
 
-    def take_token(self, now_s: float) -> bool:
-        if self.count_tokens(now_s) < 1:
+    def take_token(self, now_s: float, count: float = 1) -> bool:
+        if self.count_tokens(now_s) < count:
             return False
-        self.token_count -= 1
+        self.token_count -= count
         return True

@@ -58,14 +58,13 @@ def record_scenario(
     """Leave the history in `directory`, and the processes' output in `cluster/logs` below it."""
     requirements, cluster = SCENARIOS[name], LocalCluster(directory / "cluster")
     module = importlib.import_module(f"{__package__}.scenarios.{name.replace('-', '_')}")
-    cache_overrides = ["max_direct_mbit_s=0"] if requirements.cache_count else []
     cluster.create(
         options.node_count,
         log_backend="etcd",
         dishonest_share=0.2 if requirements.strategy else 0.0,
         strategy=requirements.strategy or "mixed",
         starts_honest=True,
-        gateway_overrides=[*cache_overrides, *options.gateway_overrides],
+        gateway_overrides=options.gateway_overrides,
         cache_count=requirements.cache_count,
         gateway_count=requirements.gateway_count,
         log_member_count=requirements.log_member_count,

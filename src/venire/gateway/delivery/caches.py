@@ -1,11 +1,12 @@
 """What a gateway knows of the listed caches: which respond, how fast they are, and how busy."""
 
 import asyncio
+import heapq
 import logging
 import math
 import random
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import Final
@@ -26,40 +27,37 @@ from venire.transport.rates import BYTES_PER_MBIT
 
 logger = logging.getLogger(__name__)
 
-_CHECK_INTERVAL_S: Final = 0.5
-_MAX_CHECKS_PER_INTERVAL: Final = 64
-_CHECK_TIMEOUT_S: Final = 2.0
-_DESCRIPTION_LIFETIME_S: Final = 60.0
-_UNREACHABLE_RETRY_S: Final = 2.0
-# A cache that is used again as soon as it is idle has no capacity left for its partner's misses.
-_IDLE_TIME_S: Final = 0.15
-# Dishonest nodes can report misses of a good cache, so the threshold is twice their share.
-_MAX_MISS_SHARE: Final = 0.4
-_MIN_MISS_COUNT: Final = 8
-_COUNT_DECAY_FACTOR: Final = 0.75  # Per check interval.
+# A cache that does not describe itself within this time is too slow to use.
+_CHECK_INTERVAL_S: Final = 1.0
+# The share of a cache's upload rate that its gateway uses. Requests arrive in bursts.
+_RATE_SHARE: Final = 0.5
+# The caches that can serve all recipients in this time are equally good.
+_TARGET_TIME_S: Final = 0.15
 _MIN_BACKOFF_S: Final = 10.0
 _MAX_BACKOFF_S: Final = 600.0
-_BACKOFF_DECAY_FACTOR: Final = 0.9  # Per check interval of good service.
 
 
 @dataclass(slots=True, eq=False)
 class Cache:
+    address: str  # As the policy lists it.
     url: CacheUrl
     index: int = 0
     # Each cache is assigned to one gateway, so that gateways need not share their load estimates.
     is_assigned: bool = False
     description: CacheDescription | None = None
+    check_time_s: float = -math.inf
     bytes_per_s: float = 0.0  # The part of its upload rate that this gateway uses.
     round_trip_ms: float = 0.0
-    next_check_time_s: float = 0.0
-    # When it will have served the tasks, and the model chunks, that refer to it.
-    task_end_time_s: float = float("-inf")
-    model_end_time_s: float = 0.0
-    # Recent references that name it first, and the misses that nodes reported for those.
-    reference_count: float = 0.0
-    miss_count: float = 0.0
+    idle_time_s: float = 0.0  # When it will have served every reference to it.
     backoff_s: float = 0.0
     excluded_until_s: float = 0.0
+
+    def estimate_service_time_s(self, size_bytes: float, now_s: float) -> float:
+        return max(self.idle_time_s - now_s, 0) + size_bytes / self.bytes_per_s
+
+    def reserve_time(self, size_bytes: float) -> None:
+        now_s = time.monotonic()
+        self.idle_time_s = now_s + self.estimate_service_time_s(size_bytes, now_s)
 
 
 class CachePool:
@@ -69,28 +67,35 @@ class CachePool:
         self._links = links
         self._client = client
         self._has_origin = has_origin
-        self._gateway_count = self._max_set_size = 1
+        self._gateway_count = 1
         self._caches: list[Cache] = []  # In order of preference.
+        self._reported_addresses: frozenset[str] = frozenset()
 
     def set_urls(self, urls: Sequence[str], *, gateway_index: int, gateway_count: int) -> None:
-        previous, self._caches = {cache.url: cache for cache in self._caches}, []
+        previous, self._caches = {cache.address: cache for cache in self._caches}, []
         self._gateway_count = gateway_count
-        self._max_set_size = MAX_CACHE_CONNECTION_COUNT // gateway_count
         # The order of the list may follow the caches' locations, and their hashes do not.
         indexed_urls = sorted(enumerate(urls), key=lambda item: sha256(item[1].encode()).digest())
-        for rank, (index, text) in enumerate(indexed_urls):
+        for rank, (index, address) in enumerate(indexed_urls):
             try:
-                url = parse_cache_url(text)
+                cache = previous.pop(address, None) or Cache(address, parse_cache_url(address))
             except CacheUrlError as error:
                 logger.warning("ignoring a cache", extra={"error": error})
                 continue
-            cache = previous.pop(url, None) or Cache(url)
             cache.index, cache.is_assigned = index, rank % gateway_count == gateway_index
             self._caches.append(cache)
         for cache in previous.values():
-            cache.excluded_until_s = float("inf")
-        random.shuffle(self._caches)
+            cache.excluded_until_s = math.inf
         self._sort_caches()
+
+    def get_failed_addresses(self) -> list[str]:
+        """Return the caches that are excluded because they failed this gateway's checkers."""
+        now_s = time.monotonic()
+        return [cache.address for cache in self._caches if cache.excluded_until_s > now_s]
+
+    def set_reported_addresses(self, addresses: Iterable[str]) -> None:
+        """Use the caches that other gateways report last. No report can stop cached delivery."""
+        self._reported_addresses = frozenset(addresses)
 
     def get_link(self, cache: Cache) -> Link | None:
         """Return the link on which a volunteer's cache receives its blobs."""
@@ -102,95 +107,85 @@ class CachePool:
         if cache.description.public_key is None:
             return self._has_origin
         # A node lists no model while it pauses for its owner's limits.
-        return bool((link := self.get_link(cache)) and link.version > 1 and link.model_ids)
+        return bool((link := self.get_link(cache)) and link.model_ids)
 
-    def iterate_usable_caches(self) -> Iterator[Cache]:
+    def list_usable_caches(self) -> list[Cache]:
         """The order is stable, so that nodes can reuse their connections to the first caches."""
-        return filter(self.is_usable, self._caches)
+        return list(filter(self.is_usable, self._caches))
 
-    def iterate_available_caches(
-        self, size_bytes: float, *, max_backlog_s: float
-    ) -> Iterator[Cache]:
-        """Yield the caches in the order in which they could deliver `size_bytes`.
+    def get_working_set_size(self) -> int:
+        """Return to how many of the first usable caches the nodes stay connected."""
+        return MAX_CACHE_CONNECTION_COUNT // self._gateway_count
 
-        Nodes are connected only to the first caches, so the others count as having a backlog.
+    def choose_caches(
+        self, caches: Sequence[Cache], cache_count: int, *, size_bytes: float, max_time_s: float
+    ) -> list[Cache]:
+        """Return up to `cache_count` of the usable `caches` that can each send `size_bytes` soon.
+
+        The choice among equally good ones is random, so overstating a rate gains a cache nothing.
         """
-        now_s, delays_s = time.monotonic(), {}
-        for rank, cache in enumerate(self.iterate_usable_caches()):
-            backlog_s = max(cache.task_end_time_s - now_s, -_IDLE_TIME_S)
-            is_connected = rank < self._max_set_size
-            if is_connected and cache.is_assigned and backlog_s == -_IDLE_TIME_S:
-                yield cache
-            elif backlog_s <= max_backlog_s:
-                delay_s = backlog_s + size_bytes / cache.bytes_per_s + cache.round_trip_ms / 1000
-                delays_s[cache] = delay_s if is_connected else delay_s + max_backlog_s
-        yield from sorted(delays_s, key=delays_s.__getitem__)
+        now_s, set_size, choices = time.monotonic(), self.get_working_set_size(), []
+        for rank, cache in enumerate(caches):
+            time_s = cache.estimate_service_time_s(size_bytes, now_s) + cache.round_trip_ms / 1000
+            if time_s <= max_time_s:
+                penalty_s = _TARGET_TIME_S * (rank >= set_size or self._is_suspect(cache))
+                choices.append((max(time_s, _TARGET_TIME_S) + penalty_s, random.random(), rank))
+        return [caches[rank] for *_, rank in heapq.nsmallest(cache_count, choices)]
 
-    def list_working_set(self, *, idle_time_s: float) -> list[Cache]:
-        """Return the caches that recently had a task, and half as many replacements."""
-        cutoff_s, caches = time.monotonic() - idle_time_s, list(self.iterate_usable_caches())
-        used_count = sum(cache.task_end_time_s > cutoff_s for cache in caches)
-        return caches[: min(math.ceil(used_count * 1.5), self._max_set_size)]
-
-    def record_miss(self, cache: Cache) -> None:
+    def exclude_cache(self, cache: Cache) -> None:
+        """The back-off grows fourfold, after the time since the last one has been deducted."""
         now_s = time.monotonic()
         if cache.excluded_until_s > now_s:
             return
-        cache.miss_count += 1
-        if cache.miss_count >= max(_MIN_MISS_COUNT, _MAX_MISS_SHARE * cache.reference_count):
-            cache.backoff_s = min(max(4 * cache.backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
-            cache.excluded_until_s = cache.next_check_time_s = now_s + cache.backoff_s
-            cache.description = None
-            self._caches.remove(cache)
-            self._caches.append(cache)
-            fields = {"cache": cache.url.authority, "backoff_s": cache.backoff_s}
-            logger.info("excluding a cache that fails its nodes", extra=fields)
+        backoff_s = 4 * (cache.backoff_s - (now_s - cache.excluded_until_s))
+        cache.backoff_s = min(max(backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
+        cache.excluded_until_s, cache.description = now_s + cache.backoff_s, None
+        self._caches.remove(cache)
+        self._caches.append(cache)
+        fields = {"cache": cache.address, "backoff_s": cache.backoff_s}
+        logger.info("excluding a cache that fails its nodes", extra=fields)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            while True:
-                await asyncio.sleep(_CHECK_INTERVAL_S)
-                now_s = time.monotonic()
-                for cache in self._caches:
-                    if cache.miss_count + 1 < cache.reference_count * _MAX_MISS_SHARE / 2:
-                        cache.backoff_s *= _BACKOFF_DECAY_FACTOR
-                    cache.reference_count *= _COUNT_DECAY_FACTOR
-                    cache.miss_count *= _COUNT_DECAY_FACTOR
-                    if cache.excluded_until_s + _MAX_BACKOFF_S < now_s:
-                        cache.backoff_s = 0.0
-                due_caches = [cache for cache in self._caches if cache.next_check_time_s <= now_s]
-                due_caches.sort(key=lambda cache: cache.next_check_time_s)
-                for cache in due_caches[:_MAX_CHECKS_PER_INTERVAL]:
-                    cache.next_check_time_s = now_s + _DESCRIPTION_LIFETIME_S * random.uniform(1, 2)
-                    group.create_task(self._check_cache(cache))
-                self._sort_caches()
+        while True:
+            now_s = time.monotonic()
+            due_caches = [
+                cache
+                for cache in self._caches
+                if cache.excluded_until_s < now_s
+                and (not self.is_usable(cache) or cache.check_time_s + _MAX_BACKOFF_S < now_s)
+            ]
+            due_caches.sort(key=lambda cache: cache.check_time_s)
+            checks = map(self._check_cache, due_caches[:MAX_CACHE_CONNECTION_COUNT])
+            await asyncio.gather(asyncio.sleep(_CHECK_INTERVAL_S), *checks)
+            self._sort_caches()
 
     async def _check_cache(self, cache: Cache) -> None:
-        start_s = time.monotonic()
+        cache.check_time_s = start_s = time.monotonic()
         body = await self._client.fetch_body(
-            cache.url, DESCRIPTION_PATH, max_size_bytes=0, timeout_s=_CHECK_TIMEOUT_S
+            cache.url, DESCRIPTION_PATH, max_size_bytes=0, timeout_s=_CHECK_INTERVAL_S
         )
         try:
             cache.description = msgspec.json.decode(body or b"", type=CacheDescription)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             cache.description = None
-            cache.next_check_time_s = time.monotonic() + _UNREACHABLE_RETRY_S
             return
         link = self.get_link(cache)
         cache.round_trip_ms = link.round_trip_ms if link else 1000 * (time.monotonic() - start_s)
-        if cache.description.public_key and link is None:
-            cache.next_check_time_s = time.monotonic() + _UNREACHABLE_RETRY_S
-        # The other gateways together use the last quarter.
-        share = 0.75 if cache.is_assigned else 0.25 / max(self._gateway_count - 1, 1)
+        share = _RATE_SHARE if cache.is_assigned else _RATE_SHARE / self._gateway_count
         cache.bytes_per_s = share * cache.description.upload_mbit_s * BYTES_PER_MBIT
 
+    def _is_suspect(self, cache: Cache) -> bool:
+        """One failure may be a pause, so only a repeated one outweighs a cache's distance."""
+        is_recent = cache.excluded_until_s + _MAX_BACKOFF_S > time.monotonic()
+        is_repeated = is_recent and cache.backoff_s > _MIN_BACKOFF_S
+        return is_repeated or cache.address in self._reported_addresses
+
     def _sort_caches(self) -> None:
-        # One failure may be a pause, so only repeated ones outweigh a cache's distance.
-        # Round trips count in powers of two from 16 ms, so that noise does not change the order.
+        # Round trips count in powers of two from 32 ms, so that noise does not change the order.
         self._caches.sort(
             key=lambda cache: (
-                cache.backoff_s > 2 * _MIN_BACKOFF_S,
+                self._is_suspect(cache),
+                int(cache.round_trip_ms / 32).bit_length(),
                 not cache.is_assigned,
-                int(cache.round_trip_ms / 16).bit_length(),
             )
         )

@@ -1,4 +1,4 @@
-"""Serves model files in chunks, through the caches or with the capacity that tasks leave."""
+"""Serves model files in chunks, through the caches or directly."""
 
 import asyncio
 import random
@@ -9,43 +9,37 @@ from typing import Final
 from weakref import WeakValueDictionary
 
 from venire.gateway.delivery.links import Link, deliver_message
-from venire.gateway.delivery.publisher import Publication, Publisher
+from venire.gateway.delivery.publisher import SPARE_CACHE_COUNT, Publication, Publisher
 from venire.gateway.delivery.relay import SendModelChunk, read_model_chunk
-from venire.gateway.delivery.uplink import Uplink
 from venire.model.weights import DEFAULT_MODEL_PATH, get_model_path, read_shipped_model_id
 from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, FetchModel, ModelChunk
+from venire.transport.rates import TokenBucket
 
 _POLL_INTERVAL_S: Final = 0.02
-# With fewer downloads, the copies for the caches would cost about as much as direct delivery.
-_MIN_DOWNLOAD_COUNT: Final = 6
-_CACHES_PER_CHUNK: Final = 3
 _CHUNK_TTL_S: Final = 600.0
-# The share of a cache's rate that chunks may take. Caches with a task this recent are avoided.
-_CACHE_SHARE: Final = 0.5
-_RECENT_TASK_TIME_S: Final = 5.0
-# After waiting this long for a cache, a request may use the budget for direct delivery.
-_MAX_CACHE_WAIT_S: Final = 1.0
+# A direct chunk is in flight until its node asks for the next one, or until the timeout. So the
+# rate follows the uplink's, and tasks queue behind at most 1 MiB.
+_MAX_CHUNKS_IN_FLIGHT: Final = 4
+_CHUNK_TIMEOUT_S: Final = 1.0
 
 
 class ModelServer:
-    def __init__(self, directory: Path | None, publisher: Publisher, uplink: Uplink) -> None:
+    def __init__(self, directory: Path | None, publisher: Publisher, budget: TokenBucket) -> None:
         self._directory = directory
         self._publisher = publisher
-        self._uplink = uplink
+        self._budget = budget
+        self._send_times_s: dict[Link, float] = {}  # Of the direct chunks in flight.
         self._latest_queries: dict[Link, FetchModel] = {}
-        # The arrival time of each waiting request. A link has at most one.
-        self._queues: dict[FetchModel, dict[Link, float]] = {}
+        # The waiting links, in order of arrival. A link has at most one request.
+        self._queues: dict[FetchModel, dict[Link, None]] = {}
         # The publisher drops each publication when it expires.
         self._publications: WeakValueDictionary[FetchModel, Publication] = WeakValueDictionary()
         self._queue_event = asyncio.Event()
 
-    def has_downloads(self) -> bool:
-        return bool(self._latest_queries)
-
     def handle_query(self, link: Link, query: FetchModel) -> None:
         self.remove_link(link)
         self._latest_queries[link] = query
-        self._queues.setdefault(query, {})[link] = time.monotonic()
+        self._queues.setdefault(query, {})[link] = None
         self._queue_event.set()
 
     def handle_ready(self, link: Link) -> None:
@@ -54,6 +48,7 @@ class ModelServer:
             self.remove_link(link)
 
     def remove_link(self, link: Link) -> None:
+        self._send_times_s.pop(link, None)
         if query := self._latest_queries.pop(link, None):
             self._queues.get(query, {}).pop(link, None)
 
@@ -66,7 +61,7 @@ class ModelServer:
                 queue = self._queues[query := queries.popleft()]
                 if not queue:
                     del self._queues[query]
-                elif self._send_chunk(query, link := next(iter(queue)), queue[link]):
+                elif self._send_chunk(query, link := next(iter(queue))):
                     del queue[link]
                     self._queues[query] = self._queues.pop(query)
                     queries.append(query)
@@ -75,24 +70,26 @@ class ModelServer:
             else:
                 self._queue_event.clear()
 
-    def _send_chunk(self, query: FetchModel, link: Link, arrival_time_s: float) -> bool:
+    def _send_chunk(self, query: FetchModel, link: Link) -> bool:
         now_s = time.monotonic()
         if publication := self._publish_chunk(query):
             caches = self._publisher.list_holders(publication)
-            caches.sort(key=lambda cache: cache.model_end_time_s)
-            if caches[0].model_end_time_s <= now_s:
-                rate = _CACHE_SHARE * caches[0].bytes_per_s
-                start_s = max(caches[0].model_end_time_s, now_s - _POLL_INTERVAL_S)
-                caches[0].model_end_time_s = start_s + publication.size_bytes / rate
-                reference = self._publisher.build_reference(publication, caches, [link])
+            cache = min(caches, key=lambda cache: cache.idle_time_s)
+            if cache.idle_time_s <= now_s + _POLL_INTERVAL_S:
+                cache.reserve_time(publication.size_bytes)
+                reference = self._publisher.build_reference(publication, [cache], [link])
                 deliver_message(ModelChunk(b"", reference), [link])
                 return True
-            if now_s < arrival_time_s + _MAX_CACHE_WAIT_S:
-                return False
-        if not self._uplink.reserve_model_chunk(
-            MODEL_CHUNK_SIZE_BYTES, has_alternative=publication is not None
+        self._send_times_s = {
+            item: time_s
+            for item, time_s in self._send_times_s.items()
+            if time_s + _CHUNK_TIMEOUT_S > now_s
+        }
+        if len(self._send_times_s) >= _MAX_CHUNKS_IN_FLIGHT or (
+            publication and not self._budget.take_token(now_s, MODEL_CHUNK_SIZE_BYTES)
         ):
             return False
+        self._send_times_s[link] = now_s
         path = self._find_path(query.model_id)
         link.relay.sent_bytes += MODEL_CHUNK_SIZE_BYTES
         link.relay.send_message(SendModelChunk(link.link_id, path, query.offset))
@@ -104,18 +101,19 @@ class ModelServer:
             return None
         if self._publisher.list_holders(publication := self._publications.get(query)):
             return publication
-        if len(self._latest_queries) < _MIN_DOWNLOAD_COUNT:
+        # With few downloads, the copies for the caches would cost as much as direct delivery.
+        if len(self._latest_queries) < 2 * SPARE_CACHE_COUNT:
             return None
-        caches = list(self._publisher.pool.iterate_usable_caches())
+        caches = self._publisher.pool.list_usable_caches()
         if not caches or not (
             data := read_model_chunk(self._find_path(query.model_id), query.offset)
         ):
             return None
-        cutoff_s = time.monotonic() - _RECENT_TASK_TIME_S
+        task_caches = set(caches[: self._publisher.pool.get_working_set_size()])
         random.shuffle(caches)
-        caches.sort(key=lambda cache: (not cache.is_assigned, cache.task_end_time_s > cutoff_s))
+        caches.sort(key=lambda cache: (not cache.is_assigned, cache in task_caches))
         publication = self._publications[query] = self._publisher.publish_blob(
-            data, caches[:_CACHES_PER_CHUNK], ttl_s=_CHUNK_TTL_S
+            data, caches[:SPARE_CACHE_COUNT], ttl_s=_CHUNK_TTL_S
         )
         return publication
 

@@ -1,48 +1,75 @@
-"""Encrypts data once, copies it to a few caches, and builds the references that nodes receive."""
+"""Encrypts data once, spreads it over a few caches, and builds the references for nodes."""
 
 import asyncio
 import math
-import secrets
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import Final
 
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.caches import Cache, CachePool
 from venire.gateway.delivery.links import Link, deliver_message
-from venire.protocol.messages import BlobReference, StoreBlob
+from venire.protocol.messages import MAX_STRIPE_COUNT, BlobReference, CacheMiss, StoreBlob
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobServer
-from venire.transport.blobs import CacheDescription, encrypt_blob, format_blob_path
+from venire.transport.blobs import (
+    INITIAL_WINDOW_SIZE_BYTES,
+    CacheDescription,
+    encrypt_blob,
+    format_blob_path,
+)
+from venire.transport.stripes import encode_stripes
 
-# What the origin reports for a cache that forwards even the request for its description: a CDN.
-_ORIGIN_DESCRIPTION: Final = CacheDescription(1, upload_mbit_s=10_000)
-_PREFETCH_TIMEOUT_S: Final = 2.0
+# This many of a task's caches can fail without delaying a checker: journal/caches.md.
+SPARE_CACHE_COUNT: Final = 3
+# A cache has failed if half of a blob's recipients say so, which a dishonest fifth cannot fake
+# unless the recipients are few.
+_MIN_MISS_COUNT: Final = 5
 # Each site of a CDN pulls a blob. The bound keeps a dishonest checker from draining the uplink.
 _MAX_PULLS_PER_CACHE: Final = 16
-_KEY_SIZE_BYTES: Final = 32
-# A cache states its own rate, which must not make nodes wait for it indefinitely.
-_MAX_QUEUE_TIME_S: Final = 5.0
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, kw_only=True)
 class Publication:
     key: bytes
     digest: bytes
     size_bytes: int
     caches: Sequence[Cache]
-    # The cache that each node was told to ask first. Only a miss of that one counts.
-    first_caches: dict[Link, Cache] = field(default_factory=dict)
+    stripe_digests: Sequence[bytes]
+    data_stripe_count: int
+    # Whether a beacon draws the recipients. Nodes that select themselves can exclude no cache.
+    is_drawn: bool
+    # The caches that each node may still report, in the order of its reference.
+    assignments: dict[Link, Sequence[Cache]] = field(default_factory=dict)
+    request_counts: Counter[Cache] = field(default_factory=Counter)
+    miss_counts: Counter[Cache] = field(default_factory=Counter)
+
+    def has_failed(self, cache: Cache) -> bool:
+        return self.miss_counts[cache] >= max(_MIN_MISS_COUNT, self.request_counts[cache] / 2)
+
+
+def count_stripes(size_bytes: int) -> int:
+    """Return the count at which a stripe takes one round trip, and at most half are redundant."""
+    data_count = max(math.ceil(size_bytes / INITIAL_WINDOW_SIZE_BYTES), SPARE_CACHE_COUNT)
+    return min(data_count + SPARE_CACHE_COUNT, MAX_STRIPE_COUNT)
+
+
+def count_data_stripes(stripe_count: int) -> int:
+    return max(stripe_count - SPARE_CACHE_COUNT, stripe_count // 2, 1)
 
 
 class Publisher:
     def __init__(self, config: GatewayConfig, links: Mapping[bytes, Link]) -> None:
         self._config = config
         self._client = BlobClient(allows_private_addresses=True)
-        self.origin = BlobServer(_ORIGIN_DESCRIPTION)
+        # The origin describes a cache that forwards even the request for its description: a CDN.
+        self.origin = BlobServer(CacheDescription(1, upload_mbit_s=10_000))
         self._tasks = BackgroundTasks()
         self._publications: dict[bytes, Publication] = {}  # By digest.
         self.pool = CachePool(links, self._client, has_origin=bool(config.origin_listen_address))
@@ -57,57 +84,96 @@ class Publisher:
             self._client.close()
 
     def publish_blob(
-        self, plaintext: bytes, caches: Sequence[Cache], *, ttl_s: float
+        self,
+        plaintext: bytes,
+        caches: Sequence[Cache],
+        *,
+        ttl_s: float,
+        data_stripe_count: int = 1,
+        is_drawn: bool = False,
     ) -> Publication:
-        key = secrets.token_bytes(_KEY_SIZE_BYTES)
+        """Give each cache one stripe. With one data stripe, each holds the whole blob."""
+        key = AESGCM.generate_key(256)
         data = encrypt_blob(key, plaintext)
-        digest = sha256(data).digest()
-        links = list(filter(None, map(self.pool.get_link, caches)))
-        deliver_message(StoreBlob(digest, data, math.ceil(1000 * ttl_s)), links)
-        if pulling_caches := [cache for cache in caches if not self.pool.get_link(cache)]:
-            path = format_blob_path(self._config.name, digest)
-            max_count = _MAX_PULLS_PER_CACHE * len(pulling_caches)
-            self.origin.store_blob(path, data, ttl_s=ttl_s, max_request_count=max_count)
-            for cache in pulling_caches:
-                # A cache answers a range request by pulling the whole blob.
-                prefetch = self._client.fetch_body(
-                    cache.url,
-                    path,
-                    max_size_bytes=len(data),
-                    timeout_s=_PREFETCH_TIMEOUT_S,
-                    headers="Range: bytes=-1\r\n",
-                )
-                self._tasks.start(prefetch)
-        publication = Publication(key, digest, len(data), caches)
-        self._publications[digest] = publication
-        asyncio.get_running_loop().call_later(ttl_s, self._publications.pop, digest)
+        stripes = encode_stripes(data, data_count=data_stripe_count, stripe_count=len(caches))
+        publication = Publication(
+            key=key,
+            digest=sha256(data).digest(),
+            size_bytes=len(data),
+            caches=caches,
+            stripe_digests=[sha256(stripe).digest() for stripe in stripes],
+            data_stripe_count=data_stripe_count,
+            is_drawn=is_drawn,
+        )
+        for cache, digest, stripe in zip(caches, publication.stripe_digests, stripes, strict=True):
+            self._store_stripe(cache, StoreBlob(digest, stripe, math.ceil(1000 * ttl_s)))
+        self._publications[publication.digest] = publication
+        asyncio.get_running_loop().call_later(ttl_s, self._publications.pop, publication.digest)
         return publication
 
     def list_holders(self, publication: Publication | None) -> list[Cache]:
-        """Return the usable caches that hold `publication`."""
-        return list(filter(self.pool.is_usable, publication.caches)) if publication else []
+        """Return the usable caches of `publication`, or none if they cannot rebuild it."""
+        if publication is None:
+            return []
+        caches = filter(self.pool.is_usable, publication.caches)
+        holders = [cache for cache in caches if not publication.has_failed(cache)]
+        return holders if len(holders) >= publication.data_stripe_count else []
 
     def build_reference(
-        self, publication: Publication, caches: Sequence[Cache], links: Iterable[Link]
+        self, publication: Publication, caches: Sequence[Cache], links: Collection[Link]
     ) -> BlobReference:
-        """Return the reference that tells `links` to try `caches` in order."""
-        first_caches = dict.fromkeys(links, caches[0])
-        publication.first_caches.update(first_caches)
-        caches[0].reference_count += len(first_caches)
-        queue_time_s = max(
-            caches[0].task_end_time_s - time.monotonic(),
-            len(first_caches) * publication.size_bytes / caches[0].bytes_per_s,
-        )
+        """Return a reference to whole copies. Nodes request, and may report, only `caches[0]`."""
+        return self._assign_caches(publication, caches, caches[:1], links, ())
+
+    def build_striped_reference(
+        self, publication: Publication, links: Collection[Link]
+    ) -> BlobReference:
+        caches, digests = publication.caches, tuple(publication.stripe_digests)
+        return self._assign_caches(publication, caches, caches, links, digests)
+
+    def handle_miss(self, link: Link, miss: CacheMiss) -> None:
+        if publication := self._publications.get(miss.digest):
+            for index, cache in enumerate(publication.assignments.pop(link, ())):
+                if index in miss.stripe_indices:
+                    publication.miss_counts[cache] += 1
+                    if publication.is_drawn and publication.has_failed(cache):
+                        self.pool.exclude_cache(cache)
+
+    def _assign_caches(
+        self,
+        publication: Publication,
+        caches: Sequence[Cache],
+        requested_caches: Sequence[Cache],
+        links: Collection[Link],
+        stripe_digests: tuple[bytes, ...],
+    ) -> BlobReference:
+        publication.assignments.update(dict.fromkeys(links, requested_caches))
+        for cache in requested_caches:
+            publication.request_counts[cache] += len(links)
+        idle_time_s = max(cache.idle_time_s for cache in requested_caches)
         return BlobReference(
             key=publication.key,
             digest=publication.digest,
             size_bytes=publication.size_bytes,
             cache_indices=tuple([cache.index for cache in caches]),
             round_trip_ms=math.ceil(max(cache.round_trip_ms for cache in caches)),
-            queue_time_ms=math.ceil(1000 * min(queue_time_s, _MAX_QUEUE_TIME_S)),
+            queue_time_ms=math.ceil(1000 * max(idle_time_s - time.monotonic(), 0)),
+            stripe_digests=stripe_digests,
+            data_stripe_count=publication.data_stripe_count,
         )
 
-    def handle_miss(self, link: Link, digest: bytes) -> None:
-        publication = self._publications.get(digest)
-        if publication and (cache := publication.first_caches.pop(link, None)):
-            self.pool.record_miss(cache)
+    def _store_stripe(self, cache: Cache, blob: StoreBlob) -> None:
+        if link := self.pool.get_link(cache):
+            deliver_message(blob, [link])
+            return
+        path, ttl_s = format_blob_path(self._config.name, blob.digest), blob.ttl_ms / 1000
+        self.origin.store_blob(path, blob.data, ttl_s=ttl_s, max_request_count=_MAX_PULLS_PER_CACHE)
+        # A cache answers a range request by pulling the whole blob.
+        prefetch = self._client.fetch_body(
+            cache.url,
+            path,
+            max_size_bytes=len(blob.data),
+            timeout_s=ttl_s,
+            headers="Range: bytes=-1\r\n",
+        )
+        self._tasks.start(prefetch)

@@ -96,7 +96,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self._queued_chunks: deque[memoryview] = deque()
         self._queue_size_bytes = 0
         self._limit_timer: asyncio.TimerHandle | None = None
-        self._revocations_digest: bytes | None = None  # None if the node cannot take revocations.
+        self._revocations_digest = b""
         self.is_admitted = False
         # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
         self.credit_count = _INITIAL_CREDIT_COUNT
@@ -111,8 +111,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self.send_frame(command.frame)
 
     def send_revocations(self, digest: bytes, frame: bytes) -> None:
-        is_needed = self.is_admitted and self._revocations_digest not in (None, digest)
-        if is_needed and self.send_frame(frame):
+        if self.is_admitted and self._revocations_digest != digest and self.send_frame(frame):
             self._revocations_digest = digest
 
     def send_frame(self, frame: bytes) -> bool:
@@ -189,7 +188,9 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         if self._has_sent_hello:
             raise PeerError("the node sent a second Hello")
         self._has_sent_hello = True
-        self._revocations_digest = hello.revocations_digest if hello.version > 1 else None
+        if hello.version < messages.MIN_LINK_VERSION:
+            raise PeerError(f"the node has link version {hello.version}, and must be upgraded")
+        self._revocations_digest = hello.revocations_digest
         relay = self._relay
         message = self._challenge.compute_message(relay.network_id, relay.config.name)
         relay.hello_verifier.add_signature(

@@ -18,7 +18,6 @@ class Requirements:
     measures_resources: bool = False
     is_https: bool = False
     has_distant_nodes: bool = False
-    # With caches, the gateways have no budget for direct delivery.
     cache_count: int = 0
     gateway_count: int = 3
     log_member_count: int = 3
