@@ -3,9 +3,11 @@ from random import Random
 
 import pytest
 
+from tests.support.batches import ManualBatch
 from tests.support.disks import read_all_files
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.network import TENANT_ID, InMemoryNetwork
+from tests.support.signed_log import create_log
 from tests.support.store import MemoryStore
 from tests.support.waiting import wait_until_async
 from venire.gateway.errors import PrunedError
@@ -199,3 +201,16 @@ async def test_purge_does_not_rewrite_the_files_between_an_old_and_a_new_payload
         await store.purge_in_thread()
     assert marker not in read_all_files(tmp_path)
     assert sum(not path.exists() for path in paths) == 1 < len(paths)
+
+
+def test_erasure_of_a_future_position_has_no_effect_on_a_replica_that_catches_up():
+    log = create_log()
+    position = log.ledger.position + 3
+    target = ErasureTarget(position, b"\x01")
+    assert log.append_entry(Erase(gateway="gateway-0", nonce=bytes(32), targets=(target,)))
+    log.cut_round()
+    assert ManualBatch(log).accept() and log.ledger.position == position
+    log.cut_round()
+    ledger, numbers = Ledger(log.keys.genesis, MemoryStore()), range(1, log.ledger.header.round + 1)
+    ledger.install_rounds(list(read_stored_rounds(log.ledger.tables, numbers)))
+    assert ledger.get_erased_mask(position) == log.ledger.get_erased_mask(position) == 0

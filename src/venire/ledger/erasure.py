@@ -88,7 +88,7 @@ class Erasures:
         """Apply completed rounds of version 2. An entry without a used mask is looked up."""
         for round_number, position, entry, payload in payload_changes:
             if isinstance(entry, Erase):
-                self._erase_requests(entry)
+                self._erase_requests(entry, source=position)
             elif isinstance(entry, Reseal):
                 if pruned_position < entry.position < position:
                     self._reseal_payload(entry, payload, source=position, round_number=round_number)
@@ -111,11 +111,12 @@ class Erasures:
             assert settle is not None
             self._drop_items(position, settle, mask)
 
-    def _erase_requests(self, entry: Erase) -> None:
+    def _erase_requests(self, entry: Erase, *, source: int) -> None:
         for target in entry.targets:
             position = target.accept_position
             accept = self._read_batch(position)
-            if not isinstance(accept, Accept):
+            # During a catch-up, the store already holds entries that follow `source`.
+            if not isinstance(accept, Accept) or position > source:
                 continue
             mask = self._drop_items(position, accept, decode_mask(target.bitmap))
             self._drop_outputs(self._outcomes.find_leaves(position, mask))
