@@ -37,7 +37,7 @@ async def request_vote(network, node):
     """Return the node's reply, and the output root that the reference computes."""
     task = network.build_task(model_id=MODEL.model_id, text_size=4, segment_count=6)
     replies = network.replies[task.task_id] = []
-    network.sender.send_task(task, list_keys([node]), list_keys([node]))
+    network.sender.send_task(task, list_keys([node]))
     await wait_until(lambda: replies)
     return replies[0], run_task(ReferenceEngine(MODEL), task).roots[-1]
 
