@@ -43,7 +43,7 @@ class Engine(BaseEngine):
         self.backend = backend or supported_backends[0]
         if self.backend not in supported_backends:
             raise ValueError(f"this CPU does not support backend={self.backend.name!r}")
-        self.footprint = estimate_footprint(model.outline, self.backend)
+        self.footprint = estimate_footprint(model.outline)
         self._network = (
             TunedMixer(model.weights, self.backend)
             if isinstance(model.weights, Weights)
@@ -54,12 +54,11 @@ class Engine(BaseEngine):
         return self._network.run_segment(segment_index, inputs)
 
 
-def estimate_footprint(outline: Outline, backend: type[Backend] | None = None) -> Footprint:
+def estimate_footprint(outline: Outline) -> Footprint:
     if outline.description is None:
         # A mixer is small, so it stays in memory: as read, and packed into whole huge pages.
         return Footprint(fixed_bytes=3 * outline.file_size_bytes)
-    backend = backend or list_supported_backends()[0]
-    return estimate_encoder_footprint(outline, outline.description.config, backend)
+    return estimate_encoder_footprint(outline, outline.description.config)
 
 
 class TunedMixer:

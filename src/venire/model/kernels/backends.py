@@ -69,6 +69,16 @@ class Backend(VectorBuilder):
         """Convert int16 lanes to words of `group_size` operands."""
         return self.cast_lanes(self.resize_lanes(vector, ir.IntType(32 // self.group_size)), INT32)
 
+    def load_weights(self, row: ir.Value, index: int) -> ir.Value:
+        """Return vector `index` of a row of int8 weights, as words of `group_size` operands."""
+        weights = self.load_vector(row, index, ir.VectorType(INT8, LANE_COUNT * self.group_size))
+        return self.cast_lanes(self.resize_lanes(weights, ir.IntType(32 // self.group_size)), INT32)
+
+    def store_weights(self, words: ir.Value, row: ir.Value, index: ir.Value) -> None:
+        self.store_int8_vector(
+            self.cast_lanes(words, ir.IntType(32 // self.group_size)), row, index
+        )
+
     def broadcast_row(self, row: ir.Value) -> list[ir.Value]:
         """Return, for each accumulator of a tile, its words from the `tile_size` words at `row`."""
         return [self.broadcast_word(row, column) for column in range(self.tile_size)]

@@ -27,7 +27,12 @@ class RunLengths(NamedTuple):
 
 
 def pack_tiles(
-    matrices: NDArray[np.int8], headers: NDArray[np.int32], *, group_size: int, tile_size: int
+    matrices: NDArray[np.int8],
+    headers: NDArray[np.int32],
+    *,
+    group_size: int,
+    tile_size: int,
+    weight_size_bytes: int,
 ) -> NDArray[np.int32]:
     """Convert `matrices` [layer, input, output] to words [layer, word].
 
@@ -39,9 +44,7 @@ def pack_tiles(
     groups = matrices.reshape(
         layer_count, input_count // group_size, group_size, tile_count, tile_size
     )
-    operands = groups.transpose(0, 3, 1, 4, 2).astype(
-        f"i{WORD_SIZE_BYTES // group_size}", order="C"
-    )
+    operands = groups.transpose(0, 3, 1, 4, 2).astype(f"i{weight_size_bytes}", order="C")
     weight_rows = operands.reshape(layer_count, tile_count, -1).view(np.int32)
     header_rows = headers.reshape(layer_count, -1, tile_count, tile_size).swapaxes(1, 2)
     tiles = np.concatenate([header_rows.reshape(layer_count, tile_count, -1), weight_rows], axis=2)
@@ -66,7 +69,13 @@ def pack_segments(
         matrices, bias = getattr(weights, f"{name}_weights"), getattr(weights, f"{name}_bias")
         # The biases cancel the `zero_point` of the inputs.
         headers = bias[:, None] - zero_point * matrices.sum(axis=1, keepdims=True, dtype=np.int32)
-        layers = pack_tiles(matrices, headers, group_size=group_size, tile_size=tile_size)
+        layers = pack_tiles(
+            matrices,
+            headers,
+            group_size=group_size,
+            tile_size=tile_size,
+            weight_size_bytes=WORD_SIZE_BYTES // group_size,
+        )
         if not run_length:
             return [layer.tobytes() for layer in layers]
         tiles = layers.reshape(-1, 1 + matrices.shape[1] // group_size, tile_size)

@@ -1,7 +1,8 @@
 """An encoder's matrix product, and the packing of its right operand. Lanes are output channels.
 
 A packed matrix is a sequence of panels, each `panel_vector_count` vectors wide. A panel has three
-header rows (column sums, multipliers, biases), then one row of words per group of inputs.
+header rows (column sums, multipliers, biases), then one row of int8 weights per group of inputs.
+A back end with int16 operands widens them as it loads them, which halves a segment's size.
 The left operand has one row per token, with two int32 parameters: a scale, and the offset that
 turns its stored operands into levels.
 """
@@ -43,6 +44,7 @@ def pack_matrix(
         np.stack(headers)[None],
         group_size=backend.group_size,
         tile_size=backend.panel_vector_count * LANE_COUNT,
+        weight_size_bytes=1,
     )
 
 
@@ -76,14 +78,14 @@ def _emit_product(backend: Backend, product: Product, output_type: ir.Type) -> N
     remainder_count = backend.count_groups(remainder, REMAINDER_ROW_COUNT)
     # The tiles of a panel together prefetch the next one, at an even rate.
     prefetch_stride = builder.udiv(
-        INT64(backend.panel_vector_count * VECTOR_SIZE_BYTES), builder.add(full_count, INT64(1))
+        INT64(_count_group_bytes(backend)), builder.add(full_count, INT64(1))
     )
     prefetch_stride = builder.add(prefetch_stride, INT64(2))
     group_count = backend.count_groups(product.input_count, backend.group_size)
     panel_width = backend.panel_vector_count * LANE_COUNT
     with backend.emit_loop(backend.count_groups(product.output_count, panel_width)) as panel_index:
         column = builder.mul(panel_index, INT64(backend.panel_vector_count))
-        panel = _locate_column(backend, product.matrix, group_count, column)
+        panel = _locate_panel(backend, product.matrix, group_count, panel_index)
         cursor = backend.allocate_variable(_locate_group(backend, panel, group_count))
         for start, tile_count, row_count in (
             (INT64(0), full_count, backend.tile_row_count),
@@ -125,7 +127,9 @@ class _Tile:
     def accumulate_group(self, group_index: ir.Value) -> None:
         backend, builder, product = self._backend, self._backend.builder, self._product
         group = _locate_group(backend, self._panel, group_index)
-        weights = [backend.load_vector(group, index) for index in range(backend.panel_vector_count)]
+        weights = [
+            backend.load_weights(group, index) for index in range(backend.panel_vector_count)
+        ]
         operand_size_bytes = WORD_SIZE_BYTES // backend.group_size
         for row, totals in zip(self._rows, self._totals, strict=True):
             words = backend.select_row(
@@ -184,7 +188,7 @@ def pack_keys(
     word_count = SHORT_LANE_COUNT // backend.group_size
     column_count = builder.mul(backend.count_groups(token_count, SHORT_LANE_COUNT), INT64(2))
     with backend.emit_loop(column_count) as column_index:
-        column = _ColumnWriter(backend, _locate_column(backend, matrix, group_count, column_index))
+        column = _ColumnWriter(backend, matrix, group_count, column_index)
         rows = _select_tokens(backend, levels, stride, token_count, column_index, LANE_COUNT)
         with backend.emit_loop(backend.count_groups(head_width, SHORT_LANE_COUNT)) as vector_index:
             words = [
@@ -216,7 +220,7 @@ def pack_values(
         def load_channels(row: ir.Value) -> ir.Value:
             return backend.resize_lanes(backend.load_vector(row, column_index, HALF_VECTOR), INT32)
 
-        column = _ColumnWriter(backend, _locate_column(backend, matrix, group_count, column_index))
+        column = _ColumnWriter(backend, matrix, group_count, column_index)
         with backend.emit_loop(group_count) as group_index:
             rows = _select_tokens(backend, levels, stride, token_count, group_index, group_size)
             words = VECTOR(0)
@@ -229,39 +233,51 @@ def pack_values(
 
 
 class _ColumnWriter:
-    """Writes 16 adjacent columns of a packed matrix."""
+    """Writes the 16 columns of a packed matrix from `16 * column_index` on."""
 
-    def __init__(self, backend: Backend, column: ir.Value) -> None:
-        self._backend, self._column = backend, column
+    def __init__(
+        self, backend: Backend, matrix: ir.Value, group_count: ir.Value, column_index: ir.Value
+    ) -> None:
+        builder, count = backend.builder, INT64(backend.panel_vector_count)
+        self._backend = backend
+        self._panel = _locate_panel(backend, matrix, group_count, builder.udiv(column_index, count))
+        self._vector_index = builder.urem(column_index, count)
         self._sums = backend.allocate_variable(VECTOR(0))
 
     def store_group(self, words: ir.Value, group_index: ir.Value) -> None:
         backend, builder = self._backend, self._backend.builder
-        backend.store_value(words, _locate_group(backend, self._column, group_index))
+        group = _locate_group(backend, self._panel, group_index)
+        backend.store_weights(words, group, self._vector_index)
         ones = VECTOR(sum(1 << shift for shift in range(0, 32, 32 // backend.group_size)))
         builder.store(backend.accumulate_dot(builder.load(self._sums), ones, words), self._sums)
 
     def store_header(self, multipliers: ir.Value, bias: ir.Value) -> None:
         backend = self._backend
+        column = backend.offset_pointer(self._panel, self._vector_index)
         for index, vector in enumerate([backend.builder.load(self._sums), multipliers, bias]):
-            backend.store_vector(vector, self._column, index * backend.panel_vector_count)
+            backend.store_vector(vector, column, index * backend.panel_vector_count)
 
 
-def _locate_column(
-    backend: Backend, matrix: ir.Value, group_count: ir.Value, column_index: ir.Value
+def _count_group_bytes(backend: Backend) -> int:
+    """Return the bytes of a panel's weights for one group of inputs."""
+    return backend.panel_vector_count * LANE_COUNT * backend.group_size
+
+
+def _locate_panel(
+    backend: Backend, matrix: ir.Value, group_count: ir.Value, panel_index: ir.Value
 ) -> ir.Value:
-    """Return the first header vector of the 16 columns from `16 * column_index` on."""
-    builder, count = backend.builder, INT64(backend.panel_vector_count)
-    panel_size = builder.mul(builder.add(group_count, INT64(HEADER_ROW_COUNT)), count)
-    panel = backend.select_row(
-        matrix, builder.udiv(column_index, count), panel_size, VECTOR_SIZE_BYTES
-    )
-    return backend.offset_pointer(panel, builder.urem(column_index, count))
+    size_bytes = _compute_group_offset(backend, group_count)
+    return backend.select_row(matrix, panel_index, size_bytes, 1)
 
 
-def _locate_group(backend: Backend, column: ir.Value, group_index: ir.Value) -> ir.Value:
-    row = backend.builder.add(group_index, INT64(HEADER_ROW_COUNT))
-    return backend.offset_pointer(column, row, backend.panel_vector_count * VECTOR_SIZE_BYTES)
+def _locate_group(backend: Backend, panel: ir.Value, group_index: ir.Value) -> ir.Value:
+    return backend.offset_pointer(panel, _compute_group_offset(backend, group_index), 1)
+
+
+def _compute_group_offset(backend: Backend, group_index: ir.Value) -> ir.Value:
+    header_size = INT64(HEADER_ROW_COUNT * backend.panel_vector_count * VECTOR_SIZE_BYTES)
+    builder = backend.builder
+    return builder.add(builder.mul(group_index, INT64(_count_group_bytes(backend))), header_size)
 
 
 def _select_tokens(

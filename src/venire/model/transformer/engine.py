@@ -9,7 +9,7 @@ import numpy as np
 from venire.model.kernels.backends import Backend
 from venire.model.kernels.encoder import Buffers, Dimensions, PackedBlock, compile_encoder_kernel
 from venire.model.kernels.matrices import pack_matrix
-from venire.model.kernels.vectors import VECTOR_SIZE_BYTES, WORD_SIZE_BYTES
+from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
 from venire.model.segments import Footprint, MappedSegment, SegmentCache
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
@@ -95,14 +95,10 @@ class TunedEncoder(ReferenceEncoder):
         )
 
 
-def estimate_encoder_footprint(
-    outline: Outline, config: EncoderConfig, backend: type[Backend]
-) -> Footprint:
+def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footprint:
     def estimate_packed_size(name: str) -> int:
         size_bytes = outline.formats[name].size_bytes
-        if name.endswith(("expand.matrix", "project.matrix")):
-            size_bytes *= WORD_SIZE_BYTES // backend.group_size
-        elif name.endswith((".multipliers", "gains")):
+        if name.endswith((".multipliers", "gains")):
             # These become int32. A packed matrix also holds its column sums.
             size_bytes *= 4
         return _align_size(size_bytes)
