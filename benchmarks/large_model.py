@@ -87,10 +87,15 @@ def read_peak_mb(pid):
     return 0
 
 
+def is_segment(mapping):
+    """Linux names a file that has no name after its inode."""
+    return re.search(r"/models/#\d+", mapping.path)
+
+
 def read_idle_mb(pid):
     """Return the resident memory without any segment, even if a probe has loaded one."""
     maps = psutil.Process(pid).memory_maps()
-    return sum(item.rss for item in maps if "/models/" not in item.path) / 1e6
+    return sum(item.rss for item in maps if not is_segment(item)) / 1e6
 
 
 def measure_import(model_path, arguments):
@@ -170,7 +175,7 @@ def read_report(pid, data_directory):
 
 
 def wait_for_download(pid):
-    while not any("/models/" in item.path for item in psutil.Process(pid).memory_maps()):
+    while not any(map(is_segment, psutil.Process(pid).memory_maps())):
         time.sleep(1)
     # The known-answer check follows.
     while psutil.Process(pid).cpu_percent(2) > 5:
@@ -179,10 +184,15 @@ def wait_for_download(pid):
 
 def measure_network(model_path, arguments):
     directory = arguments.directory / "network"
-    os.environ["VENIRE_MEMORY_LIMIT"] = arguments.memory_limit
     cluster, volunteers = LocalCluster(directory / "cluster"), []
     # With the volunteer, 12 of the 60 nodes that serve the model are dishonest.
-    cluster.create(59, dishonest_share=12 / 59, planned_size=61, model_paths=[model_path])
+    cluster.create(
+        59,
+        dishonest_share=12 / 59,
+        planned_size=61,
+        model_paths=[model_path],
+        node_memory_limit=arguments.memory_limit,
+    )
     texts = [generate_text(random.randint(8, 142)) for _ in range(arguments.requests - 1)]
     texts.append(generate_text(512))
     try:

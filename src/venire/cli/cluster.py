@@ -66,6 +66,7 @@ def command() -> None:
 @add_model_option
 @add_span_option
 @add_cache_count_option
+@click.option("--node-memory-limit", metavar="SIZE", help="The --memory-limit of every node.")
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.option(
     "--log-members", "log_member_count", type=click.Choice([3, 5]), default=3, help="etcd members."

@@ -76,6 +76,7 @@ class ClusterDirectory:
         segments_per_committee: int = 1,
         cache_count: int = 0,
         slow_share: float = 0.0,
+        node_memory_limit: str | None = None,
         model_paths: Sequence[Path] = (),
     ) -> None:
         """Write the keys and configuration of a new network. `LocalCluster.up` starts it.
@@ -110,6 +111,7 @@ class ClusterDirectory:
             "segments_per_committee": segments_per_committee,
             "cache_count": cache_count,
             "slow_share": slow_share,
+            "node_memory_limit": node_memory_limit,
             "model_ids": [model.model_id.hex() for model in models.values()],
         }
         try:

@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import importlib
-import os
 import ssl
 from contextlib import suppress
 from typing import Final
@@ -69,7 +68,7 @@ def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
         identity_path=layout.get_identity_path(spec.name),
         data_directory=layout.get_data_directory(spec.name),
         invite=spec.invite,
-        memory_limit=os.environ.get("VENIRE_MEMORY_LIMIT"),
+        memory_limit=network.node_memory_limit if network else None,
         cache_listen_address=cache_address,
         allows_private_caches=True,
     )

@@ -4,6 +4,7 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct
 
+from venire.node.limits import parse_size
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
 
 # A cluster's block of ports has no room for more.
@@ -37,6 +38,11 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     cache_count: Annotated[int, Meta(ge=0, le=MAX_CACHE_COUNT)] = 0
     # The share of the honest nodes that run as a `SlowNode`.
     slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    node_memory_limit: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.node_memory_limit is not None:
+            parse_size(self.node_memory_limit)
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):
