@@ -10,7 +10,9 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
 
+from tests.support.waiting import wait_until_async
 from venire.config import ConfigError
 from venire.gateway.config import HttpsFiles
 from venire.gateway.cpu_budget import CpuBudget
@@ -46,13 +48,15 @@ class LimitedServer:
     async def start(self):
         routes = [
             calls.Route("POST", "/echo", self._echo_body, "", True, max_body_size_bytes=1 << 20),
-            calls.Route("POST", "/wait", self._wait_forever, "", True),
+            calls.Route("POST", "/wait", self._wait_forever, "", True, max_body_size_bytes=1 << 20),
+            calls.create_probe_route("/probe", self._wait_forever, "", str),
+            calls.create_probe_route("/page", self._get_page, "", str),
             calls.Route("POST", "/stream", self._stream_forever, ""),
             calls.Route("POST", "/large", lambda call: calls.send_body(call, LARGE_BODY, {}), ""),
         ]
         backend = SimpleNamespace(authenticator=Authenticator(list_tenants(self._tenants_path)))
         backend.authenticator.lease_end_ms = math.inf
-        server = connections.HttpServer(
+        self.http_server = server = connections.HttpServer(
             router.Router(routes, backend, ResponseCounts(1).get_counter(0))
         )
         sockets = open_api_sockets("127.0.0.1:0", is_https=False)
@@ -83,6 +87,9 @@ class LimitedServer:
 
     async def _echo_body(self, call):
         return calls.build_json_response(call.body)
+
+    async def _get_page(self, call):
+        return web.Response(body=LARGE_BODY[:100_000])
 
     async def _wait_forever(self, call):
         self.call_events.put_nowait("started")
@@ -187,7 +194,7 @@ async def test_slow_reader_is_disconnected_without_a_final_chunk(server, monkeyp
 
 
 async def test_idle_connections_are_closed_but_waiting_calls_are_not(server, monkeypatch):
-    monkeypatch.setattr(connections, "_MAX_IDLE_CONNECTION_COUNT", 2)
+    monkeypatch.setattr(connections, "_MAX_ANONYMOUS_CONNECTION_COUNT", 2)
     await server.start()
     waiting_reader, _ = await server.send_head("/wait")
     assert await server.call_events.get() == "started"
@@ -198,6 +205,80 @@ async def test_idle_connections_are_closed_but_waiting_calls_are_not(server, mon
     assert await read_until_closed(readers[2]) == b""
     assert not waiting_reader.at_eof()
     assert server.call_events.empty()
+
+
+HEAD = b"GET /probe HTTP/1.1\r\nHost: localhost\r\n"
+LARGE_HEADERS = b"".join(b"X-%d: %s\r\n" % (index, b"a" * 4000) for index in range(25))
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        pytest.param(HEAD + LARGE_HEADERS, id="unfinished_headers"),
+        pytest.param(HEAD + LARGE_HEADERS + b"\r\n", id="waiting_probe"),
+        pytest.param(HEAD.replace(b"probe", b"none") + LARGE_HEADERS + b"\r\n", id="answered"),
+        pytest.param(HEAD + b"Content-Length: 999999\r\n\r\n" + bytes(100_000), id="unread_body"),
+        pytest.param((HEAD + b"\r\n") * 20, id="pipelined_requests"),
+        pytest.param(HEAD.replace(b"probe", b"page") + b"\r\n", id="unread_response"),
+        pytest.param(
+            HEAD.replace(b"GET /probe", b"POST /wait") + b"\r\n" + HEAD + LARGE_HEADERS,
+            id="headers_behind_a_reserved_call",
+        ),
+    ],
+)
+async def test_buffers_of_anonymous_connections_are_bounded(server, monkeypatch, data):
+    monkeypatch.setattr(connections, "_MAX_ANONYMOUS_SIZE_BYTES", 1 << 20)
+    await server.start()
+    slow_reader, slow_writer = await server.connect(b"POST /echo HTTP/1.1\r\n")
+    tasks = []
+    for _ in range(20):
+        reader, _ = await server.connect(data)
+        tasks.append(asyncio.create_task(read_until_closed(reader)))
+    await wait_until_async(lambda: sum(not task.done() for task in tasks) <= 5)
+    slow_writer.write(b"Host: localhost\r\n\r\n")
+    assert b"200" in await slow_reader.readline()
+    await cancel_tasks(*tasks)
+
+
+async def test_idle_connection_of_a_tenant_outlasts_floods_of_others(server, monkeypatch):
+    monkeypatch.setattr(connections, "_MAX_ANONYMOUS_CONNECTION_COUNT", 2)
+    monkeypatch.setattr(connections, "_MAX_TENANT_CONNECTION_COUNT", 3)
+    await server.start()
+
+    async def send_call(reader, writer, api_key):
+        head = f"POST /echo HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {api_key}\r\n\r\n"
+        writer.write(head.encode())
+        await reader.readuntil(b'""\n')
+
+    streams = []
+    for api_key in [server.api_keys[0]] + [server.api_keys[1]] * 5 + [""] * 5:
+        streams.append(await server.connect(b""))
+        await send_call(*streams[-1], api_key)
+    await wait_until_async(lambda: sum(not reader.at_eof() for reader, _ in streams) == 5)
+    await send_call(*streams[0], server.api_keys[0])
+
+
+async def test_finished_requests_and_read_bodies_are_not_charged(server, monkeypatch):
+    monkeypatch.setattr(connections, "_MAX_ANONYMOUS_SIZE_BYTES", 2 << 20)
+    await server.start()
+    reader, writer = await server.connect(b"")
+    head = b"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 300000\r\n" + LARGE_HEADERS[:40_070]
+    for _ in range(30):
+        writer.write(head + b"\r\n" + bytes(300_000))
+        assert b"200 OK" in await reader.readuntil(b"\r\n\r\n")
+        await reader.readexactly(400_003)
+    writer.transport.abort()
+    await wait_until_async(lambda: not list(server.http_server.anonymous_budget))
+
+
+async def test_body_of_a_waiting_call_is_charged_only_to_its_reservation(server, monkeypatch):
+    monkeypatch.setattr(connections, "_MAX_TENANT_SIZE_BYTES", 500_000)
+    await server.start()
+    for _ in range(20):
+        _, writer = await server.send_head("/wait", size_bytes=60_000)
+        writer.write(bytes(60_000))
+        assert await server.call_events.get() == "started"
+    assert not list(server.http_server.tenant_budget)
 
 
 async def test_cpu_budget_leaves_most_of_a_busy_loop_free():

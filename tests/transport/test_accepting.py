@@ -1,7 +1,11 @@
 import asyncio
 import contextlib
+import select
 import socket
 
+import pytest
+
+from tests.support.waiting import wait_until_async
 from tests.transport.peers import open_connection
 from venire.transport import accepting
 from venire.transport.framing import encode_frame
@@ -27,8 +31,8 @@ class EchoConnection(accepting.AnonymousConnection):
 async def start_listener(server_files, *, handshake_timeout_s=60):
     """Yield the port, and a function that opens a TCP connection and returns its reader."""
 
-    async def open_silent_connection():
-        reader, writer = await asyncio.open_connection(*address, local_addr=("127.0.0.2", 0))
+    async def open_silent_connection(host="127.0.0.2"):
+        reader, writer = await asyncio.open_connection(*address, local_addr=(host, 0))
         stack.callback(writer.close)
         return reader
 
@@ -54,25 +58,35 @@ async def assert_echo(connection):
     assert connection.payloads == [b"hello"]
 
 
-async def test_host_at_the_limit_is_refused_and_excludes_no_other(server_files, client_files):
+@pytest.mark.parametrize(
+    "hosts", [["127.0.0.1"] * 4, ["127.0.0.2"] * 4, [f"127.0.1.{index}" for index in range(1, 5)]]
+)
+async def test_stalled_handshakes_are_bounded_and_exclude_nobody(server_files, client_files, hosts):
     async with start_listener(server_files) as (port, open_silent_connection):
-        readers = [await open_silent_connection() for _ in range(MAX_HANDSHAKE_COUNT + 1)]
-        assert await readers[-1].read() == b""
-        assert not readers[0].at_eof()
+        readers = [await open_silent_connection(host) for host in hosts]
         async with open_connection(port, create_client_context(client_files)) as connection:
             await assert_echo(connection)
-        assert await readers[0].read() == b""
-        assert not any(reader.at_eof() for reader in readers[1:-1])
+        await wait_until_async(lambda: sum(not reader.at_eof() for reader in readers) == 2)
+
+
+async def test_flood_of_one_host_replaces_only_its_own_handshakes(server_files, client_files):
+    async with (
+        start_listener(server_files) as (port, open_silent_connection),
+        open_connection(port, create_client_context(client_files)) as connection,
+    ):
+        readers = [await open_silent_connection() for _ in range(30)]
+        await wait_until_async(lambda: sum(not reader.at_eof() for reader in readers) == 2)
+        await assert_echo(connection)
 
 
 async def test_backlog_is_accepted_in_fewer_iterations_than_connections(server_files):
     async with start_listener(server_files) as (port, _), contextlib.AsyncExitStack() as stack:
-        for _ in range(30):
-            last_socket = stack.enter_context(socket.create_connection(("127.0.0.1", port), 5))
-        for _ in range(25):
+        sockets = [
+            stack.enter_context(socket.create_connection(("127.0.0.1", port), 5)) for _ in range(40)
+        ]
+        for _ in range(35):
             await asyncio.sleep(0)
-        # The listener closes each connection beyond MAX_HANDSHAKE_COUNT as it accepts it.
-        assert last_socket.recv(1) == b""
+        assert len(select.select(sockets, [], [], 5)[0]) == len(sockets) - MAX_HANDSHAKE_COUNT
 
 
 async def test_authenticated_and_closed_connections_do_not_count(server_files, client_files):

@@ -1,13 +1,14 @@
-"""Incoming TLS connections from peers that have no certificate and authenticate by message."""
+"""Accepts connections, and bounds those whose peers have not authenticated yet."""
 
 import asyncio
 import logging
+import random
 import socket
 import ssl
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
-from typing import Final
+from typing import Any, Final
 
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.dialing import parse_address
@@ -21,10 +22,14 @@ logger = logging.getLogger(__name__)
 BACKLOG_SIZE: Final = 4096
 _ACCEPT_RETRY_S: Final = 0.1
 # More would lengthen loop iterations, and so delay the established connections, for little gain.
-_MAX_ACCEPTS_PER_ITERATION: Final = 4
+_ACCEPTS_PER_ITERATION: Final = 4
+# Without the key exchange, a connection costs the loop about a tenth as much.
+_ACCEPTS_WITH_THREADS: Final = 32
 
 
 class AnonymousConnection(FrameConnection):
+    """Its peer has no certificate, and authenticates by message."""
+
     def __init__(self, *, max_frame_size_bytes: int, max_buffer_size_bytes: int) -> None:
         super().__init__(
             max_frame_size_bytes=max_frame_size_bytes, max_buffer_size_bytes=max_buffer_size_bytes
@@ -36,32 +41,41 @@ class AnonymousConnection(FrameConnection):
         self.handshake_end_event.set()
         super().connection_lost(exc)
 
+    async def wait_for_authentication(self) -> None:
+        try:
+            await self.handshake_end_event.wait()
+        finally:
+            if not self.handshake_end_event.is_set():
+                self.abort()
+
 
 class Listener:
     """Bounds the number and the duration of handshakes, from the TCP accept to authentication.
 
-    At the limit, a new connection replaces the oldest handshake of the host that has the most, or
-    is closed if its own host has about as many. One host therefore cannot exclude the others,
-    and in a burst of honest reconnections the handshakes in progress still finish.
+    At the limit, a new connection replaces one of two random handshakes: that whose host has more.
+    Stalled handshakes therefore exclude nobody, even if they come from many hosts or from the
+    same proxy as the honest ones, and under overload the oldest handshakes still finish.
     """
 
     def __init__(
         self,
-        create_connection: Callable[[], AnonymousConnection],
+        create_connection: Callable[[], asyncio.Protocol],
         *,
-        ssl_context: ssl.SSLContext,
+        ssl_context: ssl.SSLContext | None,
         max_handshake_count: int,
         handshake_timeout_s: float,
         threads: HandshakeThreads | None = None,
     ) -> None:
-        self._accept_tls = threads.start_tls if threads else accept_tls
         self._create_connection = create_connection
         self._ssl_context = ssl_context
         self._max_handshake_count = max_handshake_count
         self._handshake_timeout_s = handshake_timeout_s
+        self._accept_tls = threads.start_tls if threads else accept_tls
+        self._accept_count = _ACCEPTS_WITH_THREADS if threads else _ACCEPTS_PER_ITERATION
         self._loop = asyncio.get_running_loop()
         self._tasks = BackgroundTasks()
-        self._hosts: dict[asyncio.Task[None], str] = {}
+        self._hosts: dict[asyncio.Task[Any], str] = {}
+        self._host_counts: Counter[str] = Counter()
 
     async def serve_sockets(self, sockets: Iterable[socket.socket]) -> None:
         """Accept from `sockets` until cancelled, and then close them."""
@@ -73,7 +87,7 @@ class Listener:
         while True:
             try:
                 self._start_handshake(*await self._loop.sock_accept(server_socket))
-                for _ in range(_MAX_ACCEPTS_PER_ITERATION - 1):
+                for _ in range(self._accept_count - 1):
                     self._start_handshake(*server_socket.accept())
             except BlockingIOError:
                 continue
@@ -82,35 +96,36 @@ class Listener:
                 await asyncio.sleep(_ACCEPT_RETRY_S)
 
     def _start_handshake(self, peer_socket: socket.socket, peer_address: tuple[str, int]) -> None:
-        host = peer_address[0]
-        if len(self._hosts) < self._max_handshake_count or self._evict_handshake(host):
-            task = self._tasks.start(self._run_handshake(peer_socket))
-            self._hosts[task] = host
-            task.add_done_callback(lambda task: self._hosts.pop(task, None))
-        else:
-            peer_socket.close()
+        self._tasks.start(self._run_handshake(peer_socket, peer_address[0]))
 
-    def _evict_handshake(self, new_host: str) -> bool:
-        counts = Counter(self._hosts.values())
-        [(busiest_host, count)] = counts.most_common(1)
-        if count <= counts[new_host] + 1:
-            return False
-        task = next(task for task, host in self._hosts.items() if host == busiest_host)
-        del self._hosts[task]
-        task.cancel()
-        return True
-
-    async def _run_handshake(self, peer_socket: socket.socket) -> None:
-        connection = self._create_connection()
+    async def _run_handshake(self, peer_socket: socket.socket, host: str) -> None:
+        if len(self._hosts) >= self._max_handshake_count:
+            candidates = random.sample(list(self._hosts), 2)
+            evicted = max(candidates, key=lambda task: self._host_counts[self._hosts[task]])
+            self._remove_handshake(evicted)
+            evicted.cancel()
+        task, connection = asyncio.current_task(), self._create_connection()
+        assert task is not None
+        self._hosts[task] = host
+        self._host_counts[host] += 1
         try:
             async with asyncio.timeout(self._handshake_timeout_s):
-                await self._accept_tls(connection, peer_socket, self._ssl_context)
-                await connection.handshake_end_event.wait()
+                if self._ssl_context is None:
+                    await self._loop.connect_accepted_socket(lambda: connection, peer_socket)
+                else:
+                    await self._accept_tls(connection, peer_socket, self._ssl_context)
+                if isinstance(connection, AnonymousConnection):
+                    await connection.wait_for_authentication()
         except OSError as error:
             logger.debug("handshake failed", extra={"error": error})
         finally:
-            if not connection.handshake_end_event.is_set():
-                connection.abort()
+            self._remove_handshake(task)
+
+    def _remove_handshake(self, task: asyncio.Task[Any]) -> None:
+        if (host := self._hosts.pop(task, None)) is not None:
+            self._host_counts[host] -= 1
+            if not self._host_counts[host]:
+                del self._host_counts[host]
 
 
 def open_server_sockets(address: str, *, is_unpaced: bool = False) -> Iterator[socket.socket]:

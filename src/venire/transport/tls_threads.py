@@ -44,12 +44,12 @@ class HandshakeThreads:
     async def _run_handshake(
         self, ssl_object: ssl.SSLObject, bios: Bios, peer_socket: socket.socket
     ) -> None:
-        host, is_first_step = peer_socket.getpeername()[0], True
+        host, is_first_step, input_size_bytes = peer_socket.getpeername()[0], True, 0
         while True:
             if ssl_object.server_side or not is_first_step:
                 if not (data := await self._loop.sock_recv(peer_socket, MAX_RECORD_SIZE_BYTES)):
                     raise ConnectionResetError("the peer closed during the handshake")
-                bios.incoming.write(data)
+                input_size_bytes += bios.incoming.write(data)
             # A handshake that has begun does not wait behind those that have not.
             semaphore = asyncio.Semaphore(_THREAD_COUNT)
             try:
@@ -60,6 +60,9 @@ class HandshakeThreads:
                 with suppress(OSError):
                     peer_socket.send(bios.outgoing.read())  # The alert.
                 raise
+            # OpenSSL keeps parts of a ClientHello for as long as the connection lasts.
+            if ssl_object.server_side and input_size_bytes > MAX_RECORD_SIZE_BYTES:
+                raise ConnectionAbortedError(f"the handshake exceeds {MAX_RECORD_SIZE_BYTES} bytes")
             await self._loop.sock_sendall(peer_socket, bios.outgoing.read())
             is_first_step = False
 

@@ -1,120 +1,98 @@
-"""Accepts client connections, passes them to aiohttp and bounds the idle ones."""
+"""Accepts client connections, passes them to aiohttp and bounds what they hold outside calls."""
 
 import asyncio
 import logging
+import math
 import socket
 import ssl
-from collections import OrderedDict
-from contextlib import ExitStack
+from collections import deque
 from functools import partial
-from typing import Final
+from typing import Final, cast
 
 from aiohttp import web
+from aiohttp.streams import EMPTY_PAYLOAD
 
+from venire.gateway.frontend.connection_budget import ConnectionBudget
 from venire.gateway.frontend.problems import HttpError, build_error_response
 from venire.gateway.frontend.router import Router
 from venire.runtime import run_together
-from venire.transport.accepting import BACKLOG_SIZE, AnonymousConnection, Listener
+from venire.transport.accepting import Listener
 from venire.transport.tls_threads import HandshakeThreads
 
 logger = logging.getLogger(__name__)
 
 # A connection is idle outside a route handler: while the client sends headers, reads a response
-# or does nothing. The router's memory budgets bound the others.
+# or does nothing.
 _IDLE_TIMEOUT_S: Final = 75.0
-_MAX_IDLE_CONNECTION_COUNT: Final = 8_192
-_IDLE_CHECK_INTERVAL_S: Final = 0.5
+_IDLE_CHECK_INTERVAL_S: Final = 1.0
+# The limits for connections that have presented an API key, and for the others. The sizes are
+# those of buffered requests and responses, and exclude the fixed cost of a connection.
+_MAX_TENANT_CONNECTION_COUNT: Final = 8_192
+_MAX_TENANT_SIZE_BYTES: Final = 256 * 1024 * 1024
+_MAX_ANONYMOUS_CONNECTION_COUNT: Final = 4_096
+_MAX_ANONYMOUS_SIZE_BYTES: Final = 32 * 1024 * 1024
+# aiohttp holds a header as bytes and as a string, which has two bytes for each invalid one.
+_INPUT_COPY_COUNT: Final = 3
+# The objects of a parsed request with the most headers.
+_PIPELINED_REQUEST_SIZE_BYTES: Final = 16 * 1024
+# A call's reservation covers this much of its connection's buffers.
+_RESERVED_SIZE_BYTES: Final = 24 * 1024
 _HANDSHAKE_TIMEOUT_S: Final = 10.0
 # At up to 3 ms of CPU each, this many finish within the timeout.
 _MAX_HANDSHAKE_COUNT: Final = 4096
-_MAX_BUFFER_SIZE_BYTES: Final = 128 * 1024
-# libuv accepts one connection per listening descriptor and loop iteration. On a busy loop that
-# is fewer than clients open when latency rises, so the socket is watched through duplicates.
-_ACCEPTS_PER_ITERATION: Final = 8
 # Lets responses that are being written finish. The main process has waited for their outcomes.
 _SHUTDOWN_TIMEOUT_S: Final = 1.0
 
 
 class HttpServer:
     def __init__(self, router: Router) -> None:
-        self._router = router
-        self._loop = asyncio.get_running_loop()
-        self._server = web.Server(self._track_request, handler_cancellation=True)
-        self._transports: dict[web.RequestHandler, asyncio.Transport] = {}
-        self._idle_times_s: OrderedDict[web.RequestHandler, float] = OrderedDict()
+        self.router = router
+        self.tenant_budget = ConnectionBudget["_Connection"](
+            max_count=_MAX_TENANT_CONNECTION_COUNT, max_size_bytes=_MAX_TENANT_SIZE_BYTES
+        )
+        self.anonymous_budget = ConnectionBudget["_Connection"](
+            max_count=_MAX_ANONYMOUS_CONNECTION_COUNT, max_size_bytes=_MAX_ANONYMOUS_SIZE_BYTES
+        )
 
     async def run(self, sockets: list[socket.socket], context: ssl.SSLContext | None) -> None:
         """Serve until cancelled, and then close `sockets` and finish the responses in progress."""
+        server = web.Server(
+            lambda request: cast(_Connection, request.protocol).serve_request(request),
+            handler_cancellation=True,
+        )
+        listener = Listener(
+            partial(_Connection, self, server),
+            ssl_context=context,
+            max_handshake_count=_MAX_HANDSHAKE_COUNT,
+            handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
+            threads=HandshakeThreads(),
+        )
         try:
-            await run_together(self._accept_connections(sockets, context), self._check_idle_times())
+            await run_together(listener.serve_sockets(sockets), self._close_idle_connections())
         finally:
-            self._server.pre_shutdown()
-            await self._server.shutdown(_SHUTDOWN_TIMEOUT_S)
+            server.pre_shutdown()
+            await server.shutdown(_SHUTDOWN_TIMEOUT_S)
 
-    def add_connection(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
-        self._transports[handler] = transport
-        self._idle_times_s[handler] = self._loop.time()
-        self._close_idle_connections()
-
-    def remove_connection(self, handler: web.RequestHandler) -> None:
-        self._transports.pop(handler, None)
-        self._idle_times_s.pop(handler, None)
-
-    async def _accept_connections(
-        self, sockets: list[socket.socket], context: ssl.SSLContext | None
-    ) -> None:
-        create_connection = partial(_Connection, self, self._server)
-        if context:
-            await Listener(
-                create_connection,
-                ssl_context=context,
-                max_handshake_count=_MAX_HANDSHAKE_COUNT,
-                handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
-                threads=HandshakeThreads(),
-            ).serve_sockets(sockets)
-            return
-        with ExitStack() as stack:
-            for bound in sockets:
-                for copy in [bound, *(bound.dup() for _ in range(_ACCEPTS_PER_ITERATION - 1))]:
-                    listener = await self._loop.create_server(
-                        create_connection, sock=copy, backlog=BACKLOG_SIZE
-                    )
-                    stack.callback(listener.close)
-            await asyncio.Event().wait()
-
-    async def _check_idle_times(self) -> None:
+    async def _close_idle_connections(self) -> None:
         while True:
             await asyncio.sleep(_IDLE_CHECK_INTERVAL_S)
-            self._close_idle_connections()
-
-    def _close_idle_connections(self) -> None:
-        expiry_time_s = self._loop.time() - _IDLE_TIMEOUT_S
-        while self._idle_times_s and (
-            len(self._idle_times_s) > _MAX_IDLE_CONNECTION_COUNT
-            or next(iter(self._idle_times_s.values())) <= expiry_time_s
-        ):
-            handler, _ = self._idle_times_s.popitem(last=False)
-            self._transports[handler].abort()
-
-    async def _track_request(self, request: web.BaseRequest) -> web.StreamResponse:
-        handler = request.protocol
-        self._idle_times_s.pop(handler, None)
-        try:
-            return await self._router.handle_request(request)
-        finally:
-            if handler in self._transports:
-                self._idle_times_s[handler] = self._loop.time()
+            expiry_time_s = asyncio.get_running_loop().time() - _IDLE_TIMEOUT_S
+            for connection in (*self.tenant_budget, *self.anonymous_budget):
+                if connection.idle_time_s <= expiry_time_s:
+                    connection.abort()
 
 
-class _Connection(AnonymousConnection):
-    """Adapts aiohttp's protocol to `Listener`, whose TLS needs no buffer per connection."""
+class _Connection(web.RequestHandler):
+    """Charges a budget with an upper bound on what aiohttp holds for one connection.
+
+    That is the latest request and response, which aiohttp keeps until the next ones, and all later
+    input. A route handler accounts for the part of a body that it has read.
+    """
 
     def __init__(self, owner: HttpServer, server: web.Server) -> None:
-        super().__init__(max_frame_size_bytes=0, max_buffer_size_bytes=_MAX_BUFFER_SIZE_BYTES)
-        self._owner = owner
-        self._handler = _Handler(
+        super().__init__(
             server,
-            loop=self._loop,
+            loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
             max_headers=48,
@@ -122,27 +100,73 @@ class _Connection(AnonymousConnection):
             read_bufsize=64 * 1024,
             lingering_time=2.0,
         )
+        self.idle_time_s = self._loop.time()
+        self._router = owner.router
+        self._tenant_budget, self._budget = owner.tenant_budget, owner.anonymous_budget
+        self._tenant_id = b""
+        self._has_reservation = False
+        self._content = EMPTY_PAYLOAD
+        self._response_size_bytes = 0
+        # All input except the bodies of earlier requests.
+        self._input_size_bytes = 0
+        # Its values when the last three requests began with none queued. aiohttp does not tell
+        # where a request starts, but the latest one started after the first of these.
+        self._input_offsets = deque([0], maxlen=3)
 
-    def handle_open(self) -> None:
-        self.handshake_end_event.set()
-        self._handler.connection_made(self.transport)
-        self._owner.add_connection(self._handler, self.transport)
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        # aiohttp drops its reference when it starts to close, which a client can delay forever.
+        self.abort = cast(asyncio.Transport, transport).abort
+        super().connection_made(transport)
+        self._update_budget()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        super().connection_lost(exc)
+        self._content = EMPTY_PAYLOAD
+        self._budget.remove_connection(self)
 
     def data_received(self, data: bytes) -> None:
-        self._handler.data_received(data)
+        super().data_received(data)
+        self._input_size_bytes += len(data)
+        self._update_budget()
 
-    def pause_writing(self) -> None:
-        self._handler.pause_writing()
+    async def serve_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        self._input_size_bytes -= self._content.total_bytes
+        self._content, self.idle_time_s = request.content, math.inf
+        if not self._messages:
+            self._input_offsets.append(self._input_size_bytes - self._content.total_bytes)
+        try:
+            response = await self._router.handle_request(request, self._update_caller)
+            body = response.body if isinstance(response, web.Response) else None
+            self._response_size_bytes = len(body) if isinstance(body, bytes) else 0
+            return response
+        finally:
+            self._has_reservation, self.idle_time_s = False, self._loop.time()
+            self._update_budget()
 
-    def resume_writing(self) -> None:
-        self._handler.resume_writing()
+    def _update_caller(self, tenant_id: bytes, has_reservation: bool) -> None:
+        if tenant_id:
+            self._budget.remove_connection(self)
+            self._budget, self._tenant_id = self._tenant_budget, tenant_id
+        self._has_reservation = has_reservation
+        self._update_budget()
 
-    def handle_close(self) -> None:
-        self._owner.remove_connection(self._handler)
-        self._handler.connection_lost(None)
+    def _update_budget(self) -> None:
+        if self.transport is None:
+            return
+        self._budget.remove_connection(self)
+        content = self._content
+        read_size_bytes = content.total_bytes and content.total_bytes - content._size
+        size_bytes = (
+            _INPUT_COPY_COUNT * (self._input_size_bytes - read_size_bytes - self._input_offsets[0])
+            + _PIPELINED_REQUEST_SIZE_BYTES * len(self._messages)
+            + self.transport.get_write_buffer_size()
+            # The response, and its copy in the write buffer.
+            + 2 * self._response_size_bytes * (not self._has_reservation)
+        )
+        if size_bytes > _RESERVED_SIZE_BYTES or not self._has_reservation:
+            for connection in self._budget.add_connection(self, self._tenant_id, size_bytes):
+                connection.abort()
 
-
-class _Handler(web.RequestHandler):
     def handle_error(
         self,
         request: web.BaseRequest,

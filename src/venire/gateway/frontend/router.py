@@ -3,8 +3,8 @@
 import asyncio
 import re
 from collections import defaultdict
-from collections.abc import Iterable
-from typing import Final
+from collections.abc import Callable, Iterable
+from typing import Final, TypeAlias
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -26,6 +26,9 @@ _ANONYMOUS_MEMORY_BYTES: Final = 32 * 1024 * 1024
 # A body is held as bytes, as decoded strings and as UTF-8 texts.
 _BODY_COPY_COUNT: Final = 3
 _BODY_TIMEOUT_S: Final = 30.0
+
+# Takes the caller's tenant ID, which is empty without an API key, and whether it reserves memory.
+_ConnectionUpdater: TypeAlias = Callable[[bytes, bool], None]
 
 
 class Router:
@@ -51,14 +54,16 @@ class Router:
             if "{" in path
         ]
 
-    async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def handle_request(
+        self, request: web.BaseRequest, update_connection: _ConnectionUpdater
+    ) -> web.StreamResponse:
         # The raw path is never normalized, so "%2F" and ".." stay part of a request ID.
         path = request.rel_url.raw_path
         is_tenant_call = False
         try:
             route, arguments = self._match_route(request.method, path)
             is_tenant_call = not route.is_public
-            response = await self._call_route(request, route, arguments)
+            response = await self._call_route(request, route, arguments, update_connection)
         except VenireError as error:
             if request.writer.output_size:
                 raise
@@ -82,7 +87,11 @@ class Router:
         raise HttpError(404, "no route has this path; /openapi.json lists the routes")
 
     async def _call_route(
-        self, request: web.BaseRequest, route: Route, arguments: tuple[str, ...]
+        self,
+        request: web.BaseRequest,
+        route: Route,
+        arguments: tuple[str, ...],
+        update_connection: _ConnectionUpdater,
     ) -> web.StreamResponse:
         authorization = request.headers.get("Authorization", "")
         tenant, is_auditor, error = self._backend.authenticator.identify_caller(authorization)
@@ -93,6 +102,7 @@ class Router:
             budget = self._anonymous_budgets[route.path]
         else:
             raise error
+        update_connection(tenant.tenant_id, route.memory_bytes > 0)
         max_size_bytes = _check_body_headers(request, route) if route.max_body_size_bytes else 0
         with Reservation(budget, tenant.tenant_id, request.transport) as reservation:
             reservation.add_bytes(route.memory_bytes)
@@ -103,6 +113,8 @@ class Router:
                 error := self._backend.authenticator.identify_caller(authorization).error
             ):
                 raise error
+            if body:
+                update_connection(tenant.tenant_id, True)
             cpu_budget = self._cpu_budgets[tenant.tenant_id]
             call = Call(request, tenant, is_auditor, cpu_budget, reservation, arguments, body)
             return await route.handle_call(call)
