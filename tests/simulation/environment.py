@@ -30,7 +30,7 @@ from venire.runtime import tune_garbage_collector
 from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import open_server_sockets
-from venire.transport.tls_stream import accept_tls, connect_tls
+from venire.transport.tls_stream import connect_tls
 
 
 class _ProcessRandom:
@@ -136,7 +136,6 @@ def simulate_environment(cluster, *, is_real):
                 (tls.create_server_context, _do_nothing),
                 (tls.create_client_context, _do_nothing),
                 (tls.create_anonymous_client_context, _do_nothing),
-                (accept_tls, cluster.loop.accept_tls),
                 (connect_tls, cluster.loop.connect_tls),
                 (tls.reload_certificates, _wait_forever),
                 (ed25519.verify_signature, lru_cache(1024)(ed25519.verify_signature)),

@@ -210,10 +210,6 @@ class NetworkLoop(SimulatedLoop):
         first.peer, second.peer = second, first
         return first, second
 
-    async def create_server(self, protocol_factory, host, port, **options):
-        self._add_listener(lambda endpoint: endpoint.attach(protocol_factory()), host, port)
-        return SimpleNamespace(close=lambda: None)
-
     def open_server_sockets(self, address, **options):
         backlog = Backlog()
         self._add_listener(backlog.put_nowait, *parse_address(address))
@@ -223,8 +219,8 @@ class NetworkLoop(SimulatedLoop):
         endpoint = await backlog.get()
         return endpoint, endpoint.get_extra_info("peername")
 
-    async def accept_tls(self, protocol, endpoint, context):
-        endpoint.attach(protocol)
+    async def connect_accepted_socket(self, protocol_factory, endpoint):
+        endpoint.attach(protocol_factory())
 
     async def connect_tls(self, protocol, host, port, context, server_hostname):
         await self.create_connection(lambda: protocol, host, port)

@@ -18,7 +18,8 @@ from venire.log.fanout import Fanout
 from venire.log.quota import GatewayQuota
 from venire.log.signer_reports import SignerReports
 from venire.runtime import BackgroundTasks, run_together
-from venire.transport.dialing import enable_keepalive, parse_address
+from venire.transport.accepting import Listener, open_server_sockets
+from venire.transport.dialing import enable_keepalive
 from venire.transport.messaging import PeerError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_server_context, get_peer_identity, reload_certificates
@@ -49,12 +50,12 @@ class LogServer:
     async def run(self) -> None:
         config = self._config
         context = create_server_context(config.tls, require_client_certificate=True)
-        listener = await asyncio.get_running_loop().create_server(
-            lambda: _ClientConnection(self), *parse_address(config.listen_address), ssl=context
-        )
+        listener = Listener(lambda: _ClientConnection(self), ssl_context=context)
+        sockets = list(open_server_sockets(config.listen_address))
         logger.info("serving", extra={"address": config.listen_address})
         try:
             await run_together(
+                listener.serve_sockets(sockets),
                 self.tasks.run(),
                 self.fanout.run(),
                 self._send_heartbeats(),
@@ -63,7 +64,6 @@ class LogServer:
                 reload_certificates(config.tls, context),
             )
         finally:
-            listener.close()
             for connection in tuple(self.connections):
                 connection.abort()
 

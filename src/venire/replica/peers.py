@@ -14,7 +14,8 @@ from venire.replica.config import ReplicaConfig
 from venire.replica.messages import Query, Response, Share, Status
 from venire.runtime import run_together
 from venire.transport import tls
-from venire.transport.dialing import enable_keepalive, maintain_connection, parse_address
+from venire.transport.accepting import Listener, open_server_sockets
+from venire.transport.dialing import enable_keepalive, maintain_connection
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.rates import TokenBucket
@@ -180,16 +181,14 @@ class PeerMesh:
 
     async def run(self) -> None:
         context = tls.create_server_context(self._config.tls, require_client_certificate=True)
-        host, port = parse_address(self._config.peer_listen_address)
-        loop = asyncio.get_running_loop()
-        server = await loop.create_server(lambda: InboundPeer(self), host, port, ssl=context)
+        sockets = list(open_server_sockets(self._config.peer_listen_address))
         try:
             await run_together(
+                Listener(lambda: InboundPeer(self), ssl_context=context).serve_sockets(sockets),
                 tls.reload_certificates(self._config.tls, context, self._client_context),
                 self.revocations.follow_file(),
             )
         finally:
-            server.close()
             for dialer in self._dialers.values():
                 dialer.cancel()
             for peer in list(self.inbound.values()):

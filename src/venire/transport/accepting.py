@@ -62,8 +62,8 @@ class Listener:
         create_connection: Callable[[], asyncio.Protocol],
         *,
         ssl_context: ssl.SSLContext | None,
-        max_handshake_count: int,
-        handshake_timeout_s: float,
+        max_handshake_count: int = 256,
+        handshake_timeout_s: float = 10.0,
         threads: HandshakeThreads | None = None,
     ) -> None:
         self._create_connection = create_connection
@@ -99,15 +99,10 @@ class Listener:
         self._tasks.start(self._run_handshake(peer_socket, peer_address[0]))
 
     async def _run_handshake(self, peer_socket: socket.socket, host: str) -> None:
-        if len(self._hosts) >= self._max_handshake_count:
-            candidates = random.sample(list(self._hosts), 2)
-            evicted = max(candidates, key=lambda task: self._host_counts[self._hosts[task]])
-            self._remove_handshake(evicted)
-            evicted.cancel()
-        task, connection = asyncio.current_task(), self._create_connection()
-        assert task is not None
-        self._hosts[task] = host
-        self._host_counts[host] += 1
+        # A variable for the task would form a cycle with its CancelledError, which would keep the
+        # TLS state of an evicted handshake until a garbage collection.
+        self._add_handshake(asyncio.current_task(), host)
+        connection = self._create_connection()
         try:
             async with asyncio.timeout(self._handshake_timeout_s):
                 if self._ssl_context is None:
@@ -119,10 +114,20 @@ class Listener:
         except OSError as error:
             logger.debug("handshake failed", extra={"error": error})
         finally:
-            self._remove_handshake(task)
+            self._remove_handshake(asyncio.current_task())
 
-    def _remove_handshake(self, task: asyncio.Task[Any]) -> None:
-        if (host := self._hosts.pop(task, None)) is not None:
+    def _add_handshake(self, task: asyncio.Task[Any] | None, host: str) -> None:
+        assert task is not None
+        if len(self._hosts) >= self._max_handshake_count:
+            candidates = random.sample(list(self._hosts), 2)
+            evicted = max(candidates, key=lambda other: self._host_counts[self._hosts[other]])
+            self._remove_handshake(evicted)
+            evicted.cancel()
+        self._hosts[task] = host
+        self._host_counts[host] += 1
+
+    def _remove_handshake(self, task: asyncio.Task[Any] | None) -> None:
+        if task and (host := self._hosts.pop(task, None)) is not None:
             self._host_counts[host] -= 1
             if not self._host_counts[host]:
                 del self._host_counts[host]

@@ -159,9 +159,7 @@ class FrameConnection(asyncio.Protocol):
             offset += required_size
 
     def _set_write_limits(self) -> None:
-        # The loop's TLS cannot see the socket layer's buffer, and moves all of its own there each
-        # time that one drains. Half of the bound for each layer therefore bounds their sum, up to
-        # one frame per layer and the socket layer's high-water mark of 64 KiB.
+        # The other half of the bound is for the frame that crosses the high-water mark.
         self.transport.set_write_buffer_limits(high=max(1, self._max_buffer_size_bytes // 2))
 
     def reject_peer(self, error: Exception) -> None:

@@ -15,6 +15,7 @@ from typing import Any, Final, cast
 
 from venire.transport.framing import CLOSE_TIMEOUT_S
 from venire.transport.tcp import connect_tcp
+from venire.transport.tls_limits import HandshakeLimit
 
 # The largest plaintext of a TLS record, so that one read consumes a whole record.
 MAX_RECORD_SIZE_BYTES: Final = 16 * 1024
@@ -66,6 +67,7 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         self._protocol = _DETACHED_PROTOCOL
         # During the handshake: the protocol to attach, and the future of the handshake's error.
         self._handshake: tuple[asyncio.Protocol, asyncio.Future[Exception | None]] | None = None
+        self._limit = HandshakeLimit() if server_hostname is None else None
         self._is_closing = False
 
     async def open_connection(self, connect: Awaitable[object], protocol: asyncio.Protocol) -> None:
@@ -80,7 +82,12 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
                 raise error
         except BaseException:
             self.abort()
+            if self._handshake:
+                # The error's traceback can keep this object until a garbage collection.
+                del self.ssl_object
             raise
+        finally:
+            self._limit = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -106,7 +113,12 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             has_ended = True
         finally:
             self._incoming.read()
-            self._flush_output()
+            sent = self._flush_output()
+        if self._handshake and self._limit:
+            try:
+                self._limit.check_step(data, sent)
+            except ssl.SSLError as error:
+                self._fail_handshake(error)
         if handshake and not self._handshake and not handshake[1].done():
             self._protocol, future = handshake
             future.set_result(None)
@@ -182,9 +194,10 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
             return self.ssl_object
         return self._transport.get_extra_info(name, default)
 
-    def _flush_output(self) -> None:
+    def _flush_output(self) -> bytes:
         if (ciphertext := self._outgoing.read()) and not self._transport.is_closing():
             self._transport.write(ciphertext)
+        return ciphertext
 
     def _fail_handshake(self, error: Exception) -> None:
         if self._handshake and not (future := self._handshake[1]).done():

@@ -7,10 +7,12 @@ import asyncio
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
+from copy import copy
 from typing import Final
 from weakref import WeakValueDictionary
 
+from venire.transport.tls_limits import HandshakeLimit
 from venire.transport.tls_stream import MAX_RECORD_SIZE_BYTES, Bios, TlsStream
 
 _THREAD_COUNT: Final = 4
@@ -44,36 +46,34 @@ class HandshakeThreads:
     async def _run_handshake(
         self, ssl_object: ssl.SSLObject, bios: Bios, peer_socket: socket.socket
     ) -> None:
-        host, is_first_step, input_size_bytes = peer_socket.getpeername()[0], True, 0
+        host, is_first_step = peer_socket.getpeername()[0], True
+        limit, received = HandshakeLimit(), b""
         while True:
             if ssl_object.server_side or not is_first_step:
-                if not (data := await self._loop.sock_recv(peer_socket, MAX_RECORD_SIZE_BYTES)):
+                if not (received := await self._loop.sock_recv(peer_socket, MAX_RECORD_SIZE_BYTES)):
                     raise ConnectionResetError("the peer closed during the handshake")
-                input_size_bytes += bios.incoming.write(data)
+                bios.incoming.write(received)
             # A handshake that has begun does not wait behind those that have not.
             semaphore = asyncio.Semaphore(_THREAD_COUNT)
-            try:
-                async with self._semaphores.setdefault((host, is_first_step), semaphore):
-                    if await self._loop.run_in_executor(self._executor, _run_step, ssl_object):
-                        return
-            except ssl.SSLError:
-                with suppress(OSError):
-                    peer_socket.send(bios.outgoing.read())  # The alert.
-                raise
-            # OpenSSL keeps parts of a ClientHello for as long as the connection lasts.
-            if ssl_object.server_side and input_size_bytes > MAX_RECORD_SIZE_BYTES:
-                raise ConnectionAbortedError(f"the handshake exceeds {MAX_RECORD_SIZE_BYTES} bytes")
-            await self._loop.sock_sendall(peer_socket, bios.outgoing.read())
-            is_first_step = False
+            async with self._semaphores.setdefault((host, is_first_step), semaphore):
+                error = await self._loop.run_in_executor(self._executor, _run_step, ssl_object)
+            if error is None:
+                return
+            sent, is_first_step = bios.outgoing.read(), False
+            await self._loop.sock_sendall(peer_socket, sent)
+            if not isinstance(error, ssl.SSLWantReadError):
+                # Raising `error` itself would form a cycle that keeps the TLS state.
+                raise copy(error)
+            if ssl_object.server_side:
+                limit.check_step(received, sent)
 
 
-def _run_step(ssl_object: ssl.SSLObject) -> bool:
-    """Return whether the handshake is complete."""
+def _run_step(ssl_object: ssl.SSLObject) -> ssl.SSLError | None:
     try:
         ssl_object.do_handshake()
-    except ssl.SSLWantReadError:
-        return False
-    return True
+    except ssl.SSLError as error:
+        return error.with_traceback(None)
+    return None
 
 
 class _PrivateStream(TlsStream):
