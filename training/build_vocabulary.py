@@ -14,6 +14,8 @@ from pathlib import Path
 
 from prepare_cuad import parse_filer, read_rows
 
+from venire.review.redaction.public_terms import JURISDICTIONS
+
 MIN_LOWERCASE_FILER_COUNT = 2
 # A word of headings, such as "Severability", is rarely in lowercase.
 MIN_FILER_COUNT = 12
@@ -21,16 +23,6 @@ MIN_FILER_COUNT = 12
 PROPER_NOUNS = """
 beijing charles chicago david francisco houston james john london madison martin michael microsoft
 paul peter richard robert san santa scott steven thomas william
-"""
-# A governing-law clause needs its jurisdiction.
-JURISDICTIONS = """
-alabama alaska arizona arkansas california carolina colorado columbia connecticut dakota delaware
-florida georgia hampshire hawaii idaho illinois indiana iowa jersey kansas kentucky louisiana
-maine maryland massachusetts mexico michigan minnesota mississippi missouri montana nebraska
-nevada ohio oklahoma oregon pennsylvania rhode tennessee texas utah vermont virginia washington
-wisconsin wyoming york australia austria belgium brazil britain canada china denmark england
-finland france germany hong india ireland israel italy japan kong korea netherlands norway ontario
-quebec scotland singapore spain sweden switzerland taiwan wales zealand
 """
 ABBREVIATIONS = (
     "jan feb mar apr jun jul aug sep sept oct nov dec eur gbp chf jpy rmb iban bic swift"
@@ -52,7 +44,7 @@ def main():
     for words in words_by_filer.values():
         lowercase_counts.update(filter(str.islower, words))
         counts.update(set(map(str.lower, words)))
-    vocabulary = {*JURISDICTIONS.split(), *ABBREVIATIONS.split()} | {
+    vocabulary = {*JURISDICTIONS, *ABBREVIATIONS.split()} | {
         word
         for word, count in counts.items()
         if count >= MIN_FILER_COUNT or lowercase_counts[word] >= MIN_LOWERCASE_FILER_COUNT

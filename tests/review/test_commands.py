@@ -124,6 +124,27 @@ def test_network_gets_redacted_text_and_report_shows_original(
         assert [term for term in terms if term in path.read_text("utf-8")] == terms
 
 
+def test_dry_run_prints_what_a_review_sends(config_path, contract_path, tmp_path):
+    contract_path.write_text(f"{TEXT}\nThe goods are zorbix, as ZORBIX labels them.", "utf-8")
+    arguments = ("review", contract_path, "--redact-name", "zorbix")
+    result = invoke_command(*arguments, "--dry-run")
+    assert (result.exit_code, (tmp_path / "review").exists()) == (0, False)
+    assert result.stdout.endswith("The goods are [NAME], as [NAME] labels them.\n")
+    assert invoke_command(*arguments).exit_code == 2
+    assert invoke_command(*arguments, "--config", config_path).exit_code == 0
+    bundle = read_bundle(tmp_path / "review" / "services.txt.bundle.json")
+    assert [reply.text for reply in bundle.replies] == result.stdout.splitlines()
+
+
+def test_name_must_occur_in_some_file(config_path, contract_path, tmp_path):
+    contract_path.with_name("other.txt").write_text("Fees apply.")
+    arguments = ("review", "contracts", "--config", config_path, "--redact-name")
+    result = invoke_command(*arguments, "Exmaple Foods")
+    assert (result.exit_code, (tmp_path / "review").exists()) == (1, False)
+    assert "'Exmaple Foods' occurs in no clause" in result.stderr
+    assert invoke_command(*arguments, "example foods").exit_code == 0
+
+
 async def test_interrupted_review_resumes_with_same_certificates(config_path, contract_path):
     document, texts = read_document(contract_path)
     clauses, paths = redact_texts(texts), get_output_paths(contract_path)

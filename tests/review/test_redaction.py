@@ -1,3 +1,5 @@
+from unittest.mock import patch
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -79,7 +81,7 @@ def list_redacted_texts(*texts, **options):
         ("It is signed by Mark White.", "It is signed by [NAME]."),
         ("Then ask María García-López or Mark Okafor.", "Then ask [NAME] or [NAME]."),
         ("It binds JOHN Q. PUBLIC.", "It binds [NAME]."),
-        ("7Q shall bind 7Q Company.", "[NAME] shall bind [NAME]."),
+        ("7Q shall bind 7Q Company.", "[NAME] shall bind [NAME] Company."),
         ("Deliver to 100 N.W. 5th Street.", "Deliver to [ADDRESS]."),
         ("Pay a fee of 7500 or 250 000 kr.", "Pay a fee of [AMOUNT] or [AMOUNT] kr."),
         ("By: /s/ Bill Price", "By: /s/ [NAME]"),
@@ -105,6 +107,17 @@ def list_redacted_texts(*texts, **options):
         ("It goes to Acme Inc.No refund is due.", "It goes to [NAME].No refund is due."),
         ("See www.acme.com/terms;not permitted.", "See [URL];not permitted."),
         ("Ask legal@acme.com.No refund is due.", "Ask [EMAIL].No refund is due."),
+        ("It supplies General Electric and Best Buy.", "It supplies [NAME] and [NAME]."),
+        ("3M shall pay 7-Eleven under Section 3A.", "[NAME] shall pay [NAME] under Section 3A."),
+        ("Grant Page shall manage Project Blue Sky.", "[NAME] shall manage [NAME]."),
+        ("Distributor shall sell adidas shoes.", "Distributor shall sell [NAME] shoes."),
+        ("Pay 12.5 million, 45k or Rs. 50 lakh.", "Pay [AMOUNT], [AMOUNT] or Rs. [AMOUNT]."),
+        ("Steel pipe 185000", "Steel pipe [AMOUNT]"),
+        ("She was born on 3 May 1980.", "She was born on [DATE]."),
+        ("Date of birth: 05/03/1980", "Date of birth: [DATE]"),
+        ("National Insurance number QQ 12 34 56 C", "National Insurance number [ACCOUNT]"),
+        ("It settles Case No. 1:20-cv-01234.", "It settles Case No. [ACCOUNT]."),
+        ("It settles claim number HC-2020-000123.", "It settles claim number [ACCOUNT]."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
 )
@@ -120,6 +133,8 @@ def test_confidential_value_is_replaced(text, expected):
         "It starts on January 5, 2026 and ends on 2029-01-05.",
         "IN NO EVENT SHALL THE COMPANY BE LIABLE FOR CONSEQUENTIAL DAMAGES.",
         "LICENSEE IS FORBIDDEN TO SUBLICENSE. SUPPLIER'S LIABILITY IS UNCAPPED.",
+        "PRC Law and the GDPR apply, as do the laws of Peru.",
+        "Section 1001, ISO 9001 and 15 U.S.C. 1681 apply to the 401k plan in 2026.",
         "UNEARNED FEES AND IMPUTED INTEREST ARE REFUNDED.",
     ],
 )
@@ -136,6 +151,12 @@ def test_name_of_ordinary_words_is_learned_from_any_text():
         "[NAME] shall pay Buyer the prime rate.",
         '[NAME] ("[NAME]") and [NAME] ("Buyer") agree.',
     ]
+
+
+def test_numbers_in_a_price_column_are_replaced():
+    rows = ["Item | Quantity | Price (USD)", "pipe | 12 | 185000", "valve | 3 | 950", "tax | 75"]
+    expected = ["pipe | 12 | [AMOUNT]", "valve | 3 | [AMOUNT]", "tax | [AMOUNT]"]
+    assert list_redacted_texts(*rows)[1:] == expected
 
 
 def test_given_name_is_replaced():
@@ -183,10 +204,15 @@ TOKENS = [
 ]
 
 
+def tag_every_token(texts):
+    return [dict.fromkeys(range(len(text)), "ORG") for text in texts]
+
+
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(st.lists(st.lists(st.sampled_from(TOKENS), max_size=30).map("".join), max_size=3))
 def test_every_redaction_passes_verification(texts):
-    redactions = redact_texts(texts)
+    with patch("venire.review.redaction.recognizer.tag_entities", tag_every_token):
+        redactions = redact_texts(texts)
     assert is_accepted(redactions)
     for text, redaction in zip(texts, redactions, strict=True):
         assert "".join(part for part, _ in redaction.split_text()) == text

@@ -185,6 +185,27 @@ def test_struck_text_is_omitted_with_notice(properties):
     assert clauses == ["1.2 The laws of Texas apply.", "[Not reviewed: struck text.]"]
 
 
+@pytest.mark.parametrize(
+    ("run_properties", "paragraph_properties", "is_hidden"),
+    [
+        ('<w:highlight w:val="black"/>', "", True),
+        ('<w:color w:val="000000"/><w:shd w:fill="000000"/>', "", True),
+        ('<w:color w:val="FFFFFF"/>', "", True),
+        ('<w:color w:val="FFFFFF"/><w:highlight w:val="black"/>', "", False),
+        ('<w:color w:val="FFFFFF"/>', '<w:shd w:fill="1F3864"/>', False),
+        ('<w:color w:val="FFFFFF"/>', '<w:pStyle w:val="Banner"/>', False),
+        ('<w:color w:val="000000"/>', "", False),
+    ],
+)
+def test_text_in_its_background_color_is_omitted(run_properties, paragraph_properties, is_hidden):
+    runs = build_run("Fees apply. ") + build_run("Tax too.", run_properties)
+    clauses = read_word_clauses(
+        f"<w:p><w:pPr>{paragraph_properties}</w:pPr>{runs}</w:p>",
+        styles=build_style("Banner", "paragraph", '<w:pPr><w:shd w:fill="1F3864"/></w:pPr>'),
+    )
+    assert clauses == ["Fees apply.", "[Not reviewed: hidden text.]" if is_hidden else "Tax too."]
+
+
 def test_hidden_paragraph_hides_its_number_text_box_and_footnote():
     numbered = build_list_reference(1, 1)
     body = f"""

@@ -38,7 +38,7 @@ def test_answer_of_another_model_fails(tmp_path):
     assert get_failed_steps(reports) == SUBSTITUTION_STEPS
 
 
-@pytest.mark.parametrize(("version", "rules_version"), [(3, 2), (2, 2)])
+@pytest.mark.parametrize(("version", "rules_version"), [(3, 2), (2, 3), (2, 2)])
 def test_certified_replacement_cannot_remove_meaning(version, rules_version, tmp_path):
     network = InMemoryNetwork(node_count=5, rules_version=rules_version)
     document = Document(DocumentIdentity("contract.txt", bytes(32), "utf-8"), [])

@@ -80,6 +80,10 @@ class ReviewBatch:
                 self._pending.append((path, identity, clauses, output_paths))
                 self.clause_count += len(clauses)
 
+    def list_pending_clauses(self) -> list[tuple[Path, list[Redaction]]]:
+        """Return each document that was read and is not yet reviewed."""
+        return [(path, clauses) for path, _, clauses, _ in self._pending]
+
     async def review_documents(
         self, client: AsyncClient, advance_progress: Callable[[int], None]
     ) -> None:

@@ -18,6 +18,10 @@ class RedactionError(VenireError):
     """A name that the caller listed cannot be replaced."""
 
 
+class RecognizerError(VenireError):
+    """The model that finds names is unavailable."""
+
+
 class BundleError(VerificationError):
     """A bundle fails the verification step `step` of docs/bundle.md."""
 

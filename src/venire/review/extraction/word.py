@@ -121,8 +121,7 @@ def _read_document(document: Document) -> Iterator[str]:
     yield from _read_notes(document, all_references, formatting)
     yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
     # A notice at each occurrence would split the sentences that continue in a list.
-    if formatting.visibility.has_struck_text:
-        yield format_omission_notice("struck text")
+    yield from map(format_omission_notice, sorted(formatting.visibility.omissions))
 
 
 def _identify_notes(references: Iterable[Element]) -> set[tuple[str, str]]:

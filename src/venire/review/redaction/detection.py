@@ -11,7 +11,9 @@ from venire.review.redaction.patterns import find_formatted_values
 from venire.review.redaction.replacements import Redaction, Replacement
 from venire.review.redaction.rules import (
     IDENTIFIERS,
+    LETTER,
     MAX_REPLACED_LENGTH,
+    WORD,
     ClauseWords,
     ReplacementRules,
 )
@@ -23,8 +25,10 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
     """Return the redaction of each text, whose `redacted_text` is the one to submit.
 
     Pass the texts of a document together, because a name that one of them identifies is replaced in
-    all. `names` are replaced in addition, wherever they are capitalized. RedactionError is raised
-    if one of them would remain as it is written.
+    all. `names` are replaced in addition, in any case, except as ordinary lowercase words.
+    RedactionError is raised if one of them would remain.
+
+    This needs the extra `review`, and downloads the recognizer's model on its first use.
     """
     if isinstance(texts, str) or isinstance(names, str):
         raise ValueError("texts and names must each be an iterable of strings, not one string")
@@ -33,7 +37,10 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
     spaced_texts = [_WHITESPACE.sub(" ", text) for text in texts]
     finder = NameFinder(spaced_texts, names)
     clauses = list(map(ClauseWords, texts))
-    candidates = [[*find_formatted_values(text), *finder.find_names(text)] for text in spaced_texts]
+    candidates = [
+        [*values, *finder.find_names(text)]
+        for text, values in zip(spaced_texts, find_formatted_values(spaced_texts), strict=True)
+    ]
     redactions: list[Redaction] = []
     # The names of the first pass become replaceable in sentences in capitals.
     for _ in range(2):
@@ -47,14 +54,23 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
     return redactions
 
 
+def compile_name_pattern(name: str) -> re.Pattern[str]:
+    """Match the words of `name` in any case, with any punctuation between them."""
+    words = r"[\W_]+".join(map(re.escape, WORD.findall(name) or [name]))
+    return re.compile(rf"(?<!{LETTER}){words}(?!{LETTER})", re.IGNORECASE)
+
+
 def _check_removed(name: str, redactions: list[Redaction]) -> None:
-    pattern = re.compile(rf"(?<!\w){re.escape(name)}(?!\w)")
+    pattern = compile_name_pattern(name)
     for number, redaction in enumerate(redactions, start=1):
-        if any(pattern.search(part) for part, kind in redaction.split_text() if kind is None):
-            raise RedactionError(
-                f"{name=} cannot be replaced in clause {number}, because verifiers reject the "
-                "removal of lowercase words, negations and modal verbs: edit a copy of the document"
-            )
+        for part in (part for part, kind in redaction.split_text() if kind is None):
+            # The name "Apple" does not cover the fruit.
+            if any(name.islower() or not item.islower() for item in pattern.findall(part)):
+                raise RedactionError(
+                    f"{name=} cannot be replaced in clause {number}, because verifiers reject the "
+                    "removal of negations, and of ordinary words that case does not mark as a "
+                    "name: edit a copy of the document"
+                )
 
 
 def _resolve_candidates(

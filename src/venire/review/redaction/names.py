@@ -1,73 +1,51 @@
-"""Names of organizations and people.
+"""Names of organizations, people, products and places.
 
-A capitalized word is a name unless it is known to be ordinary. A name made of ordinary words is
-learned from one place that identifies it, such as a legal form, and is then found everywhere.
+The recognizer reads the first occurrence of each capitalized phrase and rare word. A name that it
+finds there, with its legal form and the short name that the text defines, is then found everywhere.
 """
 
 import re
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Sequence
-from functools import cached_property
-from itertools import takewhile
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from typing import Final
 
+from venire.review.redaction.public_terms import ROLE, is_public_term
 from venire.review.redaction.replacements import Replacement
-from venire.review.redaction.rules import WORD, is_ordinary_word
+from venire.review.redaction.rules import WORD, is_in_class, is_ordinary_word
+from venire.review.structure import is_heading
 
+# On each side of a phrase. The recognizer's time is proportional to it.
+_CONTEXT_WORD_COUNT: Final = 6
+# Such an excerpt fits the recognizer's input at four tokens a word.
+_MAX_EXCERPT_WORD_COUNT: Final = 128
 _MAX_NAME_WORD_COUNT: Final = 8
-# The description between a party's name and its short name can hold an address.
-_MAX_DEFINITION_DISTANCE: Final = 400
+# The recognizer was trained on news, and misses more names in the wording of a contract.
+_NEUTRAL_SENTENCE: Final = "We spoke to {} yesterday."
+_QUOTED_TERM: Final = re.compile('["\u201c]([^"\u201c\u201d]{1,60})["\u201d]')
 
 _LEGAL_FORM: Final = re.compile(
     r"(?i:inc|corp|ltd|l\.?l\.?[cp]|l\.?p|plc|gmbh|s\.?a\.?r\.?l|s\.p\.a|s\.r\.l|pty|pte|sdn|bhd)"
-    r"|(?=[A-Z])(?i:incorporated|corporation|company|co|limited|trust|fund|bank|university"
-    r"|foundation|association|institute|group|holdings|partners|partnership)"
-    r"|A\.?[GB]|S\.?A|[NB]\.?V|N\.A|K\.?[GK]|SE|SAS|P\.C"
+    r"|A\.?G|S\.?A|[NB]\.?V|N\.A|K\.?[GK]"
 )
-# Such a word precedes or follows a name, even in a title or in capitals.
-_BOUNDARY_WORD: Final = re.compile(
-    r"a|an|the|this|that|these|such|each|any|all|its|and|or|by|between|among|with|to|from|for|in|on"
-    r"|at|as|is|are|if|no|not|shall|will|whereas|whereof|agreement|contract|exhibit|schedule|section"
-    r"|dated|date|name|title|attn|attention|signature|address|source|president|chief|vice|director"
-    r"|officer|secretary|counsel|manager|email|fax|tel|iban|ceo|cfo|esq|s|[\d.]+",
-    re.IGNORECASE,
+# These also occur in prose, so they only continue a name.
+_NAME_ENDING: Final = re.compile(
+    "incorporated|corporation|company|co|limited|trust|fund|group|holdings|partners|i{1,3}"
 )
-# As a short name, it states a party's role even if the full name contains it.
-_ROLE: Final = re.compile(
-    r"(?:company|corporation|bank|trust|fund|partner(?:ship)?|party|parties|agent|advis[eo]r|parent"
-    r"|distributor|supplier|manufacturer|customer|client|consultant|contractor|buyer|(?:re)?seller"
-    r"|purchaser|vendor|provider|sponsor|owner|developer|shipper|carrier|issuer|investor|lender"
-    r"|borrower|landlord|tenant|executive|employe[er]|member|manager|affiliate|operator|recipient"
-    r"|(?:licens|franchis|less|assign|grant|guarant|trust)(?:or|ee)|you|agreement|date|service"
-    r"|product|insurance|license|marketing|technology|software)s?",
-    re.IGNORECASE,
+_NAME_SEPARATOR: Final = re.compile(r"\s{1,3}|[-/_*]|\s?[&+]\s?|\s\(|\)\s|['\u2019](?:[sS]\s)?")
+# The recognizer misses many names with an ampersand or a digit, and domains.
+_IRREGULAR_NAME: Final = re.compile(
+    r"\b(?!R&D|M&A|P&L|T&C)[A-Z]{1,4}&[A-Z]{1,4}\b|\b[\w-]{1,63}\.(?i:com|net|org)\b"
+    r"|(?<![\w.$/-])(?![2-5][DG]\b)\d(?:[A-Z]\b(?![.(-]\w)|-(?!Day|Week|Month|Year|Hour)[A-Z][a-z]+\b(?!-\d))"
 )
-_PARTICLES: Final = ("of", "de", "van", "von")
-_NAME_SEPARATOR: Final = re.compile(r"\s{1,3}|[-/_*]|\s?[&+]\s?|\s\(|\)\s|['\u2019][sS]\s")
-_PERSON_PREFIX: Final = re.compile(
-    r"(?:/[sS]/|\b(?:(?P<title>Mrs?|Ms|Dr|Prof|Miss|Sir|MRS?\.|DR\.)\.?|Dear"
-    r"|[Ss]igned by|represented by|(?i:by|name|attn|attention|contact|witness)\.?\s?:))[\s_]{0,40}"
-)
-_PERSON_SUFFIX: Final = re.compile(
-    r",? \(?(?:an individual|individually|a natural person|residing|a resident"
-    r"|Esq|Jr|Ph\.?D|M\.D)\b"
-)
-_INITIAL: Final = re.compile(r"[A-Z]\. ")
-_INITIALISM: Final = re.compile(r"\b(?!R&D|M&A|P&L|T&C)[A-Z]{1,4}&[A-Z]{1,4}\b")
-_PARTY_PREFIX: Final = re.compile(r"\b(?i:between|among|and):?\s(?:\(\w\)\s)?")
-_PARTY_SUFFIX: Final = re.compile(r"\.?$|,?\s(?:\(|(?:an?|and|of|with|having|whose|located)\s)")
-_PREAMBLE: Final = re.compile(
-    r"(?i)\b(?:made|entered|dated|agreement|is)\b.{0,300}?\b(?=between|among)"
+_REFERENCE: Final = re.compile(
+    r"(?i)\b(?:section|clause|article|paragraph|exhibit|schedule|annex|appendix|attachment|form|rule"
+    r"|item|phase|part|table)s?\b(?:[ ,]|and|or|\d\w{0,2}){1,12}$"
 )
 # The first term that is defined after a name, or after its description.
-_PARTY_DEFINITION: Final = re.compile(
-    r"[., ]{0,3}(?:(?:an?|with|having|whose|located) [^()\"\u201c]{0,350})?"
-    r'\([^()"\u201c]{0,40}["\u201c](?P<term>[^"\u201d]{2,40})["\u201d]'
-)
-_INSTITUTIONS: Final = ("bank", "university", "institute", "college", "city", "town", "county")
-_QUOTED_TERM: Final = re.compile('["\u201c]([a-z-]+)[,.]?(?=["\u201d])')
-_SHORT_NAME: Final = re.compile(
-    r'["\u201c(]([^\s"\u201c\u201d()][^"\u201c\u201d()]{0,40})["\u201d)]'
+_DEFINITION: Final = re.compile(
+    r"[., ]{0,3}(?:(?:an?|with|having|whose|located) (?:[^()\"\u201c]|\([^()\"\u201c]*\)){0,350})?"
+    r'\((?:[^()"\u201c]{0,60}["\u201c](?P<term>[^"\u201d]{2,40})["\u201d]|(?P<bare_term>[\w&]{2,20})\))'
 )
 
 
@@ -78,204 +56,221 @@ class _Words:
         self.words = [match[0] for match in self.matches]
         self.keys = [word.casefold() for word in self.words]
 
-    @cached_property
-    def indices_by_start(self) -> dict[int, int]:
-        return {match.start(): index for index, match in enumerate(self.matches)}
-
-    @cached_property
-    def indices_by_end(self) -> dict[int, int]:
-        return {match.end(): index for index, match in enumerate(self.matches)}
-
-    def get_separator(self, index: int) -> str:
-        """Return the text between the words at `index - 1` and `index`."""
-        return self.text[self.matches[index - 1].end() : self.matches[index].start()]
-
     def is_joined(self, index: int) -> bool:
         """Return whether the words at `index - 1` and `index` can belong to one name."""
         if not 0 < index < len(self.words):
             return False
-        separator = self.get_separator(index)
-        if _LEGAL_FORM.fullmatch(self.words[index]) and not _ROLE.fullmatch(self.words[index]):
+        separator = self.text[self.matches[index - 1].end() : self.matches[index].start()]
+        if _LEGAL_FORM.fullmatch(self.words[index]):
             separator = separator.lstrip(".,") or " "
         elif len(self.words[index - 1].rpartition(".")[2]) == 1:
             separator = separator.removeprefix(".")
         return _NAME_SEPARATOR.fullmatch(separator) is not None
 
-    def is_middle_initial(self, index: int) -> bool:
-        return (
-            self.is_joined(index)
-            and self.is_joined(index + 1)
-            and _INITIAL.match(self.text, self.matches[index].start()) is not None
-        )
-
     def is_name_word(self, index: int) -> bool:
         word = self.words[index]
-        start, end = self.matches[index].span()
-        is_initial = self.text.startswith(".", start + 1) or self.text.startswith("&", end)
-        return (is_initial and word.isupper()) or not (
-            word.islower() or _BOUNDARY_WORD.fullmatch(word)
-        )
+        if len(word) == 1 and word.islower():
+            return self.text.startswith("-", self.matches[index].end())
+        return not (word.isdigit() or (word.islower() and is_ordinary_word(word)))
 
-    def find_name_start(self, last_index: int, particles: Container[str] = _PARTICLES) -> int:
-        start = last_index
-        while self.is_joined(start) and last_index - start < _MAX_NAME_WORD_COUNT:
-            if self.is_name_word(start - 1):
-                start -= 1
-            elif (self.keys[start - 1] in particles or self.keys[start - 1].isdigit()) and (
-                self.is_joined(start - 1) and self.is_name_word(start - 2)
-            ):
-                start -= 2
-            else:
-                break
-        return start + (self.keys[start] == "of")
+    def names_law(self, indices: range) -> bool:
+        """Return whether the words at `indices` stand as in "PRC Law" or "laws of Peru"."""
+        preceding_keys = self.keys[max(indices.start - 2, 0) : indices.start]
+        next_keys = self.keys[indices.stop : indices.stop + 1]
+        return preceding_keys == ["laws", "of"] or next_keys in (["law"], ["laws"], ["act"])
 
-    def find_name_stop(self, start: int) -> int:
-        indices = range(start, min(start + _MAX_NAME_WORD_COUNT, len(self.words)))
+    def group_indices(self, indices: Iterable[int]) -> Iterator[range]:
+        """Yield the longest runs of joined words among the ascending `indices`."""
+        run = range(0)
         for index in indices:
-            if not self.is_name_word(index) or (
-                index > start and (not self.is_joined(index) or "(" in self.get_separator(index))
-            ):
-                return index
-        return indices.stop
+            if run and (index != run.stop or not self.is_joined(index)):
+                yield run
+                run = range(0)
+            run = range(run.start if run else index, index + 1)
+        if run:
+            yield run
 
 
 class NameFinder:
     def __init__(self, texts: Sequence[str], known_names: Iterable[str]) -> None:
-        terms = (term for text in texts for term in _QUOTED_TERM.findall(text))
-        self._quoted_words = {word for term in terms for word in term.split("-")}
+        all_words = list(map(_Words, texts))
         self._lowercase_words = {
-            word for text in texts for word in WORD.findall(text) if word.islower()
+            word for item in all_words for word in item.words if word.islower()
         }
         # The case-folded words of each name, and by first word the lengths that occur.
         self._names: set[tuple[str, ...]] = set()
         self._lengths: defaultdict[str, set[int]] = defaultdict(set)
         for name in known_names:
             self._add_name(_Words(name).keys)
-        for words in map(_Words, texts):
-            for start, stop in (*self._find_organizations(words), *_find_parties(words)):
-                self._learn_name(words, start, stop)
-            self._learn_people(words)
+        for words, indices, label in _recognize_entities(all_words, self._lowercase_words):
+            if self._is_confidential(words, indices, label):
+                self._learn_name(words, indices)
+        for words in all_words:
+            for indices in _find_companies(words):
+                self._learn_name(words, indices)
 
     def find_names(self, text: str) -> Iterator[Replacement]:
-        for match in _INITIALISM.finditer(text):
-            yield Replacement(*match.span(), "name")
-        words = _Words(text)
-        flags = [self._can_start_name(word) and self._is_unknown(word) for word in words.words]
-        for index in [index for index, flag in enumerate(flags) if flag]:
-            for other in (index - 1, index + 1):
-                if words.is_joined(max(index, other)) and self._is_name_part(words, other, index):
-                    flags[other] = True
-            # An initial joins a known part of a name to its other part, however ordinary.
-            for step in (-1, 1):
-                if words.is_middle_initial(index + step) and words.is_name_word(index + 2 * step):
-                    flags[index + step] = flags[index + 2 * step] = True
+        words, indices = _Words(text), set[int]()
         for index, key in enumerate(words.keys):
-            flags[index] |= key.endswith((".com", ".net", ".org"))
-            for length in (
-                self._lengths.get(key, ()) if self._can_start_name(words.words[index]) else ()
-            ):
-                if (name := tuple(words.keys[index : index + length])) in self._names:
-                    flags[index : index + length] = [True] * len(name)
-        start = 0
-        for index in (index for index, flag in enumerate(flags) if flag):
-            if not (words.is_joined(index) and flags[index - 1]):
-                start = words.matches[index].start()
-            if not (words.is_joined(index + 1) and flags[index + 1]):
-                yield Replacement(start, words.matches[index].end(), "name")
+            for length in self._lengths.get(key, ()):
+                name_indices = range(len(words.keys))[index : index + length]
+                if tuple(words.keys[index : index + length]) in self._names and (
+                    words.is_name_word(index) or words.is_name_word(name_indices[-1])
+                ):
+                    indices.update(name_indices)
+        for run in words.group_indices(sorted(indices)):
+            yield Replacement(words.matches[run[0]].start(), words.matches[run[-1]].end(), "name")
+        for match in _IRREGULAR_NAME.finditer(text):
+            if not _REFERENCE.search(text, max(match.start() - 40, 0), match.start()):
+                yield Replacement(*match.span(), "name")
 
-    def _can_start_name(self, word: str) -> bool:
-        return not (word.islower() and word.isalpha()) or word in self._quoted_words
-
-    def _is_unknown(self, word: str) -> bool:
-        key = word.casefold().lstrip("0123456789.")
-        return not all(
-            sum(map(str.isalpha, part)) < 2 or is_ordinary_word(part) for part in key.split(".")
-        )
-
-    def _is_name_part(self, words: _Words, index: int, name_index: int) -> bool:
-        """Return whether an ordinary word next to a name continues it, as "Mark" or "Baker" do."""
-        return (
-            len(words.words[index]) > 1
-            and not (words.words[index] + words.words[name_index]).isupper()
-            and words.is_name_word(index)
-            and words.keys[index] not in self._lowercase_words
-            and not _ROLE.fullmatch(words.keys[index])
-        )
+    def _is_confidential(self, words: _Words, indices: range, label: str) -> bool:
+        keys = words.keys[indices.start : indices.stop]
+        if is_public_term(keys) or (words.names_law(indices) and label in ("LOC", "MISC")):
+            return False
+        if all(words.words[index].islower() for index in indices):
+            return label in ("ORG", "PER")
+        if len(keys) == 1 and is_ordinary_word(keys[0]):
+            return label != "MISC" and keys[0] not in self._lowercase_words
+        return True
 
     def _add_name(self, keys: Sequence[str]) -> None:
         if keys:
             self._names.add(tuple(keys))
             self._lengths[keys[0]].add(len(keys))
 
-    def _find_organizations(self, words: _Words) -> Iterator[tuple[int, int]]:
-        for index, word in enumerate(words.words):
-            if words.keys[index] in _INSTITUTIONS and words.keys[index + 1 : index + 2] == ["of"]:
-                if (stop := words.find_name_stop(index + 2)) > index + 2:
-                    yield index, stop
-            elif _LEGAL_FORM.fullmatch(word) and words.is_joined(index):
-                start = words.find_name_start(index)
-                while words.is_joined(start) and words.words[start - 1] in self._quoted_words:
-                    start -= 1
-                # "A Delaware Corporation" describes a party.
-                if words.keys[start - 1 : start] not in (["a"], ["an"]):
-                    yield start, index + 1
-                    if start < index:
-                        yield words.find_name_start(index, (*_PARTICLES, "and")), index + 1
-
-    def _learn_people(self, words: _Words) -> None:
-        """Learn the names that a title, a signature line or a description marks as a person's."""
-        for match in _PERSON_PREFIX.finditer(words.text):
-            if (start := words.indices_by_start.get(match.end())) is not None:
-                stop = words.find_name_stop(start)
-                self._learn_name(words, start, stop)
-                # A signature block runs on into a job title.
-                if stop > start + 2 and len(words.words[start + 1]) > 1:
-                    self._learn_name(words, start, start + 2)
-                if match["title"] and stop > start:
-                    self._add_name(words.keys[stop - 1 : stop])
-                    self._add_name(words.keys[start - 1 : stop])
-        for match in _PERSON_SUFFIX.finditer(words.text):
-            index = words.indices_by_end.get(match.start())
-            if index is not None and words.is_name_word(index):
-                self._learn_name(words, words.find_name_start(index), index + 1)
-
-    def _learn_name(self, words: _Words, start: int, stop: int) -> None:
+    def _learn_name(self, words: _Words, indices: range) -> None:
+        start, stop = indices.start, indices.stop
+        while words.is_joined(stop) and words.is_name_word(stop) and _is_ending(words.words[stop]):
+            stop += 1
         keys = words.keys[start:stop]
-        if len(keys) < 2:
-            return
         self._add_name(keys)
-        core = list(
-            takewhile(lambda word: not _LEGAL_FORM.fullmatch(word), words.words[start:stop])
-        )
-        if len(core) > 1 or (core and (self._is_unknown(core[0]) or not core[0].isalpha())):
-            self._add_name(keys[: len(core)])
-        offset = words.matches[stop - 1].end()
-        definition = words.text[offset : offset + _MAX_DEFINITION_DISTANCE]
-        for term in _SHORT_NAME.findall(definition):
-            if _is_short_name(term, keys):
-                self._add_name(_Words(term).keys)
-        if match := _PARTY_DEFINITION.match(definition):
-            term_keys = _Words(match["term"]).keys
-            if term_keys and not _ROLE.fullmatch(term_keys[-1]):
-                self._add_name(term_keys)
+        core = [word.casefold() for word in words.words[start:stop] if not _is_ending(word)]
+        if core and not is_public_term(core) and (len(core) > 1 or not is_ordinary_word(core[0])):
+            self._add_name(core)
+        if match := _DEFINITION.match(words.text, words.matches[stop - 1].end()):
+            term = _Words(match["term"] or match["bare_term"]).keys
+            term = term[1:] if term[:1] == ["the"] else term
+            if term and not is_public_term(term) and _is_short_name(term, keys):
+                self._add_name(term)
 
 
-def _find_parties(words: _Words) -> Iterator[tuple[int, int]]:
-    """Yield the index ranges of the names that a preamble lists."""
-    if preamble := _PREAMBLE.search(words.text):
-        for match in _PARTY_PREFIX.finditer(words.text, preamble.end()):
-            if (start := words.indices_by_start.get(match.end())) is not None:
-                stop = words.find_name_stop(start)
-                if _PARTY_SUFFIX.match(words.text, words.matches[stop - 1].end()):
-                    yield start, stop
+def _is_ending(word: str) -> bool:
+    return bool(_LEGAL_FORM.fullmatch(word) or _NAME_ENDING.fullmatch(word.casefold()))
 
 
-def _is_short_name(term: str, name_keys: list[str]) -> bool:
-    """Return whether a defined term consists of a name's words, or abbreviates the name."""
-    keys = _Words(term).keys
-    if not keys or len(term) < 2 or all(map(_ROLE.fullmatch, keys)):
-        return False
-    if set(keys) <= set(name_keys):
-        return True
-    letters = iter("".join(name_keys))
-    return term.isupper() and all(letter in letters for letter in "".join(keys).replace(".", ""))
+def _is_short_name(term: list[str], name: list[str]) -> bool:
+    """Return whether a defined term is coined, consists of a name's words, or is its initials."""
+    return not ROLE.fullmatch(term[-1]) and (
+        not all(map(is_ordinary_word, term))
+        or set(term) <= set(name)
+        or "".join(key[0] for key in name if key not in ("of", "and")).startswith(term[0])
+    )
+
+
+def _find_companies(words: _Words) -> Iterator[range]:
+    """Yield the capitalized words that end in a legal form."""
+    for index, word in enumerate(words.words):
+        start = index
+        while (
+            _LEGAL_FORM.fullmatch(word)
+            and index - start < _MAX_NAME_WORD_COUNT
+            and words.is_joined(start)
+            and words.is_name_word(start - 1)
+            and not _is_prose(words, start - 1)
+        ):
+            start -= 1
+        if start < index:
+            yield range(start, index + 1)
+
+
+def _is_prose(words: _Words, index: int) -> bool:
+    """Return whether a word's capital may only mark a sentence's start, or a text in capitals."""
+    word = words.words[index]
+    return (
+        is_in_class(word, "prose_word", "protected_word")
+        or word.casefold() in ("the", "and", "of", "for", "between", "whereas", "agreement")
+        or (index == 0 and is_ordinary_word(word))
+    )
+
+
+def _recognize_entities(
+    all_words: Sequence[_Words], lowercase_words: set[str]
+) -> Iterator[tuple[_Words, range, str]]:
+    """Yield the indices of each entity's words, and its label."""
+    # Verifiers import this package too, and a client install lacks the recognizer's dependencies.
+    from venire.review.redaction.recognizer import tag_entities
+
+    excerpts = list(_select_excerpts(all_words, lowercase_words))
+    # An excerpt keeps the punctuation before its first word and after its last.
+    offsets = [words.matches[item.start - 1].end() if item.start else 0 for words, item in excerpts]
+    texts = [
+        words.text[
+            offset : words.matches[item.stop].start() if item.stop < len(words.words) else None
+        ]
+        for (words, item), offset in zip(excerpts, offsets, strict=True)
+    ]
+    for (words, excerpt), offset, tags in zip(excerpts, offsets, tag_entities(texts), strict=True):
+        labels = {
+            index: label
+            for index in excerpt
+            if (label := tags.get(words.matches[index].start() - offset))
+        }
+        for run in words.group_indices(labels):
+            is_cut = (run.start == excerpt.start and words.is_joined(run.start)) or (
+                run.stop == excerpt.stop and words.is_joined(run.stop)
+            )
+            if not is_cut and (indices := list(filter(words.is_name_word, run))):
+                yield words, range(indices[0], indices[-1] + 1), labels[indices[0]]
+
+
+def _may_be_name(keys: Sequence[str], lowercase_words: set[str]) -> bool:
+    is_common_word = len(keys) == 1 and keys[0] in lowercase_words and is_ordinary_word(keys[0])
+    # "Acme Agreement" is public as a whole, and "Bank of America" word by word.
+    is_public = is_public_term(keys) and all(is_public_term([key]) for key in keys)
+    return not (is_common_word or is_public)
+
+
+def _is_proper_phrase(phrase: str) -> bool:
+    """Return whether `phrase` is a rare capitalized word, or two or three capitalized words."""
+    words = phrase.split()
+    return (
+        len(words) <= 3
+        and all(word[0].isupper() and not word.isupper() for word in words)
+        and (len(words) > 1 or not any(map(is_ordinary_word, WORD.findall(phrase))))
+    )
+
+
+def _select_excerpts(
+    all_words: Sequence[_Words], lowercase_words: set[str]
+) -> Iterator[tuple[_Words, range]]:
+    terms = (term for words in all_words for term in _QUOTED_TERM.findall(words.text))
+    # The phrases that the recognizer has read in the text, and in _NEUTRAL_SENTENCE.
+    read_phrases, probed_phrases = set(), {tuple(_Words(term).keys) for term in terms}
+    for words in all_words:
+        indices: set[int] = set()
+        # A signature line resembles a heading.
+        is_title = is_heading(words.text) and not re.search(":|/[sS]/", words.text)
+        for run in words.group_indices(filter(words.is_name_word, range(len(words.words)))):
+            keys = tuple(words.keys[run.start : run.stop])
+            if not _may_be_name(keys, lowercase_words):
+                continue
+            if keys not in read_phrases:
+                read_phrases.add(keys)
+                start, stop = run.start - _CONTEXT_WORD_COUNT, run.stop + _CONTEXT_WORD_COUNT
+                indices.update(range(max(start, 0), min(stop, len(words.words))))
+            phrase = words.text[words.matches[run.start].start() : words.matches[run[-1]].end()]
+            if (
+                keys not in probed_phrases
+                and _is_proper_phrase(phrase)
+                and not (is_title or words.names_law(run))
+            ):
+                probed_phrases.add(keys)
+                sentence = _Words(_NEUTRAL_SENTENCE.format(phrase))
+                yield sentence, range(len(sentence.words))
+        for _, group in groupby(enumerate(sorted(indices)), lambda item: item[1] - item[0]):
+            first, *others = (index for _, index in group)
+            excerpt = range(first, first + 1 + len(others))
+            # Consecutive parts overlap by a name's length.
+            for offset in range(0, len(excerpt), _MAX_EXCERPT_WORD_COUNT - _MAX_NAME_WORD_COUNT):
+                yield words, excerpt[offset : offset + _MAX_EXCERPT_WORD_COUNT]

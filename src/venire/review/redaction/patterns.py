@@ -1,11 +1,12 @@
 """Contact details, account numbers and amounts, which are recognized by their form."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 from venire.review.redaction.replacements import Kind, Replacement
 from venire.review.redaction.rules import PATTERNS
+from venire.review.structure import CELL_SEPARATOR
 
 # Every repetition is bounded, so the time is linear in the length of a text.
 _NUMBER_WORDS: Final = rf"(?:{PATTERNS['number_word']}|{PATTERNS['scale_word']})\b"
@@ -50,11 +51,39 @@ _LOCALITY: Final = (
     rf"\.?, \d{{4,5}} {_CAPITALIZED}|(?:\.?,? {_CAPITALIZED}){{1,7}}\.?,? {_POSTAL_CODE}"
     rf"|\.?, {_CAPITALIZED}(?: {_CAPITALIZED})?"
 )
+_MONTH: Final = rf"(?i:{PATTERNS['month']})\.?"
+_DAY: Final = r"\d\d?(?:st|nd|rd|th)?"
+_DATE: Final = (
+    rf"\d{{1,4}}[./-]\d\d?[./-]\d{{1,4}}|{_MONTH} {_DAY},? \d{{4}}"
+    rf"|(?:{_DAY}(?:(?: day)? of)?[ -])?(?:{_MONTH},?[ -])?\d{{4}}"
+)
+# Up to six groups, such as "QQ 12 34 56 C" or "1:20-cv-01234 (JSR)", with at least three digits.
+_IDENTIFIER: Final = (
+    r"(?=(?:[^\d;]{0,8}\d){3})(?:[A-Z]{1,4}[ -]?){0,2}\d[\w:/,.-]{0,30}"
+    r"(?: (?:[A-Z]{1,4}|Civ\.|\d[\w/-]{0,12})\b){0,5}"
+)
+# A cited provision or standard keeps its number.
+_REFERENCE_END: Final = re.compile(
+    r"(?:\xa7|\b(?:sections?|article|clause|rule|regulation|directive|order|part|form|code|iso|iec"
+    r"|u\.?s\.?c|c\.?f\.?r|amendment))(?:[ .(),\d/-]|and|or|no|eu|ec|\([a-z]\)){0,24}$",
+    re.IGNORECASE,
+)
+_AMOUNT_HEADER: Final = re.compile(
+    rf"{_CURRENCY}|%|(?i:\b(?:price|fee|amount|cost|rate|total|salary|rent|charge|payment|value"
+    r"|royalt(?:y|ie)|discount|budget)s?\b)"
+)
+_CELL_NUMBER: Final = re.compile(r"\d(?:[\d,.]*\d)?")
 _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1,4}"
 # In order of precedence. The first group of each is replaced. Currencies and units stay.
 _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("email", r"(?<![\w.+'-])([\w.+'-]{1,64}@[\w-]{1,63}(?:\.[\w-]{1,63}){1,5})"),
     ("url", r"\b((?i:https?://|www\.)[!#-~]{1,240})"),
+    ("date", rf"\b(?i:{PATTERNS['birth_label']})\b\D{{0,30}}?\b({_DATE})\b"),
+    ("account", r"\b([A-Z]{2} ?\d\d ?\d\d ?\d\d ?[A-D])\b"),
+    (
+        "account",
+        r"\b((?:\d:)?\d{2,4}[ -]?(?i:cv|cr|civ|bk|md|mc)\.?[ -]?\d{3,7}(?:-[A-Z]{2,4}){0,2})\b",
+    ),
     ("phone", r"\+ ?\(?(\d(?:[ ()./-]{0,3}\d){6,16})"),
     ("account", r"\b([A-Z]{2}\d\d(?: ?[A-Z\d]{4}){3,7}(?: ?\d{1,3})?)\b"),
     ("amount", rf"(?:{_CURRENCY}) ?\.?({_NUMBER})"),
@@ -77,15 +106,58 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
         "address",
         rf"\b((?:{_CAPITALIZED} )?{_CAPITALIZED},(?: {_CAPITALIZED}){{1,2}},? {_POSTAL_CODE})",
     ),
+    (
+        "amount",
+        rf"(?<![\w.])(?!401k|\dM\b)(?=\d[\d,.]{{0,12}}(?:[kKmM]|MM|mm|bn)\b"
+        rf"|(?i:(?:(?:\d[\d,.]{{0,12}}(?<!,)|{_NUMBER_WORDS})[ -]){{1,4}}"
+        rf"(?:thousand|million|billion|{PATTERNS['scale_word']}))\b)({_NUMBER})\b",
+    ),
     ("amount", r"(?<![\w.,])(\d{1,3}(?:[, ]\d{3}){1,6}(?:\.\d{1,4})?)\b"),
     ("amount", rf"\b(?i:fee|price|sum|amount|salary|rent|deposit)(?: of| is|:) (?=\d)({_NUMBER})"),
     ("account", r"(?<![\w.-])(?!(?:19|20)\d\d[ -]|\d\d?-\d\d?-\d{4})(\d(?:[ -]?\d){6,33})\b"),
 )
-_COMPILED_PATTERNS: Final = [(kind, re.compile(pattern)) for kind, pattern in _PATTERNS]
+# These do not apply after _REFERENCE_END.
+_NUMBER_PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
+    (
+        "account",
+        rf"(?:\b(?i:number|nos?|id|docket|reference)\b|#)(?: is)?[ .:#]{{0,4}}({_IDENTIFIER})",
+    ),
+    (
+        "amount",
+        r"(?<![\w.,/-])(?!^\d{4}\.)((?!(?:19|20)\d\d\b)\d{4,6}(?:[.,]\d\d?)?)(?![\w/-]|\.\d)",
+    ),
+)
+_COMPILED_PATTERNS: Final = [
+    (kind, re.compile(pattern), (kind, pattern) in _NUMBER_PATTERNS)
+    for kind, pattern in (*_PATTERNS, *_NUMBER_PATTERNS)
+]
 
 
-def find_formatted_values(text: str) -> Iterator[Replacement]:
-    """Yield candidates, which may overlap, in order of precedence."""
-    for kind, pattern in _COMPILED_PATTERNS:
-        for match in pattern.finditer(text):
-            yield Replacement(*match.span(1), kind)
+def find_formatted_values(texts: Iterable[str]) -> Iterator[list[Replacement]]:
+    """Yield each text's candidates, which may overlap, in order of precedence."""
+    amount_columns: set[int] = set()
+    for text in texts:
+        candidates = [
+            Replacement(*match.span(1), kind)
+            for kind, pattern, may_be_reference in _COMPILED_PATTERNS
+            for match in pattern.finditer(text)
+            if not may_be_reference
+            or not _REFERENCE_END.search(text, max(match.start(1) - 40, 0), match.start(1))
+        ]
+        if len(cells := text.split(CELL_SEPARATOR)) > 1:
+            if not any(_CELL_NUMBER.fullmatch(cell) for cell in cells):
+                columns = {index for index, cell in enumerate(cells) if _AMOUNT_HEADER.search(cell)}
+                amount_columns = columns or amount_columns
+            candidates += _find_cell_amounts(cells, amount_columns)
+        yield candidates
+
+
+def _find_cell_amounts(cells: list[str], amount_columns: set[int]) -> Iterator[Replacement]:
+    """A row omits its empty cells, so its last number can be left of its column."""
+    offset, last_column = 0, max(amount_columns, default=0)
+    is_labeled = _AMOUNT_HEADER.search(cells[0]) is not None
+    for index, cell in enumerate(cells):
+        is_amount = index in amount_columns or (index > 0 and is_labeled)
+        if _CELL_NUMBER.fullmatch(cell) and (is_amount or index == len(cells) - 1 < last_column):
+            yield Replacement(offset, offset + len(cell), "amount")
+        offset += len(cell) + len(CELL_SEPARATOR)
