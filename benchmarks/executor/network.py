@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import lru_cache
+from hashlib import sha256
 from itertools import count
 from random import Random
 from types import SimpleNamespace
@@ -11,15 +12,16 @@ from tests.support.fakes import FAKE_MANIFEST
 from tests.support.keys import NetworkKeys
 from venire.gateway.executor import effects
 from venire.gateway.executor.batch import GatewayIdentity
-from venire.gateway.executor.executor import PROBE_TASK_ID, Executor, RoundSummary
+from venire.gateway.executor.executor import Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
+from venire.gateway.executor.fair_queue import FlowKey
 from venire.gateway.executor.request import Request
 from venire.gateway.executor.signatures import aggregate_votes
 from venire.gateway.keyring import Keyring
 from venire.protocol.entries import Commit, LoggedEntry
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.limits import RULES_VERSION, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Decline, Vote
 from venire.protocol.requests import build_activation_tree
 
@@ -38,20 +40,18 @@ def _compute_root(keyed_salts, size_bytes):
 
 
 def _build_reply(task):
-    sizes = _OUTPUT_SIZES[task.segment_index :][: task.segment_count]
+    size_bytes = _OUTPUT_SIZES[task.segment_index]
     if task.draw:
-        return Vote(task.task_id, _compute_root(task.keyed_salts, sizes[0]), 2 * _SIGNATURE)
-    sizes = tuple(size for size in sizes for _ in task.inputs)
-    signatures = (_SIGNATURE,) * (task.segment_count - 1)
-    return Claim(
-        task.task_id, bytes(sum(sizes)), _SIGNATURE, output_sizes=sizes, inner_signatures=signatures
-    )
+        return Vote(task.task_id, _compute_root(task.keyed_salts, size_bytes), 2 * _SIGNATURE)
+    return Claim(task.task_id, bytes(size_bytes * len(task.inputs)), _SIGNATURE)
 
 
 class ModeledNetwork:
     def __init__(self, options):
         self._options = options
         self.clock, self.random = Clock(), Random(options.seed)
+        # The arrivals must not depend on the rules that are compared.
+        self.arrival_random = Random(options.seed + 1)
         self.uplink = Link(options.uplink_mbit_s)
         self.has_turned = False
         self.counts = Counter()
@@ -67,21 +67,22 @@ class ModeledNetwork:
             FAKE_MANIFEST,
             planned_size=options.nodes,
             gateway_count=options.gateways,
-            rules_version=2,
+            rules_version=RULES_VERSION,
         )
         self._epoch = Epoch(1, self._nodes, keys.genesis.policy)
         self.executors = [self._create_executor(spec.name) for spec in self._epoch.policy.gateways]
         self._relays = {executor: Link(14_000) for executor in self.executors}
         self._pause_node(list(self._nodes.values()))
+        self._exchange_reports()
 
-    def submit_request(self, tenant_id, *, text_size=400, timeout_ms=10_000, is_bulk=False):
+    def submit_request(
+        self, label, *, tenant_id=None, text_size=400, timeout_ms=10_000, is_bulk=False
+    ):
         index, now_ms = next(self._sequence), self.clock.now_ms
-        admission = self.random.choice(self.executors).admission
-        fields = {"tenant_id": tenant_id, "model_id": MODEL_ID, "is_bulk": is_bulk}
-        if admission.compute_retry_delay_ms(
-            text_size_bytes=text_size, timeout_ms=timeout_ms, now_ms=now_ms, **fields
-        ):
-            self.results.append((tenant_id, now_ms, "rejected", 0))
+        scheduler = self.arrival_random.choice(self.executors).scheduler
+        flow_key = FlowKey(tenant_id or label, MODEL_ID, is_bulk)
+        if scheduler.is_queue_full(flow_key, binding_timeout_ms=None):
+            self.results.append((label, now_ms, "rejected", 0))
             return
         key = index.to_bytes(32)
         request = Request(
@@ -90,16 +91,32 @@ class ModeledNetwork:
             input_commitment=key,
             text=bytes(text_size),
             deadline_ms=round(now_ms + timeout_ms),
-            **fields,
+            **flow_key._asdict(),
         )
-        self._open_requests[key] = request
-        admission.add_request(request, now_ms)
-        self.clock.call_later(timeout_ms, self._finish_requests, admission, [key], "refused")
+        self._open_requests[key] = label, request
+        scheduler.add_request(request, now_ms)
+        self.clock.call_later(0.9 * timeout_ms, self._shed_request, scheduler, request)
+
+    def _shed_request(self, scheduler, request):
+        if request.is_active:
+            scheduler.remove_requests([request.key])
+            self._record_outcomes([request.key], "shed")
+
+    def _exchange_reports(self):
+        names = [spec.name for spec in self._epoch.policy.gateways]
+        reports = {
+            name: item.detector.build_report()
+            for name, item in zip(names, self.executors, strict=True)
+        }
+        for name, executor in zip(names, self.executors, strict=True):
+            others = {key: report for key, report in reports.items() if key != name}
+            self.clock.call_later(50, executor.handle_failure_reports, others)
+        self.clock.call_later(100, self._exchange_reports)
 
     def _create_node(self, index):
         options, random = self._options, self.random
         return Node(
-            index.to_bytes(96),
+            sha256(index.to_bytes(4)).digest() * 3,
             random.choice(_WIDE_AREA_SITES if options.wide_area else _NEAR_SITES),
             self._machine or Machine(self.clock, random, 1),
             is_slow=options.varied and index % 3 == 0,
@@ -139,6 +156,8 @@ class ModeledNetwork:
             match effect:
                 case effects.SendTask():
                     self._send_task(executor, effect.task, effect.public_keys)
+                case effects.SendPings():
+                    self._send_pings(executor, effect.public_keys)
                 case effects.RunJob():
                     result = _SIGNATURE if effect.function is aggregate_votes else []
                     arguments = (executor, Executor.handle_job_result, effect.job_id, result)
@@ -153,9 +172,12 @@ class ModeledNetwork:
     def _record_batch(self, report):
         """The operator's processes use the same machine, spread over the next 100 ms."""
         self.counts.update(batches=1, requests=report.request_count, asked=sum(report.asked_counts))
+        self.counts.update(report.stage_durations_ms)
         cost_ms = 120 + 1.2 * report.request_count
         self.counts["cpu_ms"] += cost_ms
-        for _ in range(round(cost_ms / 3) if self._machine else 0):
+        for _ in range(
+            round(cost_ms / 3) if self._machine and not self._options.separate_operator else 0
+        ):
             self.clock.call_later(100 * self.random.random(), self._machine.run_job, 3, int)
 
     def _sign_round(self, executor, entry):
@@ -168,18 +190,26 @@ class ModeledNetwork:
             [entry.commitment] if isinstance(entry, Commit) else [],
             request_keys,
         )
-        self._finish_requests(executor.admission, request_keys, "certified")
+        self._record_outcomes(request_keys, "certified")
         self._call_executor(executor, Executor.handle_round, summary)
 
-    def _finish_requests(self, admission, request_keys, outcome):
-        now_ms = self.clock.now_ms
-        admission.finish_requests(request_keys, log_time_ms=now_ms, now_ms=now_ms)
-        for key in request_keys:
-            if request := self._open_requests.pop(key, None):
-                start_ms = request.arrival_time_ms
-                self.results.append(
-                    (request.tenant_id, start_ms, outcome, self.clock.now_ms - start_ms)
-                )
+    def _record_outcomes(self, request_keys, outcome):
+        for key in filter(self._open_requests.__contains__, request_keys):
+            label, request = self._open_requests.pop(key)
+            start_ms = request.arrival_time_ms
+            self.results.append((label, start_ms, outcome, self.clock.now_ms - start_ms))
+
+    def _send_pings(self, executor, public_keys):
+        def deliver_reply(public_key):
+            executor.handle_ping_reply(public_key, now_ms=self.clock.now_ms)
+
+        for node in map(self._nodes.get, public_keys):
+            if self._get_strategy(node) != "withhold":
+                delay_ms = max(node.resume_time_ms - self.clock.now_ms, node.site.round_trip_ms)
+                self.clock.call_later(delay_ms, deliver_reply, node.public_key)
+
+    def _get_strategy(self, node):
+        return self._options.strategy if node.is_dishonest and self.has_turned else None
 
     def _send_task(self, executor, task, public_keys):
         now_ms, reply = self.clock.now_ms, _build_reply(task)
@@ -195,11 +225,9 @@ class ModeledNetwork:
             self.clock.call_later(delay_ms, self._start_task, executor, node, task, reply, cost_ms)
 
     def _start_task(self, executor, node, task, reply, cost_ms):
-        strategy = self._options.strategy if node.is_dishonest and self.has_turned else None
-        if (
-            strategy == "withhold"
-            or (strategy == "answer-probes-only" and task.task_id != PROBE_TASK_ID)
-            or (strategy == "intermittent" and self.clock.now_ms // 5_000 % 2)
+        strategy = self._get_strategy(node)
+        if strategy in ("withhold", "answer-probes-only") or (
+            strategy == "intermittent" and self.clock.now_ms // 5_000 % 2
         ):
             return
         if self.clock.now_ms > task.sent_ms + task.ttl_ms:

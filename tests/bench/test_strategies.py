@@ -17,7 +17,7 @@ from venire.node.execution import run_task
 from venire.protocol import bls
 from venire.protocol.errors import InvalidPointError
 from venire.protocol.evidence import Draw, build_execution
-from venire.protocol.messages import Task
+from venire.protocol.messages import Echo, Task
 
 
 class RecordingSession:
@@ -112,10 +112,16 @@ def test_workers_forge_one_common_output(create_node, task, tmp_path):
     assert read_forgeries(tmp_path) == {(task.segment_count - 1, result.roots[-2])}
 
 
-def test_node_that_answers_only_probes_ignores_other_tasks(create_node, task):
-    node, probe = create_node("answer-probes-only"), replace(task, task_id=0, draw=None)
+@pytest.mark.parametrize(
+    ("strategy", "expected_replies"), [("answer-probes-only", [Echo()]), ("withhold", [])]
+)
+def test_silent_strategies_differ_in_their_replies_to_pings(
+    create_node, task, strategy, expected_replies
+):
+    node, session = create_node(strategy), RecordingSession()
     assert collect_replies(node, task) + collect_replies(node, replace(task, draw=None)) == []
-    assert collect_replies(node, probe) == [compute_honest_reply(node, probe)]
+    node.handle_message(session, Echo())
+    assert session.messages == expected_replies
 
 
 def test_intermittent_nodes_are_silent_at_the_same_times(create_node, task):

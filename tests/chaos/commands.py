@@ -4,8 +4,8 @@ import subprocess
 import sys
 
 
-def run_chaos(*arguments, expected_statuses=(0,)):
+def run_chaos(*arguments):
     command = [sys.executable, "-m", "venire", "chaos", *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode in expected_statuses, result.stdout + result.stderr
+    assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout

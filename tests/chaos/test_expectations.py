@@ -39,7 +39,7 @@ def test_timed_requests_are_compared_with_the_limit(kind, end_s, is_certified, e
 def test_overload_recovery_is_compared_with_the_warm_up():
     operations = [Operation(-1.0, -0.9, "warm-up", True), *[Operation(6.0, 9.0, "slow", True)] * 3]
     assert is_met("delay", operations=operations)
-    assert not is_met("overload recovery", operations=operations)
+    assert not is_met("overload delay", operations=operations)
 
 
 @pytest.mark.parametrize("is_refused", [False, True])

@@ -28,8 +28,8 @@ class FakeGateway:
             return build_error_response(error)
         values = await self._compute_values(request)
         # The in-memory network schedules a repeated ID again, although it has an outcome.
-        self._network.executor.admission.remove_requests(
-            list(self._network.executor.admission.requests)
+        self._network.executor.scheduler.remove_requests(
+            list(self._network.executor.scheduler.requests)
         )
         body = msgspec.json.Encoder().encode_lines(values)
         return web.Response(body=body)

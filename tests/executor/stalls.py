@@ -15,8 +15,8 @@ _TASK_OVERHEAD_WEIGHT = 16
 
 
 class LoadedCluster(SimulatedCluster):
-    def __init__(self, *, node_count, seed=0):
-        super().__init__(seed, planned_size=node_count)
+    def __init__(self, *, node_count, seed=0, **policy):
+        super().__init__(seed, planned_size=node_count, **policy)
         self._node_count = node_count
 
     def __enter__(self):

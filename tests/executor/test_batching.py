@@ -2,11 +2,13 @@ import gc
 
 import pytest
 
+from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.batch import Batch
 from venire.gateway.executor.effects import AppendEntry, BatchReport, RunJob, SendTask
 from venire.gateway.executor.latency import MIN_TTL_MS
 from venire.protocol.entries import Commit, Settle
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES, MAX_TEXT_SIZE_BYTES
+from venire.protocol.policy import ModelSettings
 
 
 def is_append(effect, entry_type):
@@ -22,9 +24,9 @@ def test_lone_request_starts_at_the_first_timer(create_network):
 
 def test_burst_shares_batches_of_bounded_size(create_network):
     network = create_network()
-    network.assert_certified(network.infer_many([str(index) for index in range(400)]))
+    network.assert_certified(network.infer_many([str(index) for index in range(1200)]))
     sizes = [report.request_count for report in network.list_effects(BatchReport)]
-    assert (sum(sizes), max(sizes)) == (400, MAX_BATCH_SIZE)
+    assert (sum(sizes), max(sizes)) == (1200, MAX_BATCH_SIZE)
 
 
 def test_settled_batch_is_freed_without_the_garbage_collector(create_network):
@@ -51,16 +53,19 @@ def test_longest_texts_fit_the_limit_of_a_task(create_network):
     assert MAX_TEXT_SIZE_BYTES < max(sizes) <= MAX_BATCH_TEXT_SIZE_BYTES
 
 
-@pytest.mark.parametrize(("old_node_count", "expected_task_count"), [(0, 1), (20, 6)])
-def test_workers_run_all_segments_unless_they_are_of_version_1(
-    create_network, old_node_count, expected_task_count
+@pytest.mark.parametrize(
+    ("node_count", "span", "expected_worker_count"),
+    [(20, 1, 6), (6, 1, 6), (4, 1, 4), (20, 2, 3), (20, 3, 2), (20, 6, 1)],
+)
+def test_each_span_has_its_own_worker_where_the_pool_allows(
+    create_network, node_count, span, expected_worker_count
 ):
-    network = create_network()
-    for node in network.nodes[:old_node_count]:
-        network.connect_node(node, can_run_spans=False)
-    network.assert_certified(network.infer_many(["first", "second"]))
-    effects = [effect for effect in network.list_effects(SendTask) if effect.task.draw is None]
-    assert [len(effect.public_keys) for effect in effects] == [2] * expected_task_count
+    settings = ModelSettings(FAKE_MANIFEST.compute_model_id(), segments_per_committee=span)
+    network = create_network(node_count, model_settings=(settings,))
+    for _ in range(5):
+        network.assert_certified([reply := network.infer("text")])
+        assert len(set(reply.certificate.evidence.workers)) == expected_worker_count
+    assert {effect.task.segment_count for effect in network.list_effects(SendTask)} == {span}
 
 
 def test_stalled_bulk_work_does_not_block_an_interactive_request(create_network):

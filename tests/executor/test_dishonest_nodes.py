@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from tests.simulation.checks import list_reachable_objects
 from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.effects import BatchReport, SendTask
-from venire.gateway.executor.executor import PROBE_TASK_ID
 from venire.protocol.messages import Claim, Decline, Vote
 from venire.protocol.policy import ModelSettings
 
@@ -42,7 +41,7 @@ def test_forgers_are_evicted_and_change_no_answer(create_network, span, order):
 
 def test_committee_overrules_unanimous_workers(create_network):
     def forge_first_claims(node, task):
-        if task.draw is None and not counters.commit_count:
+        if task.draw is None and task.segment_index == 3 and not counters.commit_count:
             forgers.append(node)
             return network.forge_reply(node, task)
         return network.compute_reply(node, task)
@@ -59,9 +58,9 @@ def test_committee_overrules_unanimous_workers(create_network):
 @pytest.mark.parametrize("forger_index", [0, 1])
 def test_third_worker_settles_a_dispute_before_any_check(create_network, forger_index):
     def forge_one_claim(node, task):
-        if task.draw is None and task.task_id != PROBE_TASK_ID:
-            workers.append(node)
-        is_forger = task.draw is None and len(workers) == forger_index + 1
+        is_first_worker = task.draw is None and task.segment_index == 0
+        workers.extend([node] * is_first_worker)
+        is_forger = is_first_worker and len(workers) == forger_index + 1
         return (network.forge_reply if is_forger else network.compute_reply)(node, task)
 
     network, workers = create_network(), []
@@ -77,7 +76,7 @@ def test_third_worker_settles_a_dispute_before_any_check(create_network, forger_
 def test_forgery_that_arrives_after_settlement_is_evicted(create_network, is_vote):
     network = create_network()
     network.infer("text")
-    effect = network.list_effects(SendTask)[is_vote]
+    effect = network.list_effects(SendTask)[-is_vote]
     node = network.keys.nodes[effect.public_keys[0]]
     network.send_reply(node.public_key, *network.forge_reply(node, effect.task))
     network.run_for(200)
@@ -101,7 +100,7 @@ def test_invalid_signatures_quarantine_without_evicting(create_network, fill_byt
 @pytest.mark.parametrize(
     "behavior",
     [
-        lambda node, task: [],
+        None,
         lambda node, task: [Decline(task.task_id)],
         lambda node, task: [Claim(task.task_id, b"", bytes(48))],
     ],
@@ -109,7 +108,7 @@ def test_invalid_signatures_quarantine_without_evicting(create_network, fill_byt
 )
 def test_absent_nodes_are_excluded_and_serve_again_after_they_recover(create_network, behavior):
     network = create_network(gateway_count=1)
-    network.set_behavior(network.nodes[:4], behavior)
+    network.set_behavior(network.nodes[:4], behavior or network.withhold_reply)
     apply_load(network, duration_s=25)
     excluded_counts = Counter()
     for _ in range(10):

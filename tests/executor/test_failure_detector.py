@@ -4,7 +4,6 @@ import pytest
 
 from tests.executor.timed_network import Load
 from venire.gateway.executor.effects import BatchReport, SendTask
-from venire.gateway.executor.executor import PROBE_TASK_ID
 from venire.gateway.executor.failure_detector import NodeConnection, NodeState
 from venire.protocol.messages import Decline
 
@@ -53,11 +52,8 @@ def test_repeated_loss_of_49_percent_costs_seconds_each_time(network, is_silent)
         assert network.count_eligible_nodes() == 100
 
 
-def test_nodes_that_answer_only_probes_get_a_falling_share_of_tasks(network):
-    def answer_probe(node, task):
-        return network.compute_reply(node, task) if task.task_id == PROBE_TASK_ID else []
-
-    network.set_behavior(network.nodes[:20], answer_probe)
+def test_nodes_that_answer_only_pings_get_a_falling_share_of_tasks(network):
+    network.set_behavior(network.nodes[:20], lambda node, task: [])
     apply_load(network, duration_s=12)
     apply_load(network, duration_s=5)
     assert compute_checker_share(network, network.nodes[:20]) < 0.005
@@ -76,7 +72,7 @@ def test_back_off_ends_at_once_when_the_other_nodes_disconnect(network):
     detector = network.executor.detector
     for node in 6 * network.nodes[:20]:
         detector.record_decline(detector.get_record(node.public_key), network.now_ms)
-    apply_load(network, duration_s=1)
+    apply_load(network, duration_s=0.5)
     assert network.count_eligible_nodes() == 80
     for node in network.nodes[30:]:
         detector.remove_connection(node.public_key)
@@ -93,16 +89,19 @@ def test_node_that_withdraws_its_models_returns_without_back_off(network):
 
 
 def test_failing_cache_excludes_no_node(network):
-    def drop_cached_tasks(effect):
-        if isinstance(effect, SendTask):
-            cached_keys = target_keys.intersection(effect.public_keys) - set(effect.direct_keys)
-            network.executor.handle_cached_delivery(effect.task.task_id, cached_keys)
-            effect.public_keys[:] = [key for key in effect.public_keys if key not in cached_keys]
+    def deliver_through_caches(effect):
+        if isinstance(effect, SendTask) and effect.task.draw:
+            cached_keys = target_keys.intersection(effect.public_keys)
+            network.executor.handle_cached_delivery(effect.task.task_id, cached_keys, 1_000)
+            # The caches fail, so the nodes fetch the task from the gateway.
+            network.delays_ms = dict.fromkeys(target_keys, 800)
             eligible_counts.add(network.count_eligible_nodes())
+        else:
+            network.delays_ms = {}
         return True
 
     target_keys, eligible_counts = {node.public_key for node in network.nodes[:20]}, set()
-    network.filter_effect = drop_cached_tasks
+    network.filter_effect = deliver_through_caches
     apply_load(network, duration_s=3)
     assert eligible_counts == {100}
     network.set_behavior(network.nodes[:20], network.withhold_reply)
@@ -123,19 +122,21 @@ def test_stall_of_the_gateway_excludes_no_node(network):
     network.run_for(15)
     network.now_ms += 2_000
     network.pending_effects += network.executor.handle_timer(now_ms=network.now_ms)
-    assert network.executor.admission.requests and network.count_eligible_nodes() == 100
+    assert network.executor.scheduler.requests and network.count_eligible_nodes() == 100
 
 
 def test_distant_nodes_are_not_late(network):
     for index, round_trip_ms in enumerate((15, 80, 200)):
         network.set_round_trip(network.nodes[index::3], round_trip_ms)
     apply_load(network, duration_s=3)
-    assert apply_load(network, duration_s=1) < 400
+    # Each of five further workers adds the nearest round trip.
+    assert apply_load(network, duration_s=1) < 400 + 5 * 15
     assert (network.executor.detector.failure_rate, network.count_eligible_nodes()) == (0, 100)
 
 
 def test_segments_that_take_seconds_are_certified(create_timed_network):
     network = create_timed_network(core_count=200, slowdown=6_000)
-    request_id = network.submit("text", deadline_ms=25_000)
+    # Six workers and the checkers take 4.5 s each.
+    request_id = network.submit("text", deadline_ms=35_000)
     network.run_until_idle()
     network.assert_certified([network.get_reply(request_id)])

@@ -22,7 +22,7 @@ def test_two_models_run_at_once_each_on_the_nodes_that_have_it(create_network):
         requests = [network.create_request(text, model_id.hex() + text[:9]) for text in texts]
         for request in requests:
             request.model_id = model_id
-            network.executor.admission.add_request(request, network.now_ms)
+            network.executor.scheduler.add_request(request, network.now_ms)
         network.bind_requests(requests)
     network.run_until_idle()
     verifier = network.create_verifier()

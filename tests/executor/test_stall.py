@@ -28,9 +28,9 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
         for process in cluster.nodes:
             process.resume()
         cluster.apply_load(duration_s=0.5)
-        # Gateways notice within a second of each other. The first ones answer 503 meanwhile.
+        # The first gateway to notice refers its clients to the others, and they retry.
         gateway, start_operation = cluster.machines["gateway-0"], cluster.clients.start_operation
-        assert sum(item.error is UnavailableError for item in operations) <= 7
+        assert sum(item.error is UnavailableError for item in operations) <= 3
         operations = [
             start_operation(gateway, item.request_id, item.text)
             if item.error is UnavailableError
@@ -80,7 +80,7 @@ def settle_with_delays(network, *, claim_delay_ms, vote_delay_ms):
     tasks = {}
     network.set_behavior(network.nodes, delay_reply)
     request_id = network.submit("text")
-    while network.executor.admission.requests:
+    while network.executor.scheduler.requests:
         network.run_for(5)
         for node, task in tasks.pop(network.now_ms, ()):
             [reply] = network.compute_reply(node, task)
@@ -94,13 +94,15 @@ def test_slow_batch_is_not_abandoned_while_replies_arrive(create_network):
     assert sum(isinstance(item.entry, Commit) for item in network.list_effects(AppendEntry)) == 1
 
 
-@pytest.mark.parametrize(("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (800, 6_400)])
+@pytest.mark.parametrize(("reply_delay_ms", "expected_timeout_ms"), [(5, 3_000), (250, 7_000)])
 def test_stall_timeout_follows_the_batch_duration(
     create_network, reply_delay_ms, expected_timeout_ms
 ):
     network = create_network()
     settle_with_delays(network, claim_delay_ms=reply_delay_ms, vote_delay_ms=reply_delay_ms)
+    network.filter_effect = lambda effect: False
     network.submit("text")
+    network.run_for(5)
     stall_time_ms = network.now_ms + expected_timeout_ms
     assert not network.executor.is_stalled(now_ms=stall_time_ms - 200)
     assert network.executor.is_stalled(now_ms=stall_time_ms + 200)

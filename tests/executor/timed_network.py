@@ -6,8 +6,11 @@ from itertools import count
 
 from tests.support.fakes import FakeEngine
 from tests.support.network import TENANT_ID, InMemoryNetwork
+from venire.gateway.executor.effects import AppendEntry
+from venire.gateway.executor.fair_queue import get_flow_key
 from venire.gateway.executor.request import TASK_OVERHEAD_MS, estimate_cost_ms
 from venire.node.execution import run_task, sign_result
+from venire.protocol.entries import Settle
 
 STEP_MS = 5
 
@@ -21,6 +24,7 @@ class Load:
     text: str = "text"
     deadline_ms: int = 10_000
     is_bulk: bool = False
+    is_waiting: bool = True  # If so, a request is bound with its batch, and can be shed.
     latencies_ms: list = field(default_factory=list)  # Of the certified requests.
     refused_count: int = 0
     rejected_count: int = 0
@@ -34,10 +38,11 @@ class TimedNetwork(InMemoryNetwork):
         # By public key: the time that a node's replies take besides its tasks.
         self.delays_ms = {}
         self._idle_times_ms = [0.0] * core_count
-        self._replies = []
+        self._replies, self._expiries = [], []
         self._sequence = count()
         self._last_result = (None, None)
         self._open_requests = {}
+        self._unbound_requests = {}
         super().__init__(node_count=node_count, engine=FakeEngine(), rules_version=2, **options)
         self.log.round_listeners.append(self._record_outcomes)
 
@@ -69,6 +74,15 @@ class TimedNetwork(InMemoryNetwork):
             while self._replies and self._replies[0][0] <= self.now_ms:
                 self.send_reply(*heapq.heappop(self._replies)[2:])
             super().run_for(STEP_MS)
+            while self._expiries and self._expiries[0][0] <= self.now_ms:
+                if request := self._unbound_requests.pop(heapq.heappop(self._expiries)[1], None):
+                    self.executor.scheduler.remove_requests([request.key])
+                    self._open_requests.pop(request.key)[0].rejected_count += 1
+
+    def run_until_idle(self):
+        while self._unbound_requests:
+            self.run_for(STEP_MS)
+        super().run_until_idle()
 
     def apply_load(self, *loads, duration_s):
         for _ in range(0, round(1000 * duration_s), STEP_MS):
@@ -83,22 +97,28 @@ class TimedNetwork(InMemoryNetwork):
             self.run_for(STEP_MS)
 
     def _offer_request(self, load):
-        admission = self.executor.admission
+        """Return the request if it must be bound now."""
+        scheduler, request_id = self.executor.scheduler, f"load-{next(self._sequence)}"
         fields = {"tenant_id": load.tenant_id, "is_bulk": load.is_bulk}
-        if admission.compute_retry_delay_ms(
-            model_id=self.keys.model_id,
-            text_size_bytes=len(load.text),
-            timeout_ms=load.deadline_ms,
-            now_ms=self.now_ms,
-            **fields,
-        ):
+        request = self.create_request(load.text, request_id, deadline_ms=load.deadline_ms, **fields)
+        timeout_ms = None if load.is_waiting else load.deadline_ms
+        if scheduler.is_queue_full(get_flow_key(request), binding_timeout_ms=timeout_ms):
             load.rejected_count += 1
             return []
-        request_id = f"load-{next(self._sequence)}"
-        request = self.create_request(load.text, request_id, deadline_ms=load.deadline_ms, **fields)
-        admission.add_request(request, self.now_ms)
+        scheduler.add_request(request, self.now_ms)
         self._open_requests[request.key] = (load, self.now_ms)
-        return [request]
+        if not load.is_waiting:
+            return [request]
+        self._unbound_requests[request.key] = request
+        heapq.heappush(self._expiries, (self.now_ms + 0.9 * load.deadline_ms, request.key))
+        return []
+
+    def _perform_effect(self, effect):
+        if isinstance(effect, AppendEntry) and isinstance(effect.entry, Settle):
+            keys = filter(self._unbound_requests.__contains__, effect.entry.request_keys)
+            if requests := [self._unbound_requests.pop(key) for key in keys]:
+                self.bind_requests(requests)
+        super()._perform_effect(effect)
 
     def _record_outcomes(self, completed, signature):
         for key in filter(self._open_requests.__contains__, completed.finished_keys):

@@ -3,29 +3,10 @@
 import asyncio
 
 from tests.simulation.clients import TENANT
-from venire.gateway.driver import Driver
 from venire.gateway.messages import GetLogHead
 from venire.gateway.requests import RequestService
 from venire.gateway.store.public_log import PublicLog
 from venire.protocol.messages import Task
-
-
-def test_frontend_repeats_rejections_itself_until_there_is_capacity(cluster, clients, monkeypatch):
-    gateway, decisions = cluster.machines["gateway-0"], []
-    with monkeypatch.context() as patch:
-        patch.setattr(
-            Driver, "compute_retry_delay_ms", lambda *_, **fields: decisions.append(fields) or 1
-        )
-        for index in range(2000):
-            clients.start_operation(gateway, str(index), "text")
-            cluster.loop.run_for(0.0002)
-        assert clients.wait_for_calls(timeout_s=1)
-    assert {operation.get_status() for operation in clients.history[-2000:]} == {"OverloadedError"}
-    assert len(decisions) < 400
-    cluster.loop.run_for(0.1)
-    operation = clients.start_operation(gateway, "id", "text")
-    clients.wait_for_results([operation])
-    assert operation.get_status() == "certified"
 
 
 def test_retry_waits_out_the_deadline_of_the_first_submission(cluster, clients):
@@ -68,7 +49,7 @@ def test_defect_in_an_operation_fails_only_that_call(cluster, clients, monkeypat
     assert clients.wait_for_service(timeout_s=1)
 
 
-def test_submission_that_waited_out_half_of_its_deadline_is_shed(cluster, clients, monkeypatch):
+def test_submission_that_waited_out_its_deadline_is_shed(cluster, clients, monkeypatch):
     def delay_call(*arguments):
         cluster.loop.call_later(0.6, handle_call, *arguments)
 
@@ -76,7 +57,7 @@ def test_submission_that_waited_out_half_of_its_deadline_is_shed(cluster, client
     monkeypatch.setattr(RequestService, "handle_call", delay_call)
     operations = [
         clients.start_operation(gateway, str(deadline_ms), "text", deadline_ms=deadline_ms)
-        for deadline_ms in (1_000, 2_000)
+        for deadline_ms in (600, 1_000)
     ]
     clients.wait_for_results(operations)
     assert [item.get_status() for item in operations] == ["OverloadedError", "certified"]

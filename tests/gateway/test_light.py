@@ -106,6 +106,7 @@ def test_request_bound_by_an_unconfirmed_append_is_taken_over(cluster, clients, 
     cluster.loop.intercept_messages(
         Task, lambda sender, _, task: [task] * (sender.name != light.name)
     )
+    clients.start_operation(light, "id", "text", deadline_ms=2_500, wait_ms=0)
     operation = call_gateway(clients, light, "id", "text", deadline_ms=2_500)
     assert operation.get_status() == "certified"
 

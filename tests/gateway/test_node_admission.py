@@ -12,7 +12,8 @@ def send_hello(cluster, secret_key, join, *, gateway_name="gateway-0"):
     address = cluster.keys.genesis.policy.gateways[0].node_address
     connection = cluster.connect(process, address, messages.GatewayMessage)
     challenge = connection.messages[0].compute_message(cluster.keys.network_id, gateway_name)
-    connection.send_message(messages.Hello(join, bls.sign_message(secret_key, challenge)))
+    signature = bls.sign_message(secret_key, challenge)
+    connection.send_message(messages.Hello(join, signature, messages.LINK_VERSION))
     cluster.loop.run_for(0.1)
     return connection
 
@@ -68,5 +69,6 @@ def test_ready_messages_do_not_protect_an_idle_node(cluster, clients, response):
         assert clients.wait_for_service(timeout_s=1)
         cluster.loop.run_for(0.1)
         for detector in detectors:
-            excluded_count += public_key in detector.get_excluded_keys(cluster.keys.model_id)
+            record = detector.get_record(public_key)
+            excluded_count += not detector.is_in_eligible_set(record, cluster.keys.model_id)
     assert excluded_count > 20 * len(detectors)

@@ -29,6 +29,7 @@ def test_another_gateway_certifies_an_acknowledged_request(cluster, clients, fau
 
 
 def test_concurrent_retries_of_one_id_cost_one_execution(cluster, clients):
+    cluster.loop.run_for(1)
     commit_count = cluster.read_tables("gateway-0").counters[0].commit_count
     gateway = cluster.machines["gateway-0"]
     retries = [clients.start_operation(gateway, "id", "text") for _ in range(100)]
@@ -38,7 +39,7 @@ def test_concurrent_retries_of_one_id_cost_one_execution(cluster, clients):
     assert cluster.read_tables("gateway-0").counters[0].commit_count == commit_count + 1
 
 
-def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, clients):
+def test_acknowledged_retries_at_every_gateway_are_checked_by_one_gateway(cluster, clients):
     def record_task(source, _, task):
         if task.draw:
             checking_gateways.add(source.name)
@@ -47,6 +48,8 @@ def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, cl
     checking_gateways, gateways = set(), cluster.list_machines("gateway")
     cluster.loop.run_for(1)
     cluster.loop.intercept_messages(Task, record_task)
+    for gateway in gateways:
+        clients.start_operation(gateway, "id", "text", wait_ms=0)
     retries = [clients.start_operation(gateway, "id", "text") for gateway in gateways]
     # A `Commit` that overtakes every `Accept` is drawn before any gateway can know the binding.
     nodes, record_count = cluster.list_machines("node"), len(cluster.log.records)

@@ -48,9 +48,9 @@ def submit_together(network, request_ids):
     for request in requests:
         if (
             request.key
-            in network.ledger.requests.pending.keys() - network.executor.admission.requests
+            in network.ledger.requests.pending.keys() - network.executor.scheduler.requests
         ):
-            network.executor.admission.add_request(request, network.now_ms)
+            network.executor.scheduler.add_request(request, network.now_ms)
 
 
 def run_background_work(network):

@@ -1,7 +1,6 @@
 import pytest
 from msgspec.structs import replace
 
-from venire.gateway.executor.executor import PROBE_TASK_ID
 from venire.node.node import MembershipEndedError
 from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import read_status
@@ -20,7 +19,6 @@ def test_resumed_node_declines_tasks_past_their_ttl(cluster, clients, is_expired
     loop.run_for(3.1 * is_expired)
     process.resume()
     loop.run_for(0.1)
-    claims = [claim for claim in claims if claim.task_id != PROBE_TASK_ID]
     assert (bool(declines), bool(votes + claims)) == (is_expired, not is_expired)
 
 

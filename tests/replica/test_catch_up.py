@@ -120,6 +120,7 @@ def test_slow_peers_delay_catch_up_only_once(cluster, install_rounds):
 
 def test_paused_gateway_installs_rounds_and_answers_its_clients(cluster, clients, install_rounds):
     machine = cluster.machines["gateway-0"]
+    clients.start_operation(machine, "paused", "text", wait_ms=0)
     operation = clients.start_operation(machine, "paused", "text")
     ledger = cluster.gateways[cluster.machines["gateway-1"].process].follower.ledger
     while not ledger.requests.pending:

@@ -12,6 +12,7 @@ from tests.simulation.faults import FAULT_NAMES, FaultInjector
 from tests.simulation.loop import CURRENT_PROCESS
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.protocol.epochs import Epoch
+from venire.protocol.limits import RULES_VERSION
 
 # In virtual time. It exceeds the longest deadline of the workload.
 RECOVERY_TIMEOUT_S = 45.0
@@ -73,7 +74,7 @@ def generate_scenario(seed, *, is_real=False):
         fault_names=tuple(random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES)))),
         faults_per_second=random.choice((0.2, 1.0) if is_long else (1.0, 2.0, 5.0)),
         mean_fault_duration_s=random.choice((1.0, 12.0) if is_long else (0.05, 0.3, 1.5)),
-        rules_version=(rules_version := random.choice((1, 2, 2, 2))),
+        rules_version=(rules_version := random.choice((1, 2, RULES_VERSION, RULES_VERSION))),
         light_gateway_count=random.choice((0, 0, 1, 2)) if rules_version > 1 else 0,
     )
 

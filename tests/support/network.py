@@ -23,7 +23,7 @@ from venire.gateway.executor.request import Request
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Read
-from venire.gateway.store import acceptor
+from venire.gateway.store import binder
 from venire.gateway.store.answers import AnswerReader
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
@@ -40,7 +40,7 @@ _TICK_INTERVAL_MS = 200
 
 def build_accept(requests, keyring, *, gateway="gateway-0", rules_version=1):
     """Return the `Accept` entry of `requests` and its payload."""
-    return acceptor.build_accept(requests, keyring, gateway=gateway, rules_version=rules_version)
+    return binder.build_accept(requests, keyring, gateway=gateway, rules_version=rules_version)
 
 
 class InMemoryNetwork:
@@ -105,6 +105,7 @@ class InMemoryNetwork:
         return [reply]
 
     def withhold_reply(self, node, task):
+        """A node with this behavior answers no ping either."""
         return []
 
     def forge_reply(self, node, task):
@@ -142,7 +143,7 @@ class InMemoryNetwork:
         request = self.create_request(text, request_id, **options)
         self.bind_requests([request])
         if is_scheduled:
-            self.executor.admission.add_request(request, self.now_ms)
+            self.executor.scheduler.add_request(request, self.now_ms)
         return request_id
 
     def get_reply(self, request_id, *, tenant_id=TENANT_ID):
@@ -193,7 +194,7 @@ class InMemoryNetwork:
 
     def run_until_idle(self):
         """Run until every scheduled request has an outcome, at its deadline at the latest."""
-        while self.executor.admission.requests.keys() & self.ledger.requests.pending.keys():
+        while self.executor.scheduler.requests.keys() & self.ledger.requests.pending.keys():
             self.run_for(_TIMER_INTERVAL_MS)
         if self.ledger.requests.outcome_leaves:
             self.log.advance_time(_TICK_INTERVAL_MS)
@@ -230,6 +231,10 @@ class InMemoryNetwork:
                     behavior = self.behaviors.get(public_key, self.compute_reply)
                     for reply in behavior(self.keys.nodes[public_key], effect.task):
                         self.send_reply(public_key, reply)
+            case effects.SendPings():
+                for public_key in effect.public_keys:
+                    if self.behaviors.get(public_key) != self.withhold_reply:
+                        self.executor.handle_ping_reply(public_key, now_ms=self.now_ms)
             case effects.RunJob():
                 result = effect.function(*effect.arguments)
                 self.pending_effects += self.executor.handle_job_result(

@@ -6,7 +6,7 @@ from random import Random
 from typing import Final, Protocol
 
 from venire.clock import read_clock_ms
-from venire.gateway.delivery.links import Link
+from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.executor import effects
 from venire.gateway.executor.batch import GatewayIdentity
@@ -16,7 +16,7 @@ from venire.gateway.executor.request import Request
 from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.registrar import Registrar
 from venire.protocol import messages
-from venire.protocol.entries import Commit, Entry, Settle
+from venire.protocol.entries import Entry, Settle
 from venire.protocol.epochs import Epoch
 from venire.replica.processes import ProcessPool
 from venire.runtime import BackgroundTasks, run_together
@@ -29,8 +29,8 @@ class EntryLog(Protocol):
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool: ...
 
 
-class AcceptBuffer(Protocol):
-    def flush_deferred_requests(self, request_keys: Iterable[bytes]) -> None: ...
+class Binder(Protocol):
+    def bind_requests(self, request_keys: Iterable[bytes]) -> None: ...
 
     def flush(self) -> None: ...
 
@@ -42,13 +42,13 @@ class Driver:
         epoch: Epoch,
         *,
         log: EntryLog,
-        acceptor: AcceptBuffer,
+        binder: Binder,
         registrar: Registrar,
         sender: TaskSender,
         verifiers: ProcessPool,
     ) -> None:
         self._log = log
-        self._acceptor = acceptor
+        self._binder = binder
         self._registrar = registrar
         self.sender = sender
         self._verifiers = verifiers
@@ -58,54 +58,25 @@ class Driver:
         self._is_start_scheduled = False
         self.executor = Executor(identity, epoch, random=Random(), now_ms=read_clock_ms())
         # The requests without an outcome that this gateway executes, by key.
-        self.requests: Mapping[bytes, Request] = self.executor.admission.requests
+        self.requests: Mapping[bytes, Request] = self.executor.scheduler.requests
         self.statistics = BatchStatistics()
-
-    def compute_retry_delay_ms(
-        self,
-        *,
-        tenant_id: bytes,
-        model_id: bytes,
-        text_size_bytes: int,
-        timeout_ms: float,
-        is_bulk: bool,
-    ) -> float | None:
-        """Return None to admit a request, or else how long its client should wait."""
-        return self.executor.admission.compute_retry_delay_ms(
-            tenant_id=tenant_id,
-            model_id=model_id,
-            text_size_bytes=text_size_bytes,
-            timeout_ms=timeout_ms,
-            is_bulk=is_bulk,
-            now_ms=read_clock_ms(),
-        )
 
     def add_request(self, request: Request) -> None:
         """Queue an admitted or adopted request in place of any other with its key."""
-        self.executor.admission.add_request(request, read_clock_ms())
+        self.executor.scheduler.add_request(request, read_clock_ms())
         if not self._is_start_scheduled:
             # The requests that arrive in one iteration of the loop share a batch.
             self._is_start_scheduled = True
             self._loop.call_soon(self._start_batches)
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
-        self.executor.admission.remove_requests(request_keys)
-
-    def is_at_risk(self, request: Request, timeout_ms: float) -> bool:
-        return self.executor.admission.is_at_risk(request, timeout_ms)
-
-    def shed_request(self, request: Request) -> None:
-        """Remove `request`, and count it as a missed deadline."""
-        self.executor.admission.finish_requests(
-            [request.key], log_time_ms=request.deadline_ms, now_ms=read_clock_ms()
-        )
+        self.executor.scheduler.remove_requests(request_keys)
 
     def is_stalled(self) -> bool:
         return self.executor.is_stalled(now_ms=read_clock_ms())
 
     def can_serve(self, model_id: bytes) -> bool:
-        detector = self.executor.detector
-        return not detector.is_pool_unresponsive() and detector.can_reach_quorum(model_id)
+        return self.executor.detector.can_reach_quorum(model_id)
 
     def count_eligible_nodes(self, model_id: bytes) -> int:
         return self.executor.detector.count_eligible_nodes(model_id)
@@ -121,6 +92,8 @@ class Driver:
         now_ms = read_clock_ms()
         results: list[effects.Effect] = []
         for link, message in events:
+            if isinstance(message, messages.Echo):
+                self.executor.handle_ping_reply(link.join.public_key, now_ms=now_ms)
             if self.sender.handle_message(link, message):
                 continue
             if isinstance(message, _TASK_REPLY_TYPES):
@@ -159,7 +132,6 @@ class Driver:
                 model_ids=link.model_ids,
                 invite_key=link.join.invite.invite_key,
                 round_trip_ms=link.round_trip_ms,
-                can_run_spans=link.version > 1,
             )
             detector.set_connection(public_key, connection, now_ms)
         else:
@@ -171,7 +143,10 @@ class Driver:
                 case effects.SendTask(task=task):
                     delivery = self.sender.send_task(task, effect.public_keys)
                     if delivery.cached_keys:
-                        self.executor.handle_cached_delivery(task.task_id, delivery.cached_keys)
+                        self.executor.handle_cached_delivery(task.task_id, *delivery)
+                case effects.SendPings():
+                    links = filter(None, map(self._registrar.links.get, effect.public_keys))
+                    deliver_message(messages.Echo(), links)
                 case effects.PrepareInputs():
                     # The commit's append, which has only been scheduled, goes first.
                     self._loop.call_soon(
@@ -181,10 +156,9 @@ class Driver:
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():
                     if isinstance(effect.entry, Settle):
-                        self._acceptor.flush_deferred_requests(effect.entry.request_keys)
-                    elif isinstance(effect.entry, Commit):
-                        # The Accept shares the log write of the Commit.
-                        self._acceptor.flush()
+                        self._binder.bind_requests(effect.entry.request_keys)
+                    # An Accept shares the log write, and precedes the Settle.
+                    self._binder.flush()
                     self._tasks.start(self._append_entry(effect))
                 case effects.BatchReport():
                     self.statistics.record_batch(effect)

@@ -1,6 +1,6 @@
 """Assembles a gateway's main process. Each part calls only those that are created before it.
 
-A request passes from a frontend to `requests`, which hands it to `acceptor` and `driver`. Those
+A request passes from a frontend to `requests`, which hands it to `binder` and `driver`. Those
 append to the log. Its outcome returns in a signed round, from which `reads` answers the frontend.
 """
 
@@ -20,6 +20,7 @@ from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.driver import Driver
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
+from venire.gateway.failure_reports import ReportExchange
 from venire.gateway.frontend_connection import FrontendConnection
 from venire.gateway.health import Health
 from venire.gateway.messages import Settings
@@ -29,8 +30,8 @@ from venire.gateway.operations import OperationService
 from venire.gateway.registrar import LedgerRegistrar, Registrar
 from venire.gateway.requests import RequestService
 from venire.gateway.secret_file import SecretFile
-from venire.gateway.store.acceptor import Acceptor
 from venire.gateway.store.answers import AnswerReader
+from venire.gateway.store.binder import RequestBinder
 from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.feed import FeedServer
 from venire.gateway.store.follower import Follower
@@ -46,6 +47,7 @@ from venire.protocol.api import GatewayProgress
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
 from venire.replica.metrics import register_replica_metrics
+from venire.replica.peers import PeerMesh
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 
@@ -73,6 +75,7 @@ class Gateway(ABC):
         reads: Reads,
         store_operations: Operations,
         registrar: Registrar,
+        peers: PeerMesh,
     ) -> None:
         network_id = decode_genesis(config.genesis_path.read_bytes()).compute_network_id()
         self._secret_file, keyring = secret_file, secret_file.keyring
@@ -81,17 +84,18 @@ class Gateway(ABC):
         self._tasks = BackgroundTasks()
         self._pools = children.pools
         self._confirmed_round = 0
-        acceptor = Acceptor(store, keyring, self._tasks)
+        binder = RequestBinder(store, keyring, self._tasks)
         self.registrar = registrar
         self.driver = Driver(
             GatewayIdentity(config.name, network_id, keyring),
             store.get_epoch(),
             log=store,
-            acceptor=acceptor,
+            binder=binder,
             registrar=registrar,
             sender=TaskSender(config, registrar.links, store.get_epoch()),
             verifiers=children.pools.general,
         )
+        self._report_exchange = ReportExchange(config, store, self.driver, peers)
         self._health = Health(store, self.driver)
         self._records = SharedRecords(store, keyring)
         self.tenant_directory = TenantDirectory(config.tenants_path, store, self._records)
@@ -99,7 +103,7 @@ class Gateway(ABC):
         self._requests = RequestService(
             store=store,
             reads=reads,
-            acceptor=acceptor,
+            binder=binder,
             driver=self.driver,
             keyring=keyring,
             rate_limits=RateLimits(store, self._records, self.tenant_directory),
@@ -158,6 +162,7 @@ class Gateway(ABC):
             *self._list_store_tasks(),
             self._store.lease.run(),
             self.driver.run(),
+            self._report_exchange.run(),
             self.tenant_directory.run(),
             self._usage.run(),
             self._history.run(),
@@ -207,6 +212,7 @@ class Gateway(ABC):
                 relays_and_verifiers=[self._pools.beacon, self._pools.general, *self._relays],
                 frontends=self._frontends,
             )
+            self._requests.bind_stalled_requests()
             self._history.check_catch_up()
             self._update_frontends()
             await asyncio.sleep(_HEALTH_INTERVAL_S)
@@ -247,6 +253,7 @@ class LedgerGateway(Gateway):
             reads=self._reads,
             store_operations=LedgerOperations(follower, self._eraser),
             registrar=self._ledger_registrar,
+            peers=follower.peers,
         )
         self._feed = FeedServer(follower, self._reads, self._takeover, self._router)
         register_replica_metrics(follower, self._registry)
@@ -276,7 +283,6 @@ class LedgerGateway(Gateway):
             await self._eraser.erase_expired_requests(self.tenant_directory.tenants)
 
     async def _adopt_requests(self) -> None:
-        window = self.driver.executor.window
         while True:
             await asyncio.sleep(_HEALTH_INTERVAL_S)
             if self.follower.is_current():
@@ -284,9 +290,7 @@ class LedgerGateway(Gateway):
                     self.driver.requests,
                     serving_reports=self.follower.get_serving_reports(),
                     served_model_ids=self._health.served_model_ids,
-                    is_congested=bool(self.driver.requests)
-                    and window.is_queueing
-                    and window.is_congested(),
+                    is_congested=self.driver.executor.scheduler.is_congested(),
                 ):
                     self.driver.add_request(request)
             else:

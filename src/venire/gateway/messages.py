@@ -50,6 +50,8 @@ class Submit(Message, frozen=True):
     timeout_ms: int
     is_bulk: bool
     arrival_time_ms: float  # By the monotonic clock, which all processes of a machine share.
+    # Shared by the submissions of a call with several texts, which are admitted together.
+    group_id: int | None = None
 
 
 class Cancel(Message, frozen=True):

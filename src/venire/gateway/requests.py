@@ -1,35 +1,49 @@
-"""Admits submissions, hands them to the acceptor and the executor, and passes reads to the store.
+"""Admits submissions, decides when they are bound or shed, and passes reads to the store.
+
+While its client waits for the outcome, a request stays unbound until its batch settles, so that
+overload costs a 429 instead of the ID. Every other request is bound on arrival.
 
 A call costs no task or future here: the frontends hold those.
 """
 
 import asyncio
-import math
 import time
 from collections import OrderedDict
 from collections.abc import Iterable
-from typing import Final, TypeAlias
+from typing import Final, NamedTuple, TypeAlias
 
 from venire.clock import read_clock_ms
 from venire.gateway import errors
 from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.driver import Driver
+from venire.gateway.executor.fair_queue import FlowKey
 from venire.gateway.executor.request import Request
+from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.health import Health
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import Caller, Cancel, Failure, Read, Submit
-from venire.gateway.store.acceptor import Acceptor
+from venire.gateway.store.binder import RequestBinder
 from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request, commit_input
 from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.runtime import BackgroundTasks, run_together
 
-# A submission is shed once half of its deadline, and at least this long, has passed unadmitted.
-_MIN_QUEUE_TIMEOUT_MS: Final = 250
-# The rest of a deferred request's deadline is left for the log to settle it.
-_DEFERRAL_DEADLINE_SHARE: Final = 0.9
+# The rest of an unbound request's time is left for the log to settle or to refuse it.
+_UNBOUND_DEADLINE_SHARE: Final = 0.9
+# The calls with several texts whose admission is remembered. Their items arrive within a second.
+_MAX_GROUP_COUNT: Final = 4096
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
+
+
+class _Admission(NamedTuple):
+    is_admitted: bool
+    arrival_log_time_ms: int
+
+
+class _UnappendedRequest(NamedTuple):
+    reads: dict[CallKey, Read]
+    expiry_timer: asyncio.TimerHandle
 
 
 class RequestService:
@@ -38,7 +52,7 @@ class RequestService:
         *,
         store: Store,
         reads: Reads,
-        acceptor: Acceptor,
+        binder: RequestBinder,
         driver: Driver,
         keyring: Keyring,
         rate_limits: RateLimits,
@@ -46,13 +60,15 @@ class RequestService:
     ) -> None:
         self._store = store
         self._reads = reads
-        self._acceptor = acceptor
+        self._binder = binder
         self._driver = driver
+        self._scheduler = driver.executor.scheduler
         self._keyring = keyring
         self._rate_limits = rate_limits
         self._health = health
-        # By the key of each request whose `Accept` is not yet in the log: the reads that wait.
-        self._unappended: dict[bytes, dict[CallKey, Read]] = {}
+        # By the key of each request whose `Accept` is not yet in the log.
+        self._unappended: dict[bytes, _UnappendedRequest] = {}
+        self._group_admissions: OrderedDict[CallKey, _Admission] = OrderedDict()
         # Reads and bulk submissions, by tenant and type. The queues are served in rotation.
         self._queues: OrderedDict[tuple[bytes, type], _Queue] = OrderedDict()
         self._queue_event = asyncio.Event()
@@ -72,6 +88,18 @@ class RequestService:
         # A round can overtake the log's confirmation of an append.
         self._release_reads(filter(self._unappended.__contains__, update.completed.bound_keys))
 
+    def bind_stalled_requests(self) -> None:
+        """Let other gateways take over what this one cannot serve, unless load is the cause."""
+        served_model_ids = self._health.served_model_ids
+        if len(served_model_ids) < len(self._health.serving_errors):
+            self._binder.bind_requests(
+                [
+                    key
+                    for key, request in self._binder.unbound.items()
+                    if request.model_id not in served_model_ids and not self._is_overloaded(request)
+                ]
+            )
+
     async def run(self) -> None:
         await run_together(self._tasks.run(), self._serve_queues(), self._follow_appends())
 
@@ -82,62 +110,81 @@ class RequestService:
         try:
             if is_executing or self._reads.is_bound(key):
                 self._queue_call(caller, read)
-            elif self._admit_request(submit):
+            elif self._admit_request(caller, submit):
                 self._start_read(caller, read)
             else:
                 self._start_lease(read.tenant_id)[caller, read.call_id] = submit
         except errors.RequestError as error:
             caller.send_result(Failure.from_error(read.call_id, error))
 
-    def _admit_request(self, submit: Submit) -> bool:
+    def _admit_request(self, caller: Caller, submit: Submit) -> bool:
         """Return False if the tenant's rate limit needs a lease first."""
         read = submit.read
-        text, is_bulk = read.text or b"", submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
         if error := self._health.find_admission_error(submit.model_id):
             raise errors.UnavailableError(error)
-        queued_ms = int(read_clock_ms() - submit.arrival_time_ms)
-        if queued_ms > max(submit.timeout_ms / 2, _MIN_QUEUE_TIMEOUT_MS):
+        is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
+        queued_ms = read_clock_ms() - submit.arrival_time_ms
+        remaining_ms = _UNBOUND_DEADLINE_SHARE * submit.timeout_ms - queued_ms
+        admission = self._group_admissions.get((caller, submit.group_id or 0))
+        if admission is None:
+            is_full = self._scheduler.is_queue_full(
+                FlowKey(read.tenant_id, submit.model_id, is_bulk),
+                binding_timeout_ms=None if read.is_waiting else submit.timeout_ms,
+            )
+            has_expired = remaining_ms < 0 and queued_ms > TARGET_DELAY_MS
+            log_time_ms = self._store.estimate_log_time_ms() - int(queued_ms)
+            admission = _Admission(not (is_full or has_expired), log_time_ms)
+            if submit.group_id:
+                self._group_admissions[caller, submit.group_id] = admission
+                if len(self._group_admissions) > _MAX_GROUP_COUNT:
+                    self._group_admissions.popitem(last=False)
+        if not admission.is_admitted:
             raise errors.OverloadedError("the gateway's queue is full")
-        delay_ms = self._driver.compute_retry_delay_ms(
-            tenant_id=read.tenant_id,
-            model_id=submit.model_id,
-            text_size_bytes=len(text),
-            timeout_ms=submit.timeout_ms - queued_ms,
-            is_bulk=is_bulk,
-        )
-        if delay_ms is not None:
-            retry_after_s = max(1, math.ceil(delay_ms / 1000))
-            raise errors.OverloadedError("the gateway's queue is full", retry_after_s)
         if not self._rate_limits.take_submission_token(read.tenant_id):
             return False
         if self._rate_limits.needs_lease(read.tenant_id):
             self._start_lease(read.tenant_id)
         request = build_request(
             read.request_key,
-            commit_input(self._keyring, read.request_key, text),
+            commit_input(self._keyring, read.request_key, read.text or b""),
             tenant_id=read.tenant_id,
             model_id=submit.model_id,
-            deadline_ms=self._store.estimate_log_time_ms() + submit.timeout_ms - queued_ms,
+            deadline_ms=admission.arrival_log_time_ms + submit.timeout_ms,
             is_bulk=is_bulk,
         )
-        self._unappended[request.key] = {}
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(max(remaining_ms, 0) / 1000, self._expire_request, request)
+        self._unappended[request.key] = _UnappendedRequest({}, timer)
+        self._binder.unbound[request.key] = request
         self._driver.add_request(request)
-        if read.is_waiting and self._driver.is_at_risk(request, submit.timeout_ms):
-            self._acceptor.defer_request(request)
-            delay_s = _DEFERRAL_DEADLINE_SHARE * (submit.timeout_ms - queued_ms) / 1000
-            asyncio.get_running_loop().call_later(delay_s, self._shed_deferred_request, request)
-        else:
-            self._acceptor.add_request(request)
         return True
 
-    def _shed_deferred_request(self, request: Request) -> None:
-        """Answer 429 rather than bind a request that could only be refused."""
-        if not self._acceptor.withdraw_request(request) or request.key not in self._unappended:
+    def _is_overloaded(self, request: Request) -> bool:
+        """Return whether load, rather than a failure or a short deadline, delays `request`."""
+        has_waited = read_clock_ms() - request.arrival_time_ms > TARGET_DELAY_MS
+        is_backlog = request.is_demoted or (request.is_bulk and has_waited)
+        is_queued = is_backlog or self._scheduler.is_congested()
+        return is_queued and self._health.serving_errors.get(request.model_id, "") is None
+
+    def _expire_request(self, request: Request) -> None:
+        if request.key not in self._binder.unbound or not self._is_overloaded(request):
+            self._binder.bind_requests([request.key])
             return
-        self._driver.shed_request(request)
+        self._driver.remove_requests([request.key])
         error = errors.OverloadedError("the gateway could not finish the request in time")
-        for caller, call_id in self._unappended.pop(request.key):
-            caller.send_result(Failure.from_error(call_id, error))
+        for (caller, call_id), read in self._pop_reads(request.key).items():
+            if read.text is None:
+                self._start_read(caller, read)
+            else:
+                caller.send_result(Failure.from_error(call_id, error))
+
+    def _pop_reads(self, request_key: bytes) -> dict[CallKey, Read]:
+        """Forget a request that is appended or dropped, and return the reads that wait for it."""
+        self._binder.unbound.pop(request_key, None)
+        if (unappended := self._unappended.pop(request_key, None)) is None:
+            return {}
+        unappended.expiry_timer.cancel()
+        return unappended.reads
 
     def _start_lease(self, tenant_id: bytes) -> dict[CallKey, Submit]:
         if tenant_id not in self._leases:
@@ -156,23 +203,23 @@ class RequestService:
                 self._queue_call(caller, submit)
 
     def _start_read(self, caller: Caller, read: Read) -> None:
-        waiting_reads = self._unappended.get(read.request_key)
-        if waiting_reads is None:
+        unappended = self._unappended.get(read.request_key)
+        if unappended is None:
             is_appended = read.request_key in self._driver.requests
             self._reads.start_read(caller, read, is_appended=is_appended)
             return
-        waiting_reads[caller, read.call_id] = read
+        unappended.reads[caller, read.call_id] = read
         if not read.is_waiting:
-            self._acceptor.flush_soon(read.request_key)
+            self._binder.bind_requests([read.request_key])
 
     def _release_reads(self, request_keys: Iterable[bytes]) -> None:
         for key in request_keys:
-            for (caller, _), read in self._unappended.pop(key, {}).items():
+            for (caller, _), read in self._pop_reads(key).items():
                 self._start_read(caller, read)
 
     async def _follow_appends(self) -> None:
         while True:
-            keys, is_durable = await self._acceptor.wait_for_append()
+            keys, is_durable = await self._binder.wait_for_append()
             if not is_durable:
                 # If the entry appears in the log after all, `Takeover` schedules it again.
                 self._driver.remove_requests([key for key in keys if not self._reads.is_bound(key)])
@@ -191,7 +238,12 @@ class RequestService:
         for call_type in (Submit, Read):
             if queue := self._queues.get((cancel.tenant_id, call_type)):
                 queue.pop(call_key, None)
-        self._unappended.get(cancel.request_key, {}).pop(call_key, None)
+        if unappended := self._unappended.get(cancel.request_key):
+            unappended.reads.pop(call_key, None)
+            if not unappended.reads and cancel.request_key in self._binder.unbound:
+                # Nothing was acknowledged, and nobody waits.
+                self._pop_reads(cancel.request_key)
+                self._driver.remove_requests([cancel.request_key])
         self._leases.get(cancel.tenant_id, {}).pop(call_key, None)
         self._reads.cancel_read(caller, cancel)
 

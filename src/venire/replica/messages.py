@@ -88,5 +88,11 @@ class OpenFeed(Message, frozen=True):
     """Switches a connection between two gateways to version 1 of a light gateway's messages."""
 
 
-Query: TypeAlias = OpenFeed | Poll | FetchRounds | TakeSnapshot | GetErasureProgress
+class SubscribeFailures(Message, frozen=True):
+    """Asks a gateway to stream its failure reports on this connection, and nothing else."""
+
+
+Query: TypeAlias = (
+    OpenFeed | SubscribeFailures | Poll | FetchRounds | TakeSnapshot | GetErasureProgress
+)
 Response: TypeAlias = Status | Share | Transfer | SnapshotTaken | ErasureProgress

@@ -15,7 +15,7 @@ from venire.replica.messages import Query, Response, Share, Status
 from venire.runtime import run_together
 from venire.transport import tls
 from venire.transport.accepting import Listener, open_server_sockets
-from venire.transport.dialing import enable_keepalive, maintain_connection
+from venire.transport.dialing import DialerSet, enable_keepalive, maintain_connection
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.rates import TokenBucket
@@ -55,6 +55,7 @@ class InboundPeer(MessageConnection[Query]):
             max_buffer_size_bytes=8 * messages.TRANSFER_SIZE_BYTES,
         )
         self._mesh = mesh
+        self._registry: dict[str, InboundPeer] = {}
         self.role = self.name = ""
         self.signed_round: int | None = None
         self.last_shared_round = 0
@@ -67,20 +68,28 @@ class InboundPeer(MessageConnection[Query]):
             raise PeerError(f"a peer with role={self.role!r} is not a replica")
         self.budget = self._mesh.budgets[self.name]
         enable_keepalive(self.transport)
-        if self.name == self._mesh.name:
-            return  # Commands on this machine may run concurrently, and receive no shares.
-        if previous := self._mesh.inbound.get(self.name):
-            previous.abort()
-        self._mesh.inbound[self.name] = self
+        if self.name != self._mesh.name:  # Commands on this machine may run concurrently.
+            self._register_connection(self._mesh.new_connections)
 
     def handle_message(self, message: Query) -> None:
+        mesh = self._mesh
         if not self.budget.queries.take_token(self.last_received_s):
             raise PeerError(f"{self.name} exceeded {MAX_QUERIES_PER_SECOND=}")
-        self._mesh.handle_query(self, message)
+        is_subscription = isinstance(message, messages.SubscribeFailures)
+        if self._registry is mesh.new_connections:
+            self._register_connection(mesh.failure_subscribers if is_subscription else mesh.inbound)
+        if not is_subscription:
+            mesh.handle_query(self, message)
 
     def handle_close(self) -> None:
-        if self._mesh.inbound.get(self.name) is self:
-            del self._mesh.inbound[self.name]
+        if self._registry.get(self.name) is self:
+            del self._registry[self.name]
+
+    def _register_connection(self, registry: dict[str, "InboundPeer"]) -> None:
+        self.handle_close()
+        if previous := registry.get(self.name):
+            previous.abort()
+        self._registry, registry[self.name] = registry, self
 
 
 class OutboundPeer(MessageConnection[Response]):
@@ -172,11 +181,14 @@ class PeerMesh:
         self._config = config
         self.handle_query = handle_query
         self._handle_share = handle_share
-        self._client_context = tls.create_client_context(config.tls)
-        self._dialers: dict[tuple[str, str, str], asyncio.Task[None]] = {}
+        self.client_context = tls.create_client_context(config.tls)
+        self._dialers = DialerSet(self._dial_peer)
         self._outbound: dict[str, OutboundPeer] = {}
         self.revocations = RevocationSet(config.tls.ca_path)
+        # Each peer has at most one connection of each kind. Its first message determines the kind.
+        self.new_connections: dict[str, InboundPeer] = {}
         self.inbound: dict[str, InboundPeer] = {}
+        self.failure_subscribers: dict[str, InboundPeer] = {}
         self.budgets: defaultdict[str, PeerBudget] = defaultdict(PeerBudget)
 
     async def run(self) -> None:
@@ -185,14 +197,14 @@ class PeerMesh:
         try:
             await run_together(
                 Listener(lambda: InboundPeer(self), ssl_context=context).serve_sockets(sockets),
-                tls.reload_certificates(self._config.tls, context, self._client_context),
+                tls.reload_certificates(self._config.tls, context, self.client_context),
                 self.revocations.follow_file(),
             )
         finally:
-            for dialer in self._dialers.values():
-                dialer.cancel()
-            for peer in list(self.inbound.values()):
-                peer.abort()
+            self._dialers.set_targets(())
+            for registry in (self.new_connections, self.inbound, self.failure_subscribers):
+                for peer in list(registry.values()):
+                    peer.abort()
 
     def poll_peers(self, policies: list[Policy], signed_round: int) -> None:
         self._update_dialers(policies)
@@ -216,15 +228,11 @@ class PeerMesh:
                 ("gateway", spec.name): spec.peer_address for spec in policy.list_ledger_gateways()
             }
         addresses |= {(peer.role, peer.name): peer.address for peer in self._config.peers}
-        targets = {
+        self._dialers.set_targets(
             (role, name, address)
             for (role, name), address in addresses.items()
             if name != self._config.name
-        }
-        for target in sorted(self._dialers.keys() - targets):
-            self._dialers.pop(target).cancel()
-        for target in sorted(targets - self._dialers.keys()):
-            self._dialers[target] = asyncio.create_task(self._dial_peer(*target))
+        )
 
     async def _dial_peer(self, role: str, name: str, address: str) -> None:
         def create_connection() -> OutboundPeer:
@@ -233,7 +241,7 @@ class PeerMesh:
             )
             return self._outbound[name]
 
-        await dial_peer(role, name, address, create_connection, self._client_context)
+        await dial_peer(role, name, address, create_connection, self.client_context)
 
 
 async def dial_peer(

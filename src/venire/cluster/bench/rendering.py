@@ -104,7 +104,7 @@ def _describe_run(report: Report) -> Iterator[tuple[str, str]]:
             yield "bulk overrun", f"{bulk.overrun_s:.1f} s without faults or load; raise --duration"
     if overload := report.overload:
         yield "overload goodput", f"{overload.goodput_ratio:.0%} of the baseline's"
-        yield "overload recovery", f"{overload.recovery_s:g} s"
+        yield "overload delay", f"{overload.recovery_s:g} s"
     yield "faults", _format_mapping(report.fault_counts, ",") or "none"
     yield "failover attempts", f"{report.retry_count:,}"
     counts = Counter(report.check_counts)

@@ -130,7 +130,7 @@ EXPECTATION_CHECKERS: Final[
     "service": check_service,
     "delay": check_delay,
     # An overload raises the median of the whole run.
-    "overload recovery": partial(check_delay, baseline_end_s=WARM_UP_S),
+    "overload delay": partial(check_delay, baseline_end_s=WARM_UP_S),
     "resumption": check_resumption,
     "refusal": check_refusal,
     "takeover": check_takeover,

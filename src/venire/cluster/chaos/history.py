@@ -25,7 +25,7 @@ WARM_UP_S: Final = 5.0
 
 ExpectationKind: TypeAlias = Literal[
     "delay",
-    "overload recovery",
+    "overload delay",
     "resumption",
     "service",
     "refusal",

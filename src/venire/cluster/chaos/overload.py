@@ -16,6 +16,7 @@ from venire.cluster.bench.concurrency import run_process
 from venire.cluster.bench.generator import LoadConfig, generate_load
 from venire.cluster.bench.results import Outcome, Samples, iterate_results
 from venire.cluster.bench.schedule import Phase, Schedule
+from venire.cluster.chaos.history import ExpectationKind
 from venire.cluster.chaos.load import START_DELAY_S
 from venire.cluster.chaos.trial import Trial
 from venire.gateway.tenants import create_api_key
@@ -37,7 +38,15 @@ def prepare_overload(trial: Trial) -> ClientConfig:
     return replace(trial.load.client, api_key=api_key)
 
 
-def observe_overload(trial: Trial, label: str, config: LoadConfig, rate_per_minute: float) -> None:
+def observe_overload(
+    trial: Trial,
+    label: str,
+    config: LoadConfig,
+    rate_per_minute: float,
+    *,
+    expectation: ExpectationKind,
+) -> None:
+    """`expectation` applies to the other tenants during the overload."""
     overload = Phase(name=label, duration_s=_OVERLOAD_DURATION_S, rate_per_minute=rate_per_minute)
     schedule = Schedule(
         start_time_s=time.time() + START_DELAY_S, phases=(overload, _RECOVERY, _RECOVERED)
@@ -55,7 +64,7 @@ def observe_overload(trial: Trial, label: str, config: LoadConfig, rate_per_minu
         for _, first_s, end_s in schedule.iterate_phases()
     )
     failures, summary = trial.timeline.failures, _format_counts(counts)
-    trial.add_expectation("service", f"beside {label} ({summary})", start_s)
+    trial.add_expectation(expectation, f"beside {label} ({summary})", start_s)
     admitted_count = counts.total() - counts[Outcome.REJECTED]
     if not counts[Outcome.REJECTED]:
         failures.append(f"{label} did not overload the network: {summary}")
@@ -64,7 +73,7 @@ def observe_overload(trial: Trial, label: str, config: LoadConfig, rate_per_minu
 
     description = f"from {_RECOVERY.duration_s:.0f} s after the overload by {label}"
     recovered_s = start_s + START_DELAY_S + overload.duration_s + _RECOVERY.duration_s
-    trial.add_expectation("overload recovery", description, recovered_s)
+    trial.add_expectation("overload delay", description, recovered_s)
     if recovered_counts.keys() != {Outcome.CERTIFIED}:
         failures.append(f"{description}, that tenant had {_format_counts(recovered_counts)}")
     trial.wait_for_recovery()

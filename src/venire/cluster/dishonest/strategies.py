@@ -12,14 +12,13 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.cluster.dishonest.forgeries import forge_result, record_forgery
-from venire.gateway.executor.executor import PROBE_TASK_ID
 from venire.gateway.executor.failure_detector import VOTES_PER_PENALTY
 from venire.gateway.executor.latency import compute_timeout_ms
 from venire.node.config import NodeConfig
 from venire.node.execution import TaskResult, build_reply
 from venire.node.node import Node
 from venire.node.session import Session
-from venire.protocol.messages import CachedTask, Task
+from venire.protocol.messages import CachedTask, Echo, GatewayMessage, Task
 from venire.transport.blob_server import BlobConnection
 
 # What a delayed reply leaves of its timeout, for the timer and the way back.
@@ -37,7 +36,7 @@ class Strategy:
     def __init__(self, node: Node) -> None:
         self._node = node
 
-    def is_withheld(self, task: Task | CachedTask) -> bool:
+    def is_withheld(self, message: Task | CachedTask | Echo) -> bool:
         return False
 
     def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
@@ -45,24 +44,26 @@ class Strategy:
 
 
 class Withhold(Strategy):
-    """Stays connected and leaves its tasks unanswered."""
+    """Stays connected and leaves its tasks and pings unanswered."""
 
-    def is_withheld(self, task: Task | CachedTask) -> bool:
+    def is_withheld(self, message: Task | CachedTask | Echo) -> bool:
         return True
 
 
 class AnswerProbesOnly(Strategy):
-    """Withholds every task but the probes that readmit it."""
+    """Withholds every task, but answers the pings that readmit it."""
 
-    def is_withheld(self, task: Task | CachedTask) -> bool:
-        return task.task_id != PROBE_TASK_ID
+    def is_withheld(self, message: Task | CachedTask | Echo) -> bool:
+        return not isinstance(message, Echo)
 
 
 class Intermittent(Strategy):
     """Earns a good record, and periodically goes silent together with all its colluders."""
 
-    def is_withheld(self, task: Task | CachedTask) -> bool:
-        return task.sent_ms % _INTERMITTENT_PERIOD_MS < _INTERMITTENT_SILENCE_MS
+    def is_withheld(self, message: Task | CachedTask | Echo) -> bool:
+        if isinstance(message, Echo):
+            return False
+        return message.sent_ms % _INTERMITTENT_PERIOD_MS < _INTERMITTENT_SILENCE_MS
 
 
 class Delay(Strategy):
@@ -152,12 +153,16 @@ class DishonestNode(Node):
         self._strategy = STRATEGIES[strategy_name](self)
         self._switch_path = switch_path
 
+    def handle_message(self, session: Session, message: GatewayMessage) -> None:
+        if not (isinstance(message, Echo) and self._is_withheld(message)):
+            super().handle_message(session, message)
+
     def handle_task(self, session: Session, task: Task) -> None:
-        if not (self._switch_path.exists() and self._strategy.is_withheld(task)):
+        if not self._is_withheld(task):
             super().handle_task(session, task)
 
     def handle_cached_task(self, session: Session, message: CachedTask) -> None:
-        if not (self._switch_path.exists() and self._strategy.is_withheld(message)):
+        if not self._is_withheld(message):
             super().handle_cached_task(session, message)
 
     def send_blob(self, connection: BlobConnection, response: bytes) -> None:
@@ -174,3 +179,6 @@ class DishonestNode(Node):
             self._strategy.send_result(session, task, result)
         else:
             super().send_result(session, task, result)
+
+    def _is_withheld(self, message: Task | CachedTask | Echo) -> bool:
+        return self._strategy.is_withheld(message) and self._switch_path.exists()

@@ -4,7 +4,7 @@ A disputed or contradicted claim, or an invalid worker signature, returns the ba
 after which it commits again. After any other failure, the executor queues its requests anew.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, Final, NamedTuple
@@ -15,8 +15,10 @@ from venire.gateway.executor import effects, latency
 from venire.gateway.executor.check import Check
 from venire.gateway.executor.effects import Effect
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord
-from venire.gateway.executor.pipeline import Pipeline, SegmentClaim
-from venire.gateway.executor.request import Request
+from venire.gateway.executor.pipeline import Pipeline, SpanClaim
+from venire.gateway.executor.request import TASK_OVERHEAD_MS
+from venire.gateway.executor.scheduler import BatchPlan, Scheduler
+from venire.gateway.executor.window import Stage
 from venire.gateway.executor.workers import WorkerPool
 from venire.gateway.keyring import Keyring
 from venire.protocol.bls import find_invalid_statements
@@ -43,58 +45,53 @@ class GatewayIdentity(NamedTuple):
     keyring: Keyring
 
 
-class BatchTimes(NamedTuple):
-    """The service times of the claims, of the median vote and of the batch, and its duration."""
-
-    claim_ms: float
-    vote_ms: float
-    service_ms: float
-    total_ms: float
-
-
 @dataclass(slots=True, kw_only=True)
 class _Commit:
     job_id: int
     nonce: bytes
     commitment: bytes
-    claims: list[SegmentClaim]
+    claims: list[SpanClaim]
     roots: tuple[bytes, ...]
+    worker_signatures: tuple[bytes, ...]
     excluded: bytes
     commit_time_ms: float
     are_claims_verified: bool = False
+    has_vote_sample: bool = False
     randomness: bytes = b""
     worker_indices: tuple[int, ...] = ()
     draw_time_ms: float = 0.0
     checks: list[Check] = field(default_factory=list)
+    vote_times: latency.VoteTimes = field(default_factory=latency.VoteTimes)
     settle_time_ms: float | None = None
 
 
 class Batch:
     def __init__(
         self,
-        requests: list[Request],
+        plan: BatchPlan,
         identity: GatewayIdentity,
         epoch: Epoch,
         *,
-        is_background: bool,
-        has_spares: bool,
-        estimates: latency.LatencyEstimates,
         task_ids: Iterator[int],
+        scheduler: Scheduler,
         detector: FailureDetector,
-        workers: WorkerPool,
-        now_ms: float,
+        worker_pools: Mapping[int, WorkerPool],
     ) -> None:
-        """`task_ids` yields the IDs of this batch's tasks and jobs."""
-        self.requests = requests
+        """`task_ids` yields the IDs of its tasks and jobs. `worker_pools` is keyed by segment."""
+        self.plan = plan
+        self.requests = requests = plan.requests
         self.model_id = requests[0].model_id
-        self.cost_ms = sum([request.cost_ms for request in requests])
-        self.start_time_ms = self._progress_time_ms = now_ms
+        self._progress_time_ms = plan.start_time_ms
         self._identity = identity
-        self._has_spares = has_spares
         self._task_ids = task_ids
+        self._scheduler = scheduler
         self._detector = detector
-        self._workers = workers
-        self._expected_vote_ms = estimates.vote.estimate_ms(self.cost_ms)
+        self._worker_pools = worker_pools
+        self._spans = epoch.policy.list_committee_segments(self.model_id)
+        manifest, span = epoch.manifests[self.model_id], len(self._spans[0])
+        self._task_cost_ms = (plan.cost_ms - TASK_OVERHEAD_MS) * span
+        self._load_ms = latency.estimate_load_ms(manifest, span)
+        self._estimates = plan.traffic_class.estimates[self.model_id]
         self._request_keys = tuple([request.key for request in requests])
         self._input_commitments = tuple([request.input_commitment for request in requests])
         self._template = Task(
@@ -106,21 +103,22 @@ class Batch:
             draw=None,
             keyed_salts=tuple([request.key + request.salt for request in requests]),
             inputs=tuple([request.text for request in requests]),
-            is_background=is_background,
+            segment_count=span,
+            is_background=plan.traffic_class.is_background,
         )
         input_tree = build_input_tree(
             request_keys=self._request_keys, input_commitments=self._input_commitments
         )
         self._pipeline = Pipeline(
             self._template,
-            epoch.manifests[self.model_id],
+            manifest,
             input_root=input_tree.root,
-            expected_service_ms=estimates.claim.estimate_ms(self.cost_ms),
+            cost_ms=self._task_cost_ms,
+            estimate=self._estimates.claim,
             task_ids=task_ids,
             detector=detector,
-            workers=workers,
+            worker_pools=worker_pools,
         )
-        self.size_bytes = self._pipeline.activation_size_bytes
         self._commit: _Commit | None = None
         self._commit_count = 0
         # By task ID. Those of abandoned commits stay, because their votes can prove a forgery.
@@ -138,6 +136,11 @@ class Batch:
     def is_needed(self) -> bool:
         return any(request.is_active for request in self.requests)
 
+    def is_allowed(self, epoch: Epoch) -> bool:
+        """Return whether the policy of `epoch` has the model, with this batch's span."""
+        spans = epoch.policy.list_committee_segments(self.model_id)
+        return self.model_id in epoch.manifests and spans == self._spans
+
     def is_drawn(self) -> bool:
         return bool(self._commit and self._commit.checks)
 
@@ -146,51 +149,31 @@ class Batch:
             check.is_awaiting_replies() for check in self._checks.values()
         )
 
-    def close(self) -> None:
+    def close(self, now_ms: float) -> None:
         self.is_closed = True
-
-    def has_expired_tasks(self, now_ms: float) -> bool:
-        """Return whether a large committee had almost no votes within its task's time to live."""
         commit = self._commit
-        return (
-            not self.is_closed
-            and commit is not None
-            and any(check.has_expired(now_ms) for check in commit.checks)
-        )
+        if commit and any(votes for check in commit.checks for _, votes in check.list_votes()):
+            self._record_vote_time(commit, now_ms)
 
     def has_timed_out(self, now_ms: float) -> bool:
         """Return whether nothing that this batch waits for can still be expected."""
         commit, timeout_ms = self._commit, self._compute_check_ttl_ms() / 2
-        if (
-            commit
-            and not self.is_closed
-            and not any(item.is_exhausted or item.has_expired(now_ms) for item in commit.checks)
-        ):
-            timeout_ms = max(timeout_ms, _LOG_TIMEOUT_MS)
-        return now_ms - self._progress_time_ms > timeout_ms and not self.is_awaiting_replies()
-
-    def measure_times(self, now_ms: float) -> BatchTimes | None:
-        """Return the times of a batch that ends now, or None if it has had too few votes."""
-        medians_ms = [check.estimate_median_ms() for check in self._checks.values()]
-        if not (known_ms := [median_ms for median_ms in medians_ms if median_ms is not None]):
-            return None
-        claim_ms, vote_ms = self._pipeline.service_time_ms, sum(known_ms) / len(known_ms)
-        check_service_ms = latency.compute_timeout_ms(vote_ms)
-        if (commit := self._commit) is None or self._settlement is None:
-            # The timeouts of a failed batch say nothing about the next one.
-            return BatchTimes(claim_ms, vote_ms, *[claim_ms + check_service_ms] * 2)
-        check_ms = max(check.quorum_time_ms for check in commit.checks) - commit.draw_time_ms
-        transit_ms = self._pipeline.transit_time_ms + max(check_ms - check_service_ms, 0)
-        total_ms = now_ms - self.start_time_ms
-        return BatchTimes(claim_ms, vote_ms, total_ms - transit_ms, total_ms)
+        if commit and not self.is_closed:
+            if self._have_tasks_expired(commit, now_ms):
+                timeout_ms = 0.0
+            elif not any(check.is_exhausted for check in commit.checks):
+                timeout_ms = max(timeout_ms, _LOG_TIMEOUT_MS)
+        return now_ms - self._progress_time_ms >= timeout_ms and not self.is_awaiting_replies()
 
     def advance(self, epoch: Epoch, now_ms: float) -> list[Effect]:
-        """Ask the workers or checkers that are missing, or commit to the workers' claims."""
+        """Send tasks to the missing workers or checkers, or commit to the workers' claims."""
         commit = self._commit
         if self.is_closed:
             return []
         if commit and commit.checks:
-            return [effect for check in commit.checks for effect in check.ask_members(now_ms)]
+            if self._have_tasks_expired(commit, now_ms):
+                return []
+            return [effect for check in commit.checks for effect in check.extend_committee(now_ms)]
         claims, tasks = self._pipeline.advance(now_ms)
         if claims is None:
             self._commit = None
@@ -209,9 +192,11 @@ class Batch:
         is_awaiting_draw = self._commit is not None and not self._commit.checks
         return [] if is_awaiting_draw else self.advance(epoch, now_ms)
 
-    def handle_cached_delivery(self, task_id: int, nodes: Iterable[NodeRecord]) -> None:
+    def handle_cached_delivery(
+        self, task_id: int, nodes: Iterable[NodeRecord], fallback_ms: float
+    ) -> None:
         if check := self._checks.get(task_id):
-            check.handle_cached_delivery(nodes)
+            check.handle_cached_delivery(nodes, fallback_ms)
 
     def handle_reply(
         self, node: NodeRecord, reply: TaskReply, epoch: Epoch, now_ms: float
@@ -219,8 +204,11 @@ class Batch:
         self._has_unaudited_replies = True
         commit, check = self._commit, self._checks.get(reply.task_id)
         if check is None:
+            sample_count = len(self._pipeline.service_times_ms)
             if not self._pipeline.handle_reply(node, reply, now_ms):
                 return []
+            for service_ms in self._pipeline.service_times_ms[sample_count:]:
+                self._record_time("claim", service_ms)
             self._progress_time_ms = now_ms
             return self.advance(epoch, now_ms)
         if (vote := check.handle_reply(node, reply, now_ms)) is None:
@@ -228,6 +216,8 @@ class Batch:
         self._progress_time_ms = now_ms
         if not (commit and self._is_undecided(commit, check)):
             return []
+        if commit.vote_times.has_median():
+            self._record_vote_time(commit, now_ms)
         results = check.examine_vote(vote, now_ms)
         if check.contradiction is None:
             return results
@@ -248,9 +238,12 @@ class Batch:
             return []
         if not result:
             commit.are_claims_verified = True
+            if commit.checks:  # The verifiers' queue counts too.
+                self._record_time("draw", now_ms - commit.commit_time_ms)
             return self._settle(commit, epoch, now_ms)
         for segment_index in result:
-            self._detector.quarantine_node(commit.claims[segment_index].worker, now_ms)
+            claim = commit.claims[segment_index // self._template.segment_count]
+            self._detector.quarantine_node(claim.worker, now_ms)
         self._commit = None
         return self.advance(epoch, now_ms)
 
@@ -260,7 +253,7 @@ class Batch:
         assert commit is not None
         if commit.checks:  # The round was delivered again.
             return []
-        worker_keys = [claim.worker.public_key for claim in commit.claims]
+        worker_keys = [claim.worker.public_key for claim in commit.claims for _ in claim.signatures]
         if not all(key in epoch.indices for key in worker_keys):
             self._commit = None
             return self.advance(epoch, now_ms)
@@ -269,16 +262,19 @@ class Batch:
         commit.draw_time_ms = self._progress_time_ms = now_ms
         eligible = EligibleSet(epoch, draw_round.header, commit.excluded)
         draw = Draw(commit.commitment, draw_round.signature)
-        for segments in epoch.policy.list_committee_segments(self.model_id):
+        if commit.are_claims_verified:
+            self._record_time("draw", now_ms - commit.commit_time_ms)
+        for segments in self._spans:
             task = self._build_check_task(commit, segments)
             check = Check(
                 replace(task, task_id=next(self._task_ids), draw=draw),
                 build_execution(self.model_id, commit.roots, segments),
                 eligible,
                 network_id=self._identity.network_id,
-                expected_service_ms=self._expected_vote_ms,
-                cost_ms=self.cost_ms * len(segments),
-                has_spares=self._has_spares,
+                vote_times=commit.vote_times,
+                cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS,
+                load_ms=self._load_ms,
+                congestion=self._scheduler.get_congestion(),
                 detector=self._detector,
             )
             self._checks[check.task.task_id] = check
@@ -291,12 +287,14 @@ class Batch:
         commit = self._commit
         assert commit is not None and commit.settle_time_ms is not None
         self._settlement = (evidence, position)
-        self._workers.add_proven_worker(commit.claims[-1].worker)
-        for check in commit.checks:
-            self._workers.add_candidate(check.get_first_signer())
+        self._record_time("settle", now_ms - commit.settle_time_ms)
+        for claim, check in zip(commit.claims, commit.checks, strict=True):
+            self._worker_pools[check.task.segment_index].record_settlement(
+                worker=claim.worker, first_voter=check.get_first_signer()
+            )
         times_ms = (
             sum([request.arrival_time_ms for request in self.requests]) / len(self.requests),
-            self.start_time_ms,
+            self.plan.start_time_ms,
             commit.commit_time_ms,
             commit.draw_time_ms,
             max(check.quorum_time_ms for check in commit.checks),
@@ -308,7 +306,7 @@ class Batch:
             request_count=len(self.requests),
             commit_count=self._commit_count,
             stage_durations_ms=dict(zip(effects.STAGE_NAMES, durations_ms, strict=True)),
-            asked_counts=[len(check.asked) for check in commit.checks],
+            asked_counts=[len(check.send_times_ms) for check in commit.checks],
             signer_counts=[len(check.quorum_ranks) for check in commit.checks],
         )
 
@@ -337,7 +335,8 @@ class Batch:
         self,
     ) -> Iterator[tuple[Execution, Draw | None, dict[NodeRecord, bytes]]]:
         for claim in self._pipeline.list_claims():
-            yield claim.execution, None, {claim.worker: claim.signature}
+            for execution, signature in claim.iterate_segments():
+                yield execution, None, {claim.worker: signature}
         for check in self._checks.values():
             for execution, signatures in check.list_votes():
                 yield execution, check.task.draw, signatures
@@ -345,10 +344,39 @@ class Batch:
     def _is_undecided(self, commit: _Commit, check: Check) -> bool:
         return not self.is_closed and commit.settle_time_ms is None and check in commit.checks
 
+    def _record_time(self, stage: Stage, duration_ms: float) -> None:
+        is_task = stage in ("claim", "vote")
+        self.plan.delay_ms += self._scheduler.base_times.measure_delay_ms(
+            stage,
+            self.model_id,
+            duration_ms=duration_ms,
+            cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS if is_task else 1.0,
+        )
+
+    def _record_vote_time(self, commit: _Commit, now_ms: float) -> None:
+        """With too few votes for a median, the time so far is its lower bound."""
+        if not commit.has_vote_sample:
+            commit.has_vote_sample = True
+            median_ms = commit.vote_times.median_ms
+            vote_ms = now_ms - commit.draw_time_ms if median_ms is None else median_ms
+            self._estimates.vote.add_sample(cost_ms=self._task_cost_ms, duration_ms=vote_ms)
+            self._record_time("vote", vote_ms)
+
+    def _have_tasks_expired(self, commit: _Commit, now_ms: float) -> bool:
+        """An extension would then double the load on a pool or an uplink that is far behind."""
+        return (
+            bool(commit.checks)
+            and commit.vote_times.median_ms is None
+            and now_ms - commit.draw_time_ms >= commit.checks[0].task.ttl_ms
+        )
+
     def _compute_check_ttl_ms(self) -> int:
         """The workers' time shows a slow pool before any vote does."""
-        service_ms = max(self._expected_vote_ms, self._pipeline.service_time_ms / 2)
-        return latency.compute_ttl_ms(latency.compute_timeout_ms(service_ms))
+        service_ms = max(
+            self._estimates.vote.estimate_ms(self._task_cost_ms),
+            max(self._pipeline.service_times_ms, default=0.0),
+        )
+        return latency.compute_ttl_ms(latency.compute_timeout_ms(service_ms) + self._load_ms)
 
     def _build_check_task(self, commit: _Commit, segments: range) -> Task:
         return replace(
@@ -357,21 +385,20 @@ class Batch:
             segment_index=segments.start,
             inputs=self._pipeline.get_inputs(segments.start, commit.roots[segments.start]),
             input_segment_index=segments.start,
-            segment_count=len(segments),
         )
 
-    def _start_commit(
-        self, claims: list[SegmentClaim], epoch: Epoch, now_ms: float
-    ) -> list[Effect]:
+    def _start_commit(self, claims: list[SpanClaim], epoch: Epoch, now_ms: float) -> list[Effect]:
         identity = self._identity
-        roots = (claims[0].execution.input_root, *(item.execution.output_root for item in claims))
+        segments = [(claim.worker, *item) for claim in claims for item in claim.iterate_segments()]
+        roots = (claims[0].execution.input_root, *(item.output_root for _, item, _ in segments))
+        signatures = tuple([signature for _, _, signature in segments])
         nonce = identity.keyring.generate_bytes(HASH_SIZE_BYTES)
-        excluded = epoch.encode_excluded(self._detector.get_excluded_keys(self.model_id))
+        excluded = self._detector.encode_excluded(self.model_id)
         commitment = compute_commitment(
             nonce=nonce,
             model_id=self.model_id,
             roots=roots,
-            worker_signatures=[claim.signature for claim in claims],
+            worker_signatures=signatures,
             excluded=excluded,
         )
         self._commit = commit = _Commit(
@@ -380,6 +407,7 @@ class Batch:
             commitment=commitment,
             claims=claims,
             roots=roots,
+            worker_signatures=signatures,
             excluded=excluded,
             commit_time_ms=now_ms,
         )
@@ -387,7 +415,7 @@ class Batch:
         self._progress_time_ms = now_ms
         statements = [
             ((worker.public_key,), execution.compute_message(identity.network_id, None), signature)
-            for worker, execution, signature in claims
+            for worker, execution, signature in segments
         ]
         roster_size = len(epoch.roster)
         rule = get_quorum_rule(
@@ -401,9 +429,9 @@ class Batch:
             effects.RunJob(commit.job_id, find_invalid_statements, (statements,)),
             *(
                 effects.PrepareInputs(
-                    self._build_check_task(commit, segments), rule.compute_quorum_size(0)
+                    self._build_check_task(commit, span), rule.compute_quorum_size(0)
                 )
-                for segments in epoch.policy.list_committee_segments(self.model_id)
+                for span in self._spans
             ),
         ]
 
@@ -417,7 +445,7 @@ class Batch:
             model_id=self.model_id,
             roots=commit.roots,
             workers=commit.worker_indices,
-            worker_signatures=tuple(claim.signature for claim in commit.claims),
+            worker_signatures=commit.worker_signatures,
             bitmaps=tuple(encode_bitmap(check.quorum_ranks) for check in commit.checks),
             aggregates=aggregates,
             excluded=commit.excluded,

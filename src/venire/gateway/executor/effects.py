@@ -1,6 +1,6 @@
 """What the executor asks its driver to do. Any effect may be lost; none may be altered."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Final, TypeAlias
 
@@ -16,7 +16,13 @@ class SendTask:
 
     task: Task
     public_keys: list[bytes]
-    direct_keys: Collection[bytes] = ()  # The recipients for which it must not use a cache.
+
+
+@dataclass(frozen=True, slots=True)
+class SendPings:
+    """The driver passes each answer to `Executor.handle_ping_reply`."""
+
+    public_keys: list[bytes]
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,4 +62,4 @@ class BatchReport:
     signer_counts: list[int]
 
 
-Effect: TypeAlias = SendTask | PrepareInputs | AppendEntry | RunJob | BatchReport
+Effect: TypeAlias = SendTask | SendPings | PrepareInputs | AppendEntry | RunJob | BatchReport

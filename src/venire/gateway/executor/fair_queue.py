@@ -1,107 +1,102 @@
 """Fair queueing of requests by tenant and cost."""
 
-import heapq
-from collections.abc import Iterable
+from bisect import bisect_left, insort
+from collections.abc import Container
 from dataclasses import dataclass, field
-from itertools import count
+from typing import NamedTuple
 
 from venire.gateway.executor.request import Request
 
 
-@dataclass(slots=True)
-class _Flow:
-    """One tenant's requests: bulk last, and otherwise earliest deadline first."""
+class FlowKey(NamedTuple):
+    tenant_id: bytes
+    model_id: bytes
+    is_bulk: bool
 
-    # The cost served so far. The flow with the least is served next.
-    virtual_time: float
-    # Removal is lazy, so the heap also holds entries that are no longer queued.
-    heap: list[tuple[bool, int, int, Request]] = field(default_factory=list)
-    request_count: int = 0
+
+def get_flow_key(request: Request) -> FlowKey:
+    return FlowKey(request.tenant_id, request.model_id, request.is_bulk)
+
+
+@dataclass(slots=True)
+class Flow:
+    """Requests in order of deadline. Those of one call share a deadline, and so are adjacent.
+
+    The earliest is served first. Once that one is too late for a batch, each next one would be too,
+    so the latest is served first until the flow is empty, as in adaptive LIFO.
+    """
+
+    entries: list[tuple[int, bytes, Request]] = field(default_factory=list)
     cost_ms: float = 0.0
-    bulk_cost_ms: float = 0.0
+    is_overloaded: bool = False
+    served_deadline_ms: int = 0
+
+    def peek_request(self) -> Request:
+        """A call is finished before another starts, because a part of it may be useless."""
+        if not self.is_overloaded:
+            return self.entries[0][-1]
+        index = bisect_left(self.entries, (self.served_deadline_ms,))
+        if index < len(self.entries) and self.entries[index][0] == self.served_deadline_ms:
+            return self.entries[index][-1]
+        return self.entries[-1][-1]
 
 
 class FairQueue:
     def __init__(self) -> None:
-        self._flows: dict[bytes, _Flow] = {}
-        # In order of insertion, each with the sequence number of its valid heap entry.
-        self._requests: dict[Request, int] = {}
-        self._sequence = count()
-        self._virtual_time = 0.0
+        self.flows: dict[FlowKey, Flow] = {}  # None is empty.
         self.cost_ms = 0.0
+        # By each tenant that has a flow: the cost served so far. The least is served next.
+        self._virtual_times_ms: dict[bytes, float] = {}
 
-    def __len__(self) -> int:
-        return len(self._requests)
+    def push_request(self, request: Request) -> None:
+        key = get_flow_key(request)
+        if (flow := self.flows.get(key)) is None:
+            flow = self.flows[key] = Flow()
+            times_ms = self._virtual_times_ms
+            times_ms.setdefault(key.tenant_id, min(times_ms.values(), default=0.0))
+        insort(flow.entries, (request.deadline_ms, request.key, request))
+        flow.cost_ms += request.cost_ms
+        self.cost_ms += request.cost_ms
 
-    def get_first_arrival_ms(self) -> float:
-        """The queue must not be empty."""
-        return next(iter(self._requests)).arrival_time_ms
-
-    def get_tenant_cost_ms(self, tenant_id: bytes, *, includes_bulk: bool) -> float:
-        flow = self._flows.get(tenant_id)
-        if flow is None:
-            return 0.0
-        if includes_bulk:
-            return flow.cost_ms
-        return 0.0 if self._peek_flow(flow).is_bulk else flow.cost_ms - flow.bulk_cost_ms
-
-    def count_other_tenants(self, tenant_id: bytes) -> int:
-        return len(self._flows) - (tenant_id in self._flows)
-
-    def push(self, request: Request) -> None:
-        flow = self._flows.get(request.tenant_id)
-        if flow is None:
-            flow = self._flows[request.tenant_id] = _Flow(self._virtual_time)
-        self._requests[request] = sequence = next(self._sequence)
-        heapq.heappush(flow.heap, (request.is_bulk, request.deadline_ms, sequence, request))
-        self._add_cost(flow, request, 1)
-
-    def discard(self, request: Request) -> None:
-        if self._requests.pop(request, None) is None:
+    def discard_request(self, request: Request) -> None:
+        if not self.flows or (flow := self.flows.get(key := get_flow_key(request))) is None:
             return
-        flow = self._flows[request.tenant_id]
-        self._add_cost(flow, request, -1)
-        if not flow.request_count:
-            del self._flows[request.tenant_id]
-            self.cost_ms = self.cost_ms if self._flows else 0.0
-        elif len(flow.heap) > 2 * flow.request_count:
-            flow.heap = sorted(item for item in flow.heap if self._is_queued(item[3], item[2]))
+        index = bisect_left(flow.entries, (request.deadline_ms, request.key))
+        if index < len(flow.entries) and flow.entries[index][-1] is request:
+            del flow.entries[index]
+            flow.cost_ms -= request.cost_ms
+            self.cost_ms -= request.cost_ms
+            if not flow.entries:
+                self.take_flow(key)
 
-    def take_tenant_requests(self, tenant_id: bytes) -> list[Request]:
-        entries = sorted(self._flows[tenant_id].heap)
-        requests = [item[3] for item in entries if self._is_queued(item[3], item[2])]
-        for request in requests:
-            self.discard(request)
+    def take_flow(self, key: FlowKey) -> list[Request]:
+        flow = self.flows.pop(key)
+        self.cost_ms = self.cost_ms - flow.cost_ms if self.flows else 0.0
+        if all(other.tenant_id != key.tenant_id for other in self.flows):
+            del self._virtual_times_ms[key.tenant_id]
+        return [request for _, _, request in flow.entries]
+
+    def take_requests(
+        self, cost_limit_ms: float, model_ids: Container[bytes], *, min_deadline_ms: float = 0
+    ) -> list[Request]:
+        """Remove a request for one of `model_ids`, and more of its model up to `cost_limit_ms`.
+
+        A request whose deadline precedes `min_deadline_ms` is too late for a batch.
+        """
+        times_ms = self._virtual_times_ms
+        keys = [key for key in self.flows if key.model_id in model_ids]
+        keys.sort(key=lambda key: (times_ms[key.tenant_id], key.is_bulk))
+        requests: list[Request] = []
+        for key in keys:
+            flow = self.flows[key]
+            flow.is_overloaded |= flow.entries[0][0] < min_deadline_ms
+            while flow.entries and key.model_id == keys[0].model_id:
+                request = flow.peek_request()
+                cost_limit_ms -= request.cost_ms
+                if requests and cost_limit_ms < 0:
+                    return requests
+                times_ms[key.tenant_id] += request.cost_ms
+                flow.served_deadline_ms = request.deadline_ms
+                self.discard_request(request)
+                requests.append(request)
         return requests
-
-    def iterate_requests(self) -> Iterable[Request]:
-        """Yield the requests in fair order. Each is removed when the caller asks for the next."""
-        flows = [
-            (flow.virtual_time, index, flow) for index, flow in enumerate(self._flows.values())
-        ]
-        heapq.heapify(flows)
-        while flows:
-            self._virtual_time, index, flow = flows[0]
-            yield (request := self._peek_flow(flow))
-            heapq.heappop(flow.heap)
-            self.discard(request)
-            flow.virtual_time += request.cost_ms
-            if flow.request_count:
-                heapq.heapreplace(flows, (flow.virtual_time, index, flow))
-            else:
-                heapq.heappop(flows)
-
-    def _is_queued(self, request: Request, sequence: int) -> bool:
-        return self._requests.get(request) == sequence
-
-    def _peek_flow(self, flow: _Flow) -> Request:
-        while not self._is_queued(flow.heap[0][3], flow.heap[0][2]):
-            heapq.heappop(flow.heap)
-        return flow.heap[0][3]
-
-    def _add_cost(self, flow: _Flow, request: Request, sign: int) -> None:
-        cost_ms = sign * request.cost_ms
-        flow.request_count += sign
-        flow.cost_ms += cost_ms
-        flow.bulk_cost_ms += cost_ms * request.is_bulk
-        self.cost_ms += cost_ms

@@ -5,57 +5,79 @@ the task's bytes, and of a service time, which includes all computing and queuei
 """
 
 import math
+from bisect import insort
 from collections import deque
 from dataclasses import dataclass, field
 from statistics import median_low
 from typing import Final
 
 from venire.gateway.executor.request import TASK_OVERHEAD_MS
-from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES
+from venire.protocol.manifest import ModelManifest
 
 # Added to every timeout, for the scheduling jitter of three processes.
 TIMEOUT_MARGIN_MS: Final = 8.0
-# A task's shortest time to live.
+# A task's shortest time to live: three of TCP's initial retransmission timeouts.
 MIN_TTL_MS: Final = 3_000
 # How much slower than expected a node, a task or a batch may be, as on a CPU without VNNI. Hence
-# it is also the factor by which timeouts back off and the background yields.
+# it is also the factor by which timeouts back off.
 MAX_SLOWDOWN: Final = 4
-SAMPLE_COUNT: Final = 3
+# The fewest samples whose median ignores an outlier.
+_SAMPLE_COUNT: Final = 3
 # What fits the 10 packets of RFC 6928 once it is compressed. A connection is idle between tasks,
 # so each transfer is in slow start.
 _INITIAL_TCP_WINDOW_BYTES: Final = 17_500
+# The sequential read rate of a hard disk.
+_DISK_BYTES_PER_MS: Final = 100e3
 
 
 class DurationEstimate:
     """The median of the latest samples, scaled up for work that costs more than theirs did."""
 
     def __init__(self) -> None:
-        self._costs_ms: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self._durations_ms: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self.median_cost_ms = self.median_ms = self.max_ms = 0.0
+        self._costs_ms: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self._durations_ms: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self.median_ms = 0.0
 
     def add_sample(self, *, cost_ms: float, duration_ms: float) -> None:
         self._costs_ms.append(cost_ms)
         self._durations_ms.append(duration_ms)
-        self.median_cost_ms = median_low(self._costs_ms)
-        self.median_ms, self.max_ms = median_low(self._durations_ms), max(self._durations_ms)
+        self.median_ms = median_low(self._durations_ms)
 
-    def estimate_ms(self, cost_ms: float, *, min_ms: float = math.inf) -> float:
-        """Cheaper work is scaled down too, as far as `min_ms`."""
+    def estimate_ms(self, cost_ms: float) -> float:
         if not self._costs_ms:
             return MAX_SLOWDOWN * (cost_ms + TIMEOUT_MARGIN_MS)
-        ratio = (cost_ms + TASK_OVERHEAD_MS) / (self.median_cost_ms + TASK_OVERHEAD_MS)
-        return max(self.median_ms * ratio, min(self.median_ms, min_ms))
+        ratio = (cost_ms + TASK_OVERHEAD_MS) / (median_low(self._costs_ms) + TASK_OVERHEAD_MS)
+        return self.median_ms * max(ratio, 1.0)
 
 
 @dataclass(frozen=True, slots=True)
 class LatencyEstimates:
-    """The service times of the first claim, the median vote and a batch, and a batch's total."""
+    """The service times of a span's first claim, and of the median vote."""
 
     claim: DurationEstimate = field(default_factory=DurationEstimate)
     vote: DurationEstimate = field(default_factory=DurationEstimate)
-    batch_service: DurationEstimate = field(default_factory=DurationEstimate)
-    batch_total: DurationEstimate = field(default_factory=DurationEstimate)
+
+
+class VoteTimes:
+    """The service times of all committees of one draw, which share the pool and the uplink."""
+
+    def __init__(self) -> None:
+        self.task_count = 0  # Without extensions.
+        self._times_ms: list[float] = []
+        # Unknown until a quarter of the members have replied, which the dishonest cannot do alone.
+        self.median_ms: float | None = None
+
+    def has_median(self) -> bool:
+        """Return whether `median_ms` is a sample, rather than an extrapolation."""
+        return 0 < self.task_count <= 2 * len(self._times_ms)
+
+    def add_sample(self, service_time_ms: float) -> None:
+        insort(self._times_ms, service_time_ms)
+        median_count = math.ceil(self.task_count / 2)
+        count = min(len(self._times_ms), median_count)
+        if 2 * count >= median_count:
+            # Tasks that share a queue finish at an even rate.
+            self.median_ms = self._times_ms[count - 1] * median_count / count
 
 
 def count_round_trips(size_bytes: int) -> int:
@@ -63,19 +85,17 @@ def count_round_trips(size_bytes: int) -> int:
     return max(math.ceil(math.log2(size_bytes / _INITIAL_TCP_WINDOW_BYTES + 1)), 1)
 
 
-def compute_transfer_limit_bytes(*, duration_ms: float, round_trip_ms: float) -> float:
-    """Return what TCP delivers in `duration_ms`, rounded up to whole round trips."""
-    if duration_ms >= count_round_trips(MAX_TASK_DATA_SIZE_BYTES) * round_trip_ms:
-        return math.inf
-    return _INITIAL_TCP_WINDOW_BYTES * (math.exp2(duration_ms // round_trip_ms + 1) - 1)
+def estimate_load_ms(manifest: ModelManifest, segment_count: int) -> float:
+    """Return the time to read the weights of a task, which has one byte per MAC and token."""
+    size_bytes = manifest.profile.segment_macs_per_token if manifest.profile else 0
+    return segment_count * size_bytes / _DISK_BYTES_PER_MS
 
 
 def compute_service_time_ms(
     reply_time_ms: float, *, round_trip_ms: float, round_trip_count: int
 ) -> float:
-    """A warm connection needs fewer than `round_trip_count`, so subtract only those that fit."""
-    service_time_ms = reply_time_ms - round_trip_count * round_trip_ms
-    return service_time_ms if service_time_ms >= 0 else reply_time_ms % round_trip_ms
+    """This is too low for a warm connection, which needs fewer than `round_trip_count`."""
+    return max(reply_time_ms - round_trip_count * round_trip_ms, 0.0)
 
 
 def compute_timeout_ms(

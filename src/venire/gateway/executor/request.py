@@ -30,6 +30,7 @@ class Request:
     arrival_time_ms: float = 0.0
     cost_ms: float = 0.0
     is_active: bool = True
+    is_demoted: bool = False  # To the background, because its tenant had a backlog.
 
 
 def estimate_cost_ms(manifest: ModelManifest, text_size_bytes: int) -> float:
@@ -41,18 +42,16 @@ def estimate_cost_ms(manifest: ModelManifest, text_size_bytes: int) -> float:
     inner_count = SEGMENT_COUNT - 1
     size_bytes = text_size_bytes + inner_count * manifest.estimate_activation_size(text_size_bytes)
     compute_ms = manifest.estimate_segment_macs(text_size_bytes) / _MACS_PER_MS
-    max_claim_size_bytes = compute_max_claim_size(manifest, text_size_bytes)
     limit_share = max(
         1 / (MAX_BATCH_SIZE + 0.5),
         text_size_bytes / MAX_BATCH_TEXT_SIZE_BYTES,
-        max_claim_size_bytes / MAX_TASK_DATA_SIZE_BYTES,
+        compute_max_output_size(manifest, text_size_bytes) / MAX_TASK_DATA_SIZE_BYTES,
     )
     return max(
         compute_ms + size_bytes / SEGMENT_COUNT / _BYTES_PER_MS, limit_share * FULL_BATCH_COST_MS
     )
 
 
-def compute_max_claim_size(manifest: ModelManifest, text_size_bytes: int) -> int:
-    """Return the most bytes that the outputs of all segments can have for one text."""
-    activation_size_bytes = manifest.compute_max_activation_size(text_size_bytes)
-    return (SEGMENT_COUNT - 1) * activation_size_bytes + manifest.output_size_bytes
+def compute_max_output_size(manifest: ModelManifest, text_size_bytes: int) -> int:
+    """Return the most bytes that any segment can return for one text."""
+    return max(manifest.compute_max_activation_size(text_size_bytes), manifest.output_size_bytes)

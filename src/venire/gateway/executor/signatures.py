@@ -1,12 +1,16 @@
 """Signature jobs. They are pure, so that another process can run them."""
 
 from collections.abc import Sequence
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from venire.protocol import bls
 from venire.protocol.entries import Evict
 from venire.protocol.errors import InvalidPointError
+
+# Pairs of a public key and its uncompressed signature.
+Votes: TypeAlias = Sequence[tuple[bytes, bytes]]
 
 
 def verify_eviction(proof: Evict, network_id: bytes) -> Evict | None:
@@ -18,12 +22,19 @@ def verify_eviction(proof: Evict, network_id: bytes) -> Evict | None:
     return replace(proof, signature=signature) if signature else None
 
 
-def aggregate_votes(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> bytes | list[bytes]:
-    """Return the verified aggregate of (key, signature) `votes`, or else the offending keys."""
-    return _aggregate_if_valid(message, votes) or _find_invalid_signers(message, votes)
+def aggregate_votes(message: bytes, quorum: Votes, unverified: Votes) -> bytes | list[bytes]:
+    """Return the verified aggregate of `quorum`, or else the keys with invalid signatures.
+
+    Those are sought among all `unverified` votes, so that the next quorum needs no second search.
+    """
+    return (
+        _aggregate_if_valid(message, quorum)
+        or (_find_invalid_signers(message, unverified) if unverified else [])
+        or _find_invalid_signers(message, quorum)
+    )
 
 
-def _aggregate_if_valid(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> bytes | None:
+def _aggregate_if_valid(message: bytes, votes: Votes) -> bytes | None:
     public_keys, signatures = zip(*votes, strict=True)
     try:
         aggregate = bls.aggregate_signatures(signatures)
@@ -32,7 +43,7 @@ def _aggregate_if_valid(message: bytes, votes: Sequence[tuple[bytes, bytes]]) ->
     return aggregate if bls.verify_statements([(public_keys, message, aggregate)]) else None
 
 
-def _find_invalid_signers(message: bytes, votes: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
+def _find_invalid_signers(message: bytes, votes: Votes) -> list[bytes]:
     """Bisect `votes`, whose aggregate is invalid."""
     if len(votes) == 1:
         # Two keys that sum to infinity spoil an aggregate of valid votes, so elimination alone

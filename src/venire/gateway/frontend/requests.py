@@ -1,7 +1,6 @@
 """Submits and reads requests through the main process, independently of HTTP."""
 
 import asyncio
-import time
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from typing import Final, NamedTuple, TypeAlias
@@ -10,7 +9,7 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.errors import VenireError
-from venire.gateway.errors import OverloadedError, UnavailableError
+from venire.gateway.errors import UnavailableError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.messages import Answer, EraseRequest, Failure, Read, Submit
@@ -20,21 +19,22 @@ from venire.protocol.certificate import Reply
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.requests import compute_request_key
 from venire.runtime import split_chunks
-from venire.transport.rates import TokenBucket
 
 # A refusal is signed well within this time of the deadline, unless the beacon is down.
 _REFUSAL_GRACE_MS: Final = 3_000
 # Items that a call prepares or encodes before it yields to the loop: about 1 ms of work.
 _SLICE_SIZE: Final = 48
-# Beyond this rate of 429 results for one class of calls, a frontend rejects such calls itself.
-_MAX_REJECTIONS_PER_SECOND: Final = 100
-# Calls that were already in flight overdraw that bucket by at most this much.
-_MAX_REJECTION_DEBT: Final = 10
-# The pause between slices of a recently rejected class, in which their rejections can return.
-_THROTTLED_SLICE_INTERVAL_S: Final = 0.005
 
 # Pairs of an item's index and its result.
 ItemResults: TypeAlias = list[tuple[int, Reply | VenireError]]
+
+
+class _SubmitOptions(NamedTuple):
+    """The trailing fields of `Submit`, which the items of a call share."""
+
+    is_bulk: bool
+    arrival_time_ms: float
+    group_id: int | None
 
 
 class _Item(NamedTuple):
@@ -47,44 +47,11 @@ class _Item(NamedTuple):
         return self.call.read if isinstance(self.call, Submit) else self.call
 
 
-class _Throttle:
-    """Repeats the main process's latest 429, so that its cost does not grow with an overload.
-
-    An admitted call takes no token, so calls pass again within about 0.1 s once there is capacity.
-    """
-
-    def __init__(self) -> None:
-        self._rejections: dict[tuple[object, ...], tuple[TokenBucket, Failure]] = {}
-
-    def check_call(self, call: Submit | Read) -> bool:
-        """Raise the repeated error, or return whether such calls were rejected recently."""
-        if not (self._rejections and (rejection := self._rejections.get(_classify_call(call)))):
-            return False
-        bucket, failure = rejection
-        if bucket.count_tokens(time.monotonic()) < 1:
-            raise failure.to_error()
-        return bucket.token_count < _MAX_REJECTIONS_PER_SECOND
-
-    def record_rejection(self, call: Submit | Read, failure: Failure) -> None:
-        key, rate = _classify_call(call), _MAX_REJECTIONS_PER_SECOND
-        previous = self._rejections.get(key)
-        bucket = previous[0] if previous else TokenBucket(tokens_per_second=rate, capacity=rate)
-        bucket.token_count = max(bucket.count_tokens(time.monotonic()) - 1, -_MAX_REJECTION_DEBT)
-        self._rejections[key] = bucket, failure
-
-
-def _classify_call(call: Submit | Read) -> tuple[object, ...]:
-    if isinstance(call, Read):
-        return (call.tenant_id,)
-    return call.read.tenant_id, call.model_id, call.is_bulk, call.timeout_ms.bit_length()
-
-
 class _Exchange:
     """The items of one call. Waiting for outcomes alternates with reading the present state."""
 
-    def __init__(self, backend: Backend, throttle: _Throttle, wait_ms: int | None) -> None:
+    def __init__(self, backend: Backend, wait_ms: int | None) -> None:
         self._backend = backend
-        self._throttle = throttle
         self._waits_for_deadline = wait_ms is None
         self._mailbox = Mailbox()
         self.items: dict[int, _Item] = {}  # The unfinished ones, by call ID.
@@ -138,15 +105,12 @@ class _Exchange:
             return item.item_index, build_reply(
                 result, tenant_id=tenant_id, request_id=item.request_id, text=item.text
             )
-        if result.http_status == OverloadedError.http_status:
-            self._throttle.record_rejection(item.call, result)
         return item.item_index, result.to_error()
 
 
 class RequestClient:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._throttle = _Throttle()
 
     async def read_reply(self, tenant: Tenant, request_id: str, *, wait_ms: int) -> Reply:
         return await _take_reply(self._exchange_calls(tenant, [request_id], wait_ms))
@@ -180,20 +144,20 @@ class RequestClient:
         is_bulk: bool = False,
     ) -> AsyncGenerator[ItemResults, None]:
         """A string in `inputs` is a request ID to read."""
-        exchange = _Exchange(self._backend, self._throttle, wait_ms)
+        exchange = _Exchange(self._backend, wait_ms)
         rejections: ItemResults = []
-        is_throttled = False
+        group_id = self._backend.create_call_id() if len(inputs) > 1 else None
+        options = _SubmitOptions(is_bulk, read_clock_ms(), group_id)
         try:
             for index, value in enumerate(inputs):
                 try:
-                    item = self._create_item(tenant, index, value, wait_ms != 0, is_bulk)
-                    is_throttled |= self._throttle.check_call(item.call)
-                    exchange.send_item(item)
+                    exchange.send_item(
+                        self._create_item(tenant, index, value, wait_ms != 0, options)
+                    )
                 except VenireError as error:
                     rejections.append((index, error.with_traceback(None)))
                 if (index + 1) % _SLICE_SIZE == 0:
-                    await asyncio.sleep(_THROTTLED_SLICE_INTERVAL_S if is_throttled else 0)
-                    is_throttled = False
+                    await asyncio.sleep(0)
             for chunk in split_chunks(rejections, _SLICE_SIZE):
                 yield list(chunk)
                 await asyncio.sleep(0)
@@ -205,7 +169,12 @@ class RequestClient:
                 self._backend.cancel_read(item.get_read())
 
     def _create_item(
-        self, tenant: Tenant, index: int, value: Submission | str, is_waiting: bool, is_bulk: bool
+        self,
+        tenant: Tenant,
+        index: int,
+        value: Submission | str,
+        is_waiting: bool,
+        options: _SubmitOptions,
     ) -> _Item:
         tenant_id, call_id = tenant.tenant_id, self._backend.create_call_id()
         if isinstance(value, str):
@@ -217,9 +186,9 @@ class RequestClient:
         named_model_id = model_id if self._backend.models.is_explicit(value.model) else None
         read = Read(call_id, tenant_id, key, is_waiting, value.text.encode(), named_model_id)
         timeout_ms = value.deadline_ms or (
-            DEFAULT_BULK_DEADLINE_MS if is_bulk else DEFAULT_DEADLINE_MS
+            DEFAULT_BULK_DEADLINE_MS if options.is_bulk else DEFAULT_DEADLINE_MS
         )
-        submit = Submit(read, model_id, timeout_ms, is_bulk, read_clock_ms())
+        submit = Submit(read, model_id, timeout_ms, *options)
         return _Item(index, value.request_id, value.text, submit)
 
 

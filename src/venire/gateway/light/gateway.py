@@ -16,6 +16,7 @@ from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.interface import RoundUpdate
 from venire.protocol.entries import Accept
 from venire.protocol.policy import decode_genesis
+from venire.replica.peers import PeerMesh
 
 _MAINTENANCE_INTERVAL_S: Final = 1.0
 # The source is changed after this many intervals in which the executor is stalled.
@@ -30,6 +31,8 @@ class LightGateway(Gateway):
         self._sources = Sources(config)
         self._remote_store = RemoteStore(config, genesis, self._sources, children.pools)
         self._calls = RemoteCalls(self._sources)
+        # It only accepts subscriptions to failure reports.
+        self._peers = PeerMesh(config, lambda peer, _: peer.abort(), lambda *_: None)
         super().__init__(
             config,
             children,
@@ -39,11 +42,12 @@ class LightGateway(Gateway):
             reads=self._calls,
             store_operations=self._calls,
             registrar=RosterRegistrar(self._remote_store),
+            peers=self._peers,
         )
         ProcessCollector(registry=self._registry)
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._calls.run(), self._maintain_requests()]
+        return [self._calls.run(), self._peers.run(), self._maintain_requests()]
 
     def _handle_store_round(self, update: RoundUpdate) -> None:
         # An `Accept` whose append seemed to fail has bound requests whose texts are gone from here.

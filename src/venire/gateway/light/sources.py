@@ -14,6 +14,7 @@ from venire.replica.messages import OpenFeed
 from venire.replica.peers import dial_peer
 from venire.runtime import run_together
 from venire.transport import tls
+from venire.transport.dialing import DialerSet
 from venire.transport.messaging import MessageConnection
 from venire.transport.revocation import RevocationSet
 
@@ -61,7 +62,7 @@ class Sources:
         self._config = config
         self._context = tls.create_client_context(config.tls)
         self._loop = asyncio.get_running_loop()
-        self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._dialers = DialerSet(self._dial_source)
         self._connections: dict[str, SourceConnection] = {}
         self._penalty_ends_s: dict[str, float] = {}
         self.revocations = RevocationSet(config.tls.ca_path)
@@ -78,8 +79,7 @@ class Sources:
                 self.revocations.follow_file(),
             )
         finally:
-            for dialer in self._dialers.values():
-                dialer.cancel()
+            self._dialers.set_targets(())
 
     def list_live_connections(self) -> list[SourceConnection]:
         return list(filter(SourceConnection.is_live, self._connections.values()))
@@ -102,7 +102,7 @@ class Sources:
         addresses |= {
             peer.name: peer.address for peer in self._config.peers if peer.role == "gateway"
         }
-        self._update_dialers(set(addresses.items()))
+        self._dialers.set_targets(addresses.items())
         light_names = [spec.name for spec in policy.gateways if not spec.has_ledger]
         offset = sum(name < self._config.name for name in light_names) % len(addresses)
         names, now_s = [*addresses][offset:] + [*addresses][:offset], self._loop.time()
@@ -116,12 +116,6 @@ class Sources:
                 selected.send_message(feed.Subscribe(self.latest_round))
             self.selected = selected
             self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
-
-    def _update_dialers(self, targets: set[tuple[str, str]]) -> None:
-        for target in sorted(self._dialers.keys() - targets):
-            self._dialers.pop(target).cancel()
-        for target in sorted(targets - self._dialers.keys()):
-            self._dialers[target] = asyncio.create_task(self._dial_source(*target))
 
     async def _dial_source(self, name: str, address: str) -> None:
         def create_connection() -> SourceConnection:

@@ -36,9 +36,7 @@ class LedgerReads:
         if self._answer_read(caller, read):
             return
         if not (read.is_waiting and (is_appended or self.is_bound(read.request_key))):
-            if not self._barrier_reads:
-                self._tasks.start(self._answer_after_barrier())
-            self._barrier_reads.append((caller, read))
+            self._queue_barrier_read(caller, read)
 
     def cancel_read(self, caller: Caller, call: Cancel | Read) -> None:
         reads = self._reads.get(call.request_key, {})
@@ -49,7 +47,15 @@ class LedgerReads:
         for keys in (update.completed.finished_keys, update.completed.bound_keys):
             for key in filter(self._reads.__contains__, keys):
                 for (caller, _), read in list(self._reads[key].items()):
-                    self._answer_read(caller, read)
+                    if self._follower.lease.is_valid():
+                        self._answer_read(caller, read)
+                    else:  # This gateway is catching up, so the barrier is about to pass.
+                        self._queue_barrier_read(caller, read)
+
+    def _queue_barrier_read(self, caller: Caller, read: Read) -> None:
+        if not self._barrier_reads:
+            self._tasks.start(self._answer_after_barrier())
+        self._barrier_reads.append((caller, read))
 
     async def _answer_after_barrier(self) -> None:
         reads, self._barrier_reads = deque(self._barrier_reads), []

@@ -6,4 +6,5 @@ from venire.cluster.chaos.trial import Trial
 
 
 def run_scenario(trial: Trial) -> None:
-    observe_overload(trial, "clauses", LoadConfig(client=prepare_overload(trial)), 90_000)
+    config = LoadConfig(client=prepare_overload(trial))
+    observe_overload(trial, "clauses", config, 90_000, expectation="service")

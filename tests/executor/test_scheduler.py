@@ -22,10 +22,11 @@ def network(create_timed_network):
     [
         {"requests_per_second": 4_000},
         {"requests_per_second": 4_000, "deadline_ms": 1_500},
+        {"requests_per_second": 4_000, "is_waiting": False},
         {"requests_per_second": 700, "deadline_ms": 600_000, "is_bulk": True},
         {"requests_per_second": 200, "text": "x" * 65_536},
     ],
-    ids=["short_texts", "short_deadlines", "bulk", "long_texts"],
+    ids=["short_texts", "short_deadlines", "acknowledged", "bulk", "long_texts"],
 )
 def test_noisy_tenant_is_shed_and_takes_nothing_from_a_quiet_one(network, fields):
     quiet, noisy = Load(requests_per_second=5), Load(tenant_id=OTHER_TENANT_ID, **fields)
@@ -33,8 +34,7 @@ def test_noisy_tenant_is_shed_and_takes_nothing_from_a_quiet_one(network, fields
     network.apply_load(quiet, noisy, duration_s=5)
     network.run_until_idle()
     assert (quiet.rejected_count, quiet.refused_count) == (0, 0)
-    # The first estimates come from single requests, and are too low for a few of the admitted.
-    assert noisy.refused_count < len(noisy.latencies_ms) / 100
+    assert noisy.refused_count == 0
     assert bool(noisy.rejected_count) != noisy.is_bulk
     assert max(quiet.latencies_ms) < 1_500
     assert len(noisy.latencies_ms) > noisy.requests_per_second / 4
@@ -61,7 +61,7 @@ def test_backlogged_tenants_are_served_equally_whatever_they_offer(network):
 def test_deadline_that_no_load_could_meet_is_refused_rather_than_rejected(network):
     steady, short_deadline = (
         Load(requests_per_second=50),
-        Load(requests_per_second=5, deadline_ms=1),
+        Load(requests_per_second=5, deadline_ms=1, is_waiting=False),
     )
     network.apply_load(steady, short_deadline, duration_s=2)
     assert short_deadline.rejected_count == 0
@@ -77,24 +77,45 @@ def test_batches_grow_with_the_load(network):
     assert mean_sizes[0] == 1 and mean_sizes[2] > 2 * mean_sizes[1] > 8
 
 
-def test_queue_serves_a_tenant_by_deadline_with_bulk_last(network):
+def test_burst_that_fits_its_deadline_is_not_rejected(network):
+    network.apply_load(Load(requests_per_second=5), duration_s=1)
+    network.apply_load(burst := Load(requests_per_second=20_000), duration_s=0.1)
+    network.apply_load(later := Load(requests_per_second=10), duration_s=2)
+    network.run_until_idle()
+    assert (len(burst.latencies_ms), burst.rejected_count) == (2_000, 0)
+    assert max(later.latencies_ms) < 1_500 < max(burst.latencies_ms)
+
+
+def fill_queue(network, deadlines_ms, **fields):
     queue = FairQueue()
     requests = [
-        network.create_request("text", str(deadline_ms), deadline_ms=deadline_ms, is_bulk=is_bulk)
-        for deadline_ms, is_bulk in ((3_000, False), (6_000, False), (1_000, True))
+        network.create_request("text", str(index), deadline_ms=deadline_ms, cost_ms=1.0, **fields)
+        for index, deadline_ms in enumerate(deadlines_ms)
     ]
     for request in reversed(requests):
-        queue.push(request)
-    assert list(queue.iterate_requests()) == requests
+        queue.push_request(request)
+    return queue, requests
+
+
+def test_queue_serves_a_tenant_by_deadline_with_bulk_last(network):
+    queue, requests = fill_queue(network, (3_000, 6_000))
+    queue.push_request(bulk := network.create_request("text", "id", deadline_ms=1, is_bulk=True))
+    assert queue.take_requests(10, [network.keys.model_id]) == [*requests, bulk]
+
+
+def test_overloaded_flow_serves_its_newest_call_and_finishes_it(network):
+    queue, requests = fill_queue(network, (1_000, 2_000, 2_000, 2_000))
+    model_ids = [network.keys.model_id]
+    served = queue.take_requests(2, model_ids, min_deadline_ms=requests[1].deadline_ms)
+    queue.push_request(newest := network.create_request("text", "id", deadline_ms=3_000))
+    *remainder, second, last = queue.take_requests(10, model_ids)
+    assert ({*served, *remainder}, second, last) == (set(requests[1:]), newest, requests[0])
 
 
 def test_discarded_requests_are_released_and_the_others_keep_their_order(network):
-    queue = FairQueue()
-    requests = [network.create_request("text", str(index)) for index in range(100)]
-    for request in requests:
-        queue.push(request)
+    queue, requests = fill_queue(network, range(1, 101))
     for request in 2 * requests[1:-2]:
-        queue.discard(request)
-    assert sum(isinstance(item, Request) for item in list_reachable_objects(queue)) <= 6
-    assert list(queue.iterate_requests()) == [requests[0], *requests[-2:]]
-    assert len(queue) == 0
+        queue.discard_request(request)
+    assert sum(isinstance(item, Request) for item in list_reachable_objects(queue)) == 3
+    assert queue.take_requests(10, [network.keys.model_id]) == [requests[0], *requests[-2:]]
+    assert (queue.flows, queue.cost_ms) == ({}, 0)

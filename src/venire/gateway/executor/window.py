@@ -1,0 +1,74 @@
+"""Congestion control: how much work a gateway may have in flight.
+
+Saturated nodes and a saturated uplink delay the first claim and the median vote. A saturated log,
+verifier or event loop delays the draw and the settlement. Work beyond that point adds no
+throughput: it spreads the reply times, so that honest nodes look absent, and each skipped node
+enlarges a quorum. Timeouts of a minority move none of these signals.
+"""
+
+import math
+from typing import Final, Literal, TypeAlias
+
+from venire.gateway.executor.latency import MAX_SLOWDOWN
+from venire.gateway.executor.request import FULL_BATCH_COST_MS
+
+# How long a batch may queue in all its stages: half of the 1 s that defines a sustained rate.
+TARGET_DELAY_MS: Final = 500.0
+# With this many full batches in the network, one each executes, is checked and waits for the log.
+_NETWORK_BATCH_COUNT: Final = 3
+# In a smaller batch, the overhead would be over a fifth of the cost.
+MIN_BATCH_LIMIT_MS: Final = FULL_BATCH_COST_MS / 4
+
+Stage: TypeAlias = Literal["claim", "draw", "vote", "settle"]
+
+
+class BaseTimes:
+    """The duration of each stage without queueing: the lowest seen, in proportion to the cost."""
+
+    def __init__(self) -> None:
+        # By stage and model ID: the lowest and the latest ratio of duration to cost.
+        self._ratios: dict[tuple[Stage, bytes], tuple[float, float]] = {}
+
+    def measure_delay_ms(
+        self, stage: Stage, model_id: bytes, *, duration_ms: float, cost_ms: float
+    ) -> float:
+        """Record a sample, and return its queueing delay."""
+        ratio = duration_ms / cost_ms
+        min_ratio = min(self._ratios.get((stage, model_id), (math.inf,))[0], ratio)
+        self._ratios[stage, model_id] = min_ratio, ratio
+        return cost_ms * max(ratio - max(min_ratio, MAX_SLOWDOWN), 0.0)
+
+    def raise_times(self) -> None:
+        """The delay persists at the smallest window, so the pool or the log may now be slower."""
+        for key, (min_ratio, ratio) in self._ratios.items():
+            self._ratios[key] = (min_ratio + ratio) / 2, ratio
+
+
+class Window:
+    """Bounds the cost of the running batches. Each counts with one task's overhead."""
+
+    def __init__(self, gateway_count: int) -> None:
+        self.set_gateway_count(gateway_count)
+        self.size_ms = self._initial_size_ms
+        self.running_cost_ms = 0.0
+
+    def set_gateway_count(self, gateway_count: int) -> None:
+        self._initial_size_ms = _NETWORK_BATCH_COUNT * FULL_BATCH_COST_MS / gateway_count
+        self._min_size_ms = MIN_BATCH_LIMIT_MS / gateway_count
+
+    def is_minimal(self) -> bool:
+        return self.size_ms <= 2 * self._min_size_ms
+
+    def adjust_size(self, batch_cost_ms: float, load: float) -> None:
+        """Take a running batch that ends, and the queueing delay as a share of its target.
+
+        Over one window of batches, the size is divided by `load`, and at most doubles. As in
+        FAST TCP, a constant increase makes the windows of all gateways converge.
+        """
+        share = batch_cost_ms / self.running_cost_ms
+        size_ms = self.size_ms if load <= 1 else min(self.size_ms, self.running_cost_ms)
+        size_ms /= min(max(load, 1 / 2), MAX_SLOWDOWN) ** share
+        size_ms += share * self._min_size_ms / 2
+        # A size that is not used is not tested either.
+        max_size_ms = max(self._initial_size_ms, 2 * self.running_cost_ms)
+        self.size_ms = min(max(size_ms, self._min_size_ms), max_size_ms)

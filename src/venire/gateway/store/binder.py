@@ -1,0 +1,91 @@
+"""Binds requests to their IDs, by appending them in groups as `Accept` entries."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from venire.gateway.executor.request import Request
+from venire.gateway.keyring import Keyring
+from venire.gateway.store.interface import Store
+from venire.protocol.entries import Accept, hash_payload
+from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
+from venire.protocol.payloads import hash_items
+from venire.runtime import BackgroundTasks
+
+# How long a request that is bound on arrival lets others join its group.
+_GROUP_DELAY_S: Final = 0.005
+# The appends whose ends have not been processed. Further ones wait.
+_MAX_APPEND_COUNT: Final = 1024
+
+
+def build_accept(
+    requests: Sequence[Request], keyring: Keyring, *, gateway: str, rules_version: int
+) -> tuple[Accept, bytes]:
+    """Return the entry that binds `requests`, which have one model, and its payload."""
+    payload = keyring.encrypt_inputs(
+        [request.tenant_id for request in requests],
+        [request.text for request in requests],
+        rules_version=rules_version,
+    )
+    entry = Accept(
+        gateway=gateway,
+        model_id=requests[0].model_id,
+        request_keys=tuple([request.key for request in requests]),
+        input_commitments=tuple([request.input_commitment for request in requests]),
+        deadlines_ms=tuple([request.deadline_ms for request in requests]),
+        payload_hash=hash_payload(payload),
+        items_hash=hash_items(payload),
+    )
+    return entry, payload
+
+
+class RequestBinder:
+    def __init__(self, store: Store, keyring: Keyring, tasks: BackgroundTasks) -> None:
+        self._store = store
+        self._keyring = keyring
+        self._tasks = tasks
+        # By key: the admitted requests that nothing has bound yet, and that can still be shed.
+        self.unbound: dict[bytes, Request] = {}
+        self._group: list[Request] = []
+        self._size_bytes = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue(
+            _MAX_APPEND_COUNT
+        )
+
+    def bind_requests(self, request_keys: Iterable[bytes]) -> None:
+        """Add those that are in `unbound` to the next entry."""
+        for key in request_keys:
+            if (request := self.unbound.pop(key, None)) is None:
+                continue
+            if self._group and (
+                len(self._group) == MAX_BATCH_SIZE
+                or self._size_bytes + len(request.text) > MAX_BATCH_TEXT_SIZE_BYTES
+                or request.model_id != self._group[0].model_id
+            ):
+                self.flush()
+            if not self._group:
+                self._timer = asyncio.get_running_loop().call_later(_GROUP_DELAY_S, self.flush)
+            self._group.append(request)
+            self._size_bytes += len(request.text)
+
+    def flush(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._group:
+            self._tasks.start(self._append_requests(self._group))
+            self._group, self._size_bytes = [], 0
+
+    async def wait_for_append(self) -> tuple[Sequence[bytes], bool]:
+        """Return the keys of the next entry whose append ends, and whether it was confirmed."""
+        return await self._appends.get()
+
+    async def _append_requests(self, requests: list[Request]) -> None:
+        entry, payload = build_accept(
+            requests,
+            self._keyring,
+            gateway=self._store.name,
+            rules_version=self._store.get_epoch().policy.rules_version,
+        )
+        is_durable = await self._store.append_entry(entry, payload)
+        await self._appends.put((entry.request_keys, is_durable))
