@@ -16,8 +16,8 @@ from tests.system.helpers import (
 # A node that ignores the end of its membership, and keeps reconnecting.
 NODE_PROGRAM = """
 from venire.cli.main import main
-from venire.protocol import messages
-messages.FINAL_STATUSES = ()
+from venire.node.node import Node
+Node._finish = lambda node, error: None
 main()
 """
 
