@@ -12,7 +12,7 @@ Each gateway read its own tenants file. A key revoked at one still worked at the
 | Operator-signed entries over HTTP | Needs the operator key and a running network for every new tenant. The first key is created before the network exists. |
 | One shared record that the latest file overwrites | A gateway that restarts with an old file would revive revoked keys. |
 | One shared record that only accumulates | A key deleted from every file by hand would stay valid. |
-| **One record per gateway, merged by readers, with permanent revocations** | Chosen. Each record has one writer, so writes never conflict. |
+| One record per gateway, merged by readers, with permanent revocations | Chosen for 0.2.0, and replaced: see [leases](tenant-leases.md). Each record has one writer, so writes never conflict. |
 
 ## Rate limit
 

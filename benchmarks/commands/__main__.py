@@ -32,7 +32,6 @@ from venire.client import Client
 from venire.cluster.bench.texts import generate_texts
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
-from venire.gateway.tenants import list_tenants
 from venire.protocol.api import GatewayStatus
 from venire.protocol.certificate import decode_reply
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
@@ -169,12 +168,12 @@ def time_restarts(cluster, *, is_disk_lost):
 
 def time_erasure(cluster):
     """Irreversible, so it runs only if it is named."""
-    [tenant] = list_tenants(cluster.layout.tenants_path)
-    config_path = cluster.layout.get_config_path("gateway-0")
+    [tenant] = cluster.tenants.list_tenants()
+    options = ["--config", cluster.config_path, "--operator", cluster.layout.operator_directory]
     directory = cluster.layout.get_data_directory("gateway-0")
     click.echo(f"before erasure: {measure_size_bytes(directory) / 1e6:.1f} MB")
     with timing.report_times("erase the tenant", list_pids(cluster)):
-        timing.run_venire(["admin", "erase", tenant.name, "--config", config_path])
+        timing.run_venire(["admin", "erase", tenant.name, *options])
     time.sleep(ERASURE_DEADLINE_S / 2)
     click.echo(f"after erasure: {measure_size_bytes(directory) / 1e6:.1f} MB")
 

@@ -74,6 +74,8 @@ class MachineRun:
             self.cluster.add_nodes(self._machine.node_count, **node_options)
         node_count = sum(machine.node_count for machine in self._machines)
         wait_until_connected(self.cluster, self._machine, node_count)
+        if self._machine is self._machines[0]:
+            self.cluster.tenants.add_first_tenant("bench", self.cluster.api_key)
         self.exchange.gather_payloads()
 
     def run_workload(

@@ -12,7 +12,7 @@ from venire.cluster.settings import NetworkSettings, count_light_gateways
 from venire.config import load_config, write_config
 from venire.files import write_json
 from venire.gateway.config import GatewayConfig
-from venire.gateway.tenants import create_api_key
+from venire.gateway.tenants import generate_api_key
 from venire.log.config import LogMemberConfig
 from venire.transport.dialing import parse_address
 
@@ -61,7 +61,7 @@ class DistributedProvisioner(Provisioner):
             if spec.role == "log":
                 path = self._layout.get_config_path(spec.name)
                 write_config(path, load_config(LogMemberConfig, path, self._log_overrides))
-        self._api_key_path.write_text(create_api_key(self._layout.tenants_path, "bench"))
+        self._api_key_path.write_text(generate_api_key())
 
     def register_processes(self, cluster: LocalCluster, machine: Machine) -> None:
         cluster.create_fleet(

@@ -11,7 +11,7 @@ from tests.api.test_open_inference import build_input
 from tests.api.test_tenants import create_caller
 from tests.conftest import create_running_cluster
 from tests.model.samples import generate_encoder
-from tests.support.commands import invoke_command
+from tests.support.commands import invoke_command, list_operator_options
 from tests.support.waiting import wait_until
 from tests.system.helpers import export_verifier
 from venire.model.reference import ReferenceEngine
@@ -94,7 +94,7 @@ def test_tenant_has_its_own_default_model(cluster, caller, classifier_id):
         return next(model["model_id"] for model in models if model["is_default"])
 
     other_caller, _ = create_caller(cluster, "other")
-    arguments = ["other", classifier_id, "--tenants", str(cluster.layout.tenants_path)]
+    arguments = ["other", classifier_id, *list_operator_options(cluster)]
     assert invoke_command("admin", "key", "default-model", *arguments).exit_code == 0
     wait_until(lambda: find_default_id() == classifier_id)
     assert "label" in submit_text(other_caller, generate_id()).decode_json()["output"]

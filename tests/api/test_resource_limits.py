@@ -21,7 +21,8 @@ from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.server import open_api_sockets
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.tenants import create_api_key, list_tenants
+from venire.gateway.tenants import ApiKeyRecord, Tenant, generate_api_key, hash_api_key
+from venire.protocol.api import parse_tenant_id
 from venire.runtime import cancel_tasks
 from venire.transport.authority import create_authority, issue_tls_files
 
@@ -36,9 +37,8 @@ def issue_certificate(directory):
 
 class LimitedServer:
     def __init__(self, directory, cleanups, is_https):
-        self._tenants_path = directory / "tenants.json"
         self._cleanups = cleanups
-        self.api_keys = [create_api_key(self._tenants_path, name) for name in ("first", "second")]
+        self.api_keys = [generate_api_key(), generate_api_key()]
         self.call_events = asyncio.Queue()
         self.https = self.client_context = None
         if is_https:
@@ -54,7 +54,11 @@ class LimitedServer:
             calls.Route("POST", "/stream", self._stream_forever, ""),
             calls.Route("POST", "/large", lambda call: calls.send_body(call, LARGE_BODY, {}), ""),
         ]
-        backend = SimpleNamespace(authenticator=Authenticator(list_tenants(self._tenants_path)))
+        tenants = (
+            Tenant("tenant", parse_tenant_id(key), [ApiKeyRecord("", hash_api_key(key), None)])
+            for key in self.api_keys
+        )
+        backend = SimpleNamespace(authenticator=Authenticator(tenants))
         backend.authenticator.lease_end_ms = math.inf
         self.http_server = server = connections.HttpServer(
             router.Router(routes, backend, ResponseCounts(1).get_counter(0))

@@ -1,36 +1,61 @@
-"""Three gateways, of which only the first has its tenants file edited. The last is light."""
+"""What a command reports as done is done at all three gateways, of which the last is light."""
 
+import os
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from tests.api.harness import Caller, generate_id
-from tests.api.test_tenants import is_authenticated
+from tests.api.harness import Caller, generate_id, read_response
+from tests.conftest import create_running_cluster
+from tests.support.commands import invoke_command, list_operator_options
 from tests.support.waiting import wait_until
-from venire.cluster.launcher import LocalCluster
-from venire.gateway import tenants
+from venire.client.endpoint import Endpoint
+from venire.deploy.network import RemoteNetwork
+from venire.protocol.api import AppliedEntry
+from venire.protocol.errors import VerificationError
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("shared-tenants")
-    cluster = LocalCluster(directory)
-    cluster.create(4, light_gateway_count=1, signer_count=1, epoch_duration_ms=400)
-    for name in ("gateway-1", "gateway-2"):
-        path = directory / f"{name}.toml"
-        path.write_text(path.read_text().replace("tenants.json", f"tenants-{name}.json"))
-    cluster.up()
+    cluster = create_running_cluster(directory, 4, light_gateway_count=1, signer_count=1)
     yield cluster
     cluster.down()
 
 
 def create_callers(cluster, tenant_name, **options):
-    api_key = tenants.create_api_key(cluster.layout.tenants_path, tenant_name, **options)
-    callers = [Caller(url, api_key) for url in cluster.gateway_urls]
-    wait_until(lambda: all(map(is_authenticated, callers)), timeout_s=60)
-    return callers, api_key
+    api_key = cluster.tenants.create_api_key(tenant_name, **options)
+    return [Caller(url, api_key) for url in cluster.gateway_urls], api_key
+
+
+def run_admin_command(cluster, *arguments):
+    result = invoke_command("admin", *arguments, *list_operator_options(cluster))
+    assert result.exit_code == 0, result.output
+
+
+@contextmanager
+def pause_gateway(cluster, name):
+    os.killpg(pid := cluster.processes.get_pid(name), signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.killpg(pid, signal.SIGCONT)
+
+
+def read_after_pause(cluster, caller, name, arguments):
+    """Run a command while `name` is paused, and return the status of a read queued afterward."""
+    with closing(caller.open_socket()) as connection:
+        with pause_gateway(cluster, name):
+            run_admin_command(cluster, *arguments)
+            connection.sendall(caller.format_head("GET /v1/requests/a", {}))
+        status = read_response(connection).status
+    cluster.wait_until_serving([])
+    return status
 
 
 def restart_gateway(cluster, name, signal_number):
@@ -39,24 +64,71 @@ def restart_gateway(cluster, name, signal_number):
     cluster.wait_until_serving([])
 
 
-def test_revocation_overrides_old_copies_of_the_file(cluster):
-    path, (callers, api_key) = cluster.layout.tenants_path, create_callers(cluster, "revoked")
-    old_path = shutil.copy(path, path.with_name("tenants-gateway-1.json"))
-    tenants.revoke_api_key(path, api_key)
-    wait_until(lambda: not any(map(is_authenticated, callers)), timeout_s=60)
-    shutil.copy(old_path, path)
-    restart_gateway(cluster, "gateway-0", signal.SIGKILL)
-    create_callers(cluster, "revoked")
-    assert not any(map(is_authenticated, callers))
+def test_revoked_key_fails_everywhere_and_during_restarts(cluster):
+    def is_rejected(caller):
+        with suppress(OSError):
+            statuses.add(status := caller.read_reply("a").status)
+            return status == 401
+
+    (callers, api_key), statuses = create_callers(cluster, "revoked"), set()
+    assert [caller.submit_text("a").status for caller in callers] == [200] * 3
+    run_admin_command(cluster, "key", "revoke", api_key)
+    assert all(map(is_rejected, callers))
+    cluster.stop("gateway-1", "gateway-2", signal_number=signal.SIGKILL)
+    shutil.rmtree(cluster.layout.get_data_directory("gateway-1"))
+    cluster.start("gateway-1", "gateway-2")
+    wait_until(lambda: sum(map(bool, map(is_rejected, callers))) == 3, timeout_s=60)
+    assert statuses <= {401, 503}
+    cluster.wait_until_serving([])
 
 
-def test_corrupt_file_keeps_the_loaded_keys(cluster):
-    path, (callers, _) = cluster.layout.tenants_path, create_callers(cluster, "kept")
-    content = path.read_bytes()
-    path.write_text("{")
-    wait_until(lambda: "previous API keys" in cluster.layout.format_log_tail("gateway-0"))
-    assert all(map(is_authenticated, callers))
-    path.write_bytes(content)
+def test_paused_light_gateway_never_accepts_a_revoked_key(cluster):
+    callers, api_key = create_callers(cluster, "paused")
+    assert callers[2].submit_text("a").status == 200
+    status = read_after_pause(cluster, callers[2], "gateway-2", ["key", "revoke", api_key])
+    assert status in (401, 503)
+
+
+def test_tenant_erasure_covers_a_paused_gateway_and_spares_later_requests(cluster):
+    callers, _ = create_callers(cluster, "erased")
+    assert callers[1].submit_text("a").status == 200
+    assert read_after_pause(cluster, callers[1], "gateway-1", ["erase", "erased"]) in (410, 503)
+    assert callers[0].submit_text("later").status == 200
+    assert [caller.read_reply("a").status for caller in callers] == [410] * 3
+    assert [caller.read_reply("later").status for caller in callers] == [200] * 3
+
+
+def test_prune_ignores_the_status_of_a_lagging_gateway(cluster, monkeypatch):
+    def add_lagging_status(network):
+        statuses = fetch_statuses(network)
+        return [replace(statuses[0], round=0, prunable_round=0), *statuses[1:]]
+
+    callers, fetch_statuses = create_callers(cluster, "pruned")[0], RemoteNetwork.fetch_statuses
+    assert callers[0].submit_text("a").status == 200
+    monkeypatch.setattr(RemoteNetwork, "fetch_statuses", add_lagging_status)
+    run_admin_command(cluster, "policy", "prune", "--older-than", "0s")
+    assert [caller.read_reply("a").status for caller in callers] == [410] * 3
+
+
+def test_command_takes_no_gateways_word_for_the_tenants_or_for_a_change(cluster, monkeypatch):
+    async def confirm_without_appending(endpoint, path, value_type, body=None):
+        if value_type is AppliedEntry:
+            return AppliedEntry(round_number)
+        return await fetch_value(endpoint, path, value_type, body)
+
+    async def alter_tenants(endpoint, path, value_type, body=None):
+        value = await fetch_value(endpoint, path, value_type, body)
+        if path == "/v1/operator/tenants":
+            return replace(value, entry=replace(value.entry, value=b"altered"))
+        return value
+
+    (callers, api_key), fetch_value = create_callers(cluster, "deceived"), Endpoint.fetch_value
+    body = callers[0].send_request("GET", "/v1/operator/tenants").body
+    round_number = msgspec.json.decode(body)["round"]
+    for replacement in (confirm_without_appending, alter_tenants):
+        monkeypatch.setattr(Endpoint, "fetch_value", replacement)
+        with pytest.raises(VerificationError, match="other tenants"):
+            cluster.tenants.revoke_api_key(api_key)
 
 
 def test_rate_limit_holds_across_gateways(cluster):

@@ -1,25 +1,20 @@
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
-from tests.api.harness import Caller, assert_problem, generate_id
-from tests.support.commands import invoke_command
+from tests.api.harness import Caller, assert_problem, generate_id, read_response
+from tests.support.commands import invoke_command, list_operator_options
 from tests.support.waiting import wait_until
-from venire.gateway import tenants
+from venire.gateway.tenants import TenantsError, hash_api_key
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.requests import compute_request_key
 
 
-def is_authenticated(caller):
-    return caller.send_request("POST", "/v1/requests", b"").status not in (401, 503)
-
-
 def create_caller(cluster, tenant_name, **options):
-    api_key = tenants.create_api_key(cluster.layout.tenants_path, tenant_name, **options)
-    caller = Caller(cluster.gateway_urls[0], api_key)
-    wait_until(lambda: is_authenticated(caller), timeout_s=60)
-    return caller, api_key
+    api_key = cluster.tenants.create_api_key(tenant_name, **options)
+    return Caller(cluster.gateway_urls[0], api_key), api_key
 
 
 def test_invalid_credentials_are_rejected(shared_cluster):
@@ -54,8 +49,8 @@ def test_rotated_key_keeps_the_tenants_requests(shared_cluster):
     old_caller, old_key = create_caller(shared_cluster, "rotating")
     body = old_caller.submit_text("kept").body
     new_caller, _ = create_caller(shared_cluster, "rotating")
-    tenants.revoke_api_key(shared_cluster.layout.tenants_path, old_key)
-    wait_until(lambda: not is_authenticated(old_caller), timeout_s=60)
+    shared_cluster.tenants.revoke_api_key(old_key)
+    assert_problem(old_caller.read_reply("kept"), 401)
     assert new_caller.read_reply("kept").body == body
 
 
@@ -71,48 +66,51 @@ def test_rate_limit_counts_bulk_items_and_spares_other_tenants(shared_cluster, c
     assert caller.submit_text(generate_id()).status == 200
 
 
-def test_concurrent_edits_keep_every_key_and_store_none(tmp_path):
-    path = tmp_path / "tenants.json"
-    with ThreadPoolExecutor(8) as executor:
-        api_keys = list(executor.map(tenants.create_api_key, [path] * 8, ["acme"] * 8))
-    [tenant] = tenants.list_tenants(path)
-    assert {record.key_hash for record in tenant.keys} == set(map(tenants.hash_api_key, api_keys))
+def test_revocation_rejects_a_call_whose_body_is_still_arriving(shared_cluster):
+    caller, api_key = create_caller(shared_cluster, "uploading")
+    body = b'{"request_id": "late", "text": "a"}'
+    with closing(caller.open_socket()) as connection:
+        connection.sendall(caller.format_head("POST /v1/requests", {"Content-Length": len(body)}))
+        shared_cluster.tenants.revoke_api_key(api_key)
+        connection.sendall(body)
+        assert_problem(read_response(connection), 401)
+
+
+def test_concurrent_commands_keep_every_key(shared_cluster):
+    with ThreadPoolExecutor(4) as executor:
+        api_keys = list(executor.map(shared_cluster.tenants.create_api_key, ["concurrent"] * 4))
+    [tenant] = [item for item in shared_cluster.tenants.list_tenants() if item.name == "concurrent"]
+    assert {record.key_hash for record in tenant.keys} == set(map(hash_api_key, api_keys))
     assert set(map(parse_tenant_id, api_keys)) == {tenant.tenant_id}
-    assert not any(api_key[-32:] in path.read_text() for api_key in api_keys)
-    assert path.stat().st_mode & 0o777 == 0o600
 
 
-def test_invalid_edit_leaves_the_file_unchanged(tmp_path):
-    path = tmp_path / "tenants.json"
-    tenants.create_api_key(path, "acme")
-    content = path.read_bytes()
-    for edit_file, argument, options in (
-        (tenants.create_api_key, "Not A Name", {}),
-        (tenants.update_tenant, "acme", {"requests_per_minute": 0}),
-        (tenants.update_tenant, "unknown", {"requests_per_minute": 1}),
-        (tenants.revoke_api_key, "unknown", {}),
+def test_invalid_change_leaves_the_tenants_unchanged(shared_cluster):
+    administrator = shared_cluster.tenants
+    expected_tenants = administrator.list_tenants()
+    for change_tenants, argument, options in (
+        (administrator.create_api_key, "Not A Name", {}),
+        (administrator.update_tenant, "local", {"requests_per_minute": 0}),
+        (administrator.update_tenant, "local", {"default_model": "a" * 2**19}),
+        (administrator.update_tenant, "unknown", {"requests_per_minute": 1}),
+        (administrator.revoke_api_key, "unknown", {}),
     ):
-        with pytest.raises(tenants.TenantsError):
-            edit_file(path, argument, **options)
-    assert path.read_bytes() == content
+        with pytest.raises(TenantsError):
+            change_tenants(argument, **options)
+    assert administrator.list_tenants() == expected_tenants
 
 
 def test_retention_erases_only_that_tenants_requests(shared_cluster, caller):
     other_caller, _ = create_caller(shared_cluster, "retaining")
-    request_id, path = generate_id(), shared_cluster.layout.tenants_path
+    request_id, options = generate_id(), list_operator_options(shared_cluster)
     assert [item.submit_text(request_id).status for item in (caller, other_caller)] == [200, 200]
-    result = invoke_command("admin", "key", "retention", "retaining", "1s", "--tenants", str(path))
+    result = invoke_command("admin", "key", "retention", "retaining", "1s", *options)
     assert result.exit_code == 0, result.output
     wait_until(lambda: other_caller.read_reply(request_id).status == 410, timeout_s=60)
     assert caller.read_reply(request_id).status == 200
 
 
 def test_expired_key_is_rejected_with_its_cause(shared_cluster):
-    expired_key = tenants.create_api_key(
-        shared_cluster.layout.tenants_path, "expiring", lifetime_s=0
-    )
-    create_caller(shared_cluster, "expiring", lifetime_s=3600)
-    response = Caller(shared_cluster.gateway_urls[0], expired_key).read_reply("a")
+    response = create_caller(shared_cluster, "expiring", lifetime_s=0)[0].read_reply("a")
     assert_problem(response, 401, "expired at")
 
 

@@ -6,12 +6,11 @@ from click.testing import CliRunner
 
 from tests.chaos.commands import run_chaos
 from venire.cli.main import main
-from venire.gateway.tenants import create_api_key
 
 
 def test_recorded_history_of_a_running_network_passes(shared_cluster, tmp_path):
     key_path, directory = tmp_path / "other.key", tmp_path / "history"
-    api_key = create_api_key(shared_cluster.layout.tenants_path, "chaos")
+    api_key = shared_cluster.tenants.create_api_key("chaos")
     key_path.write_text(f"{api_key}\r\n", encoding="utf-8-sig")
     run_chaos(
         *("record", "--config", shared_cluster.config_path, "--other-tenant", key_path),

@@ -11,7 +11,6 @@ from tests.support.disks import read_all_files
 from tests.support.waiting import wait_until
 from tests.system.helpers import fetch_reply, run_command
 from venire.cluster.launcher import LocalCluster
-from venire.gateway.tenants import create_api_key
 from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.rocks import RocksStore
 from venire.ledger.schema import Tables
@@ -82,7 +81,7 @@ def test_erased_bytes_leave_every_file_and_do_not_return(cluster, tmp_path):
     assert callers[0].send_request("DELETE", path).status == 409
     run_command(f"admin policy upgrade --issued-invites 1 {OPERATOR}")
 
-    other_key = create_api_key(cluster.layout.tenants_path, "other")
+    other_key = cluster.tenants.create_api_key("other")
     other_caller = Caller(cluster.gateway_urls[0], other_key)
     wait_until(lambda: other_caller.submit_text("new").status == 200)
     assert callers[0].submit_text("new").status == 200
@@ -91,7 +90,7 @@ def test_erased_bytes_leave_every_file_and_do_not_return(cluster, tmp_path):
     shutil.move(take_backup(cluster), "old-backup")
 
     assert callers[2].send_request("DELETE", path).status == 204
-    run_command(f"admin erase other {GATEWAY}", expected_error="record no tenant")
+    run_command(f"admin erase other {OPERATOR}", expected_error="record no tenant")
     assert other_caller.read_reply("new").status == 410
     wait_until_erased(cluster, tags)
 
@@ -115,5 +114,5 @@ def test_erased_bytes_leave_every_file_and_do_not_return(cluster, tmp_path):
     tags += read_ciphertexts(cluster, cluster.api_key, "new")
     run_command(f"admin policy prune --older-than 1s {OPERATOR}")
     wait_until_erased(cluster, tags)
-    run_command(f"admin erase other {GATEWAY}")
-    run_command(f"admin erase unknown {GATEWAY}", expected_error="no tenant named")
+    run_command(f"admin erase other {OPERATOR}")
+    run_command(f"admin erase unknown {OPERATOR}", expected_error="no tenant named")

@@ -20,7 +20,6 @@ from venire.cluster.chaos.report import render_report
 from venire.cluster.chaos.trial import Trial
 from venire.cluster.fork_client import SERVER_NAME
 from venire.cluster.launcher import LocalCluster
-from venire.gateway.tenants import create_api_key
 from venire.runtime import split_chunks
 
 RELEASE_COMMIT = "747e526"
@@ -76,7 +75,7 @@ def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
         try:
             time.sleep(2 * START_DELAY_S)
             upgrade_processes(trial)
-            auditor_key = create_api_key(cluster.layout.tenants_path, "auditor", is_auditor=True)
+            auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
             trial.observe_service("rules version 2", 5)
         finally:
             load.end_event.set()

@@ -237,7 +237,7 @@ def test_secrets_are_private_and_never_logged(cluster):
     with Client.from_config(cluster.config_path) as client:
         client.infer(CLAUSE)
     secret_path = load_gateway_config(cluster).secret_path
-    paths = [cluster.config_path, cluster.layout.tenants_path, secret_path]
+    paths = [cluster.config_path, secret_path]
     secrets = [CLAUSE, cluster.api_key]
     binary_secrets = read_secrets(secret_path)
     for status in cluster.list_processes():

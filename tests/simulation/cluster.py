@@ -201,7 +201,6 @@ class SimulatedCluster:
                 api_listen_address="127.0.0.1:0",
                 frontend_count=1,
                 has_ledger=spec.has_ledger,
-                tenants_path=self.directory / f"{spec.name}-tenants.json",
                 secret_path=self._write_file("secret", keys.gateway_secret),
                 data_directory=self.directory / f"{spec.name}-data",
                 **common,

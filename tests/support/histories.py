@@ -3,6 +3,7 @@
 from tests.support.batches import PAYLOAD, ManualBatch
 from tests.support.signed_log import create_log
 from venire.protocol import entries
+from venire.protocol.authorization import sign_tenants
 from venire.protocol.policy import ModelSettings
 
 
@@ -59,10 +60,19 @@ def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
         target = entries.ErasureTarget(0, b"\x01")
         log.append_entry(entries.Erase(gateway=name, nonce=digest, targets=(target,)))
 
+    def change_tenants():
+        previous = tenant_changes[-1] if tenant_changes else None
+        entry = sign_tenants(
+            PAYLOAD, previous, network_id=keys.network_id, operator_secret=keys.operator_secret
+        )
+        if log.append_entry(entry):
+            tenant_changes.append(entry)
+
     def change_span():
         settings = ModelSettings(keys.model_id, None, random.choice((1, 2, 3, 6)))
         log.change_policy(model_settings=(settings,))
 
+    tenant_changes = []
     for cycle_index in range(cycle_count):
         operations = [
             open_batch,
@@ -81,6 +91,8 @@ def generate_log(seed, *, cycle_count, upgrade_cycle=None, **policy_fields):
             operations.append(lambda: log.change_policy(rules_version=3) and log.advance_epoch())
         if log.ledger.header.rules_version > 1:
             operations += [leave_and_return, issue_invites, append_gateway_entries, change_span]
+        if log.ledger.header.rules_version > 2:
+            operations.append(change_tenants)
         log.advance_time(random.choice((1, 500, 40_000)))
         for operation in random.sample(operations, len(operations)):
             operation()

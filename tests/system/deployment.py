@@ -9,7 +9,6 @@ import psutil
 from tests.support.ports import reserve_port_block
 from tests.support.waiting import wait_until
 from tests.system.helpers import (
-    fetch_status,
     finish_command,
     run_command,
     start_command,
@@ -36,7 +35,6 @@ class Deployment:
         self.directory = directory
         self.config_path = directory / "client" / "client.json"
         self.genesis_path = directory / "operator" / "genesis.json"
-        self.tenants_path = directory / "tenants.json"
         self.fleet = LocalCluster(directory / "fleet")
         self._processes = {}
         self._port_reservation = reserve_port_block()
@@ -48,12 +46,6 @@ class Deployment:
         gateways = " ".join(f"--gateway {self.format_gateway(index)}" for index in range(2))
         self.run_admin(
             f"genesis --ceremony {self.directory}/first {gateways} --planned-size {NODE_COUNT}"
-        )
-        self.run_admin(
-            f"client-config --genesis {self.genesis_path} --url {self.get_url(0)} "
-            f"--url {self.get_url(1)} --ca {self.directory}/operator/ca.pem --api-key-file - "
-            f"--output {self.config_path.parent}",
-            input=self.run_admin(f"key create acme --tenants {self.tenants_path}"),
         )
         self._deploy_process(
             "log-0",
@@ -67,10 +59,14 @@ class Deployment:
             self.deploy_signer(index)
         for index in range(2):
             self.deploy_gateway(index)
-        for index in range(2):
-            wait_until(
-                lambda index=index: fetch_status(self.config_path, self.get_url(index)).round
-            )
+        urls = (
+            f"--url {self.get_url(0)} --url {self.get_url(1)} --ca {self.directory}/operator/ca.pem"
+        )
+        self.run_admin(
+            f"client-config --genesis {self.genesis_path} {urls} --api-key-file - "
+            f"--output {self.config_path.parent}",
+            input=self.run_admin(f"key create acme {urls}"),
+        )
         invites_path = self.directory / "invites.txt"
         invites_path.write_text(self.run_admin(f"invite issue --count {NODE_COUNT}"))
         options = f"--nodes {NODE_COUNT} --config {self.config_path} --invites {invites_path}"
@@ -131,7 +127,6 @@ class Deployment:
         fields = f"""
             api_listen_address = "{self.get_address("gateway-api", index)}"
             node_listen_address = "{self.get_address("gateway-node", index)}"
-            tenants_path = "{self.tenants_path}"
             secret_path = "gateway.secret"
             model_directory = "models"
             relay_count = 1

@@ -59,7 +59,7 @@ def test_gateway_is_not_ready_while_a_frontend_is_paused(network):
 
 def test_api_key_rotation_keeps_the_tenant_and_its_answers(network):
     def run_key_command(arguments):
-        return network.run_admin(f"key {arguments} --tenants {network.tenants_path}")
+        return network.run_admin(f"key {arguments}")
 
     def is_accepted(api_key):
         errors = {find_error_type(network, reply, api_key=api_key, url=url) for url in urls}
@@ -67,14 +67,14 @@ def test_api_key_rotation_keeps_the_tenant_and_its_answers(network):
 
     urls, reply = [network.get_url(0), network.get_url(1)], certify_clause(network.config_path)
     api_key = run_key_command("create acme")
-    wait_until(lambda: is_accepted(api_key))
+    assert is_accepted(api_key)
     run_key_command("limit acme --requests-per-minute 6000")
     listing = run_key_command("list")
     assert "6000/min" in listing
     assert api_key not in listing
     run_key_command("limit acme --unlimited")
     run_key_command(f"revoke {listing.splitlines()[-1].split()[1]}")
-    wait_until(lambda: find_error_type(network, reply, api_key=api_key) is AuthenticationError)
+    assert find_error_type(network, reply, api_key=api_key) is AuthenticationError
     assert find_error_type(network, reply) is None
 
 

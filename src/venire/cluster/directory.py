@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 import msgspec
 from msgspec.structs import replace
@@ -27,6 +27,9 @@ from venire.protocol.api import Policies
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.limits import DISHONEST_DIVISOR
 from venire.runtime import Item
+
+if TYPE_CHECKING:
+    from venire.deploy.tenants import TenantAdministrator
 
 _POLICY_TIMEOUT_S: Final = 1.0
 _INVITE_VALIDITY_S: Final = 365 * 86_400
@@ -55,6 +58,19 @@ class ClusterDirectory:
     @property
     def api_key(self) -> str:
         return load_client_config(self.config_path).api_key
+
+    @property
+    def tenants(self) -> "TenantAdministrator":
+        """Its methods need a running network."""
+        from venire.deploy.network import RemoteNetwork
+        from venire.deploy.tenants import TenantAdministrator
+
+        if self.settings.operator_directory is None:
+            raise ClusterError("changing tenants needs the operator's directory")
+        operator = OperatorDirectory(self.directory / self.settings.operator_directory)
+        config = load_client_config(self.config_path)
+        network = RemoteNetwork(operator.read_genesis(), config.gateway_urls, config.ca_path)
+        return TenantAdministrator(operator, network)
 
     def create(
         self,
@@ -85,7 +101,7 @@ class ClusterDirectory:
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
         """
         from venire.cluster.provisioning import Provisioner, load_named_models
-        from venire.gateway.tenants import create_api_key
+        from venire.gateway.tenants import generate_api_key
         from venire.log.etcd.install import find_or_install_etcd
 
         strategies = assign_strategies(node_count, dishonest_share, strategy)
@@ -132,7 +148,7 @@ class ClusterDirectory:
             self._write_settings(
                 ClusterSettings(network=network, operator_directory="operator"),
                 gateway_urls=list(map(provisioner.get_gateway_url, range(gateway_count))),
-                api_key=create_api_key(self.layout.tenants_path, "local"),
+                api_key=generate_api_key(),
                 ca_path=self.layout.operator_directory / "ca.pem" if is_https else None,
             )
             self._register_nodes(strategies)

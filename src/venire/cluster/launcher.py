@@ -5,6 +5,7 @@ All state is in the directory, so any number of `LocalCluster` objects can use i
 
 import signal
 from collections.abc import Sequence
+from functools import partial
 from typing import Final
 
 from venire.cluster.directory import ClusterDirectory, assign_strategies, run_concurrently
@@ -30,6 +31,9 @@ class LocalCluster(ClusterDirectory):
         try:
             self.start(*dead_names)
             self.wait_until_serving([status.name for status in statuses], timeout_s=timeout_s)
+            if self.settings.network:
+                # The calling thread may be running an event loop.
+                run_concurrently(partial(self.tenants.add_first_tenant, "local"), [self.api_key])
         except BaseException:
             if len(dead_names) == len(statuses):
                 self.down()

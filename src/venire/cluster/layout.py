@@ -35,7 +35,6 @@ class Layout:
         self.client_config_path = directory / "cluster.json"
         self.settings_path = directory / "settings.json"
         self.genesis_path = directory / "genesis.json"
-        self.tenants_path = directory / "tenants.json"
         self.switch_path = directory / "dishonest.switch"
         self.node_counter_path = directory / "node-counter"
         self.operator_directory = directory / "operator"

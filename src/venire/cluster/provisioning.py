@@ -104,7 +104,6 @@ class Provisioner:
             https=https if self._settings.is_https else None,
             api_listen_address=self.get_address("gateway-api", index),
             node_listen_address=spec.node_address,
-            tenants_path=self._layout.tenants_path,
             secret_path=self._operator.gateway_secret_path,
             model_directory=self._layout.model_directory,
             has_ledger=spec.has_ledger,

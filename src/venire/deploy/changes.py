@@ -16,6 +16,7 @@ from venire.deploy.invites import issue_invites
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.deploy.rotation import rotate_gateway_secret
+from venire.deploy.tenants import TenantAdministrator
 from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
@@ -38,6 +39,10 @@ class Administrator:
         self.operator = operator
         self.network = network
         self._operator_secret = operator.read_keys().operator_secret
+
+    @property
+    def tenants(self) -> TenantAdministrator:
+        return TenantAdministrator(self.operator, self.network)
 
     def issue_invites(
         self, count: int, *, validity_s: float, replaced_invites: Sequence[str] = ()
@@ -245,7 +250,7 @@ class Administrator:
             raise DeploymentError(f"no gateway that reports a status has round {last_round}")
         pruned_round = min(last_round, max(status.prunable_round for status in statuses))
         policy = self.change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
-        network.wait_out_leases(network.fetch_latest_header().round, policy)
+        network.wait_out_leases(network.fetch_latest_header().round)
         return policy
 
     def _fetch_all_statuses(self, policy: Policy) -> list[GatewayStatus]:

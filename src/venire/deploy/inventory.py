@@ -151,7 +151,6 @@ class Inventory(Struct, frozen=True, kw_only=True):
             table["monitoring_address"] = machine.get_listen_address("monitoring")
         if role == "gateway":
             table["secret_path"] = "gateway.secret"
-            table["tenants_path"] = "tenants.json"
             table["model_directory"] = "models"
             table["node_listen_address"] = machine.get_listen_address("node")
             table["api_listen_address"] = machine.get_listen_address("https")

@@ -142,9 +142,6 @@ class MachineSetup:
                     "operator must pass --renew for this machine"
                 )
             write_secrets(directory / "gateway.secret", secrets)
-            # The gateway's own file may be newer than the operator's.
-            if not (tenants_path := directory / "tenants.json").exists():
-                write_file_atomically(tenants_path, self._client.receive_file("tenants"))
             (directory / "models").mkdir(exist_ok=True)
         path, content = directory / "config.toml", process.config.encode()
         previous_content = path.read_bytes() if path.exists() else b""

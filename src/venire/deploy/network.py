@@ -22,8 +22,21 @@ from venire.client.status import fetch_statuses
 from venire.deploy.errors import DeploymentError
 from venire.gateway.store.lease import LEASE_WAIT_S
 from venire.protocol import bls
-from venire.protocol.api import GatewayProgress, GatewayStatus, LogHead, Policies
-from venire.protocol.entries import OperatorEntry, PublicRound
+from venire.protocol.api import (
+    AppliedEntry,
+    GatewayProgress,
+    GatewayStatus,
+    LogHead,
+    Policies,
+    StoredTenants,
+)
+from venire.protocol.entries import (
+    ChangeTenants,
+    OperatorEntry,
+    PublicEntry,
+    PublicRound,
+    redact_entry,
+)
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
 from venire.protocol.policy import Genesis, Policy
@@ -35,11 +48,14 @@ Result = TypeVar("Result")
 
 _CALL_TIMEOUT_S: Final = 30.0
 _GATEWAY_TIMEOUT_S: Final = 5.0
+_PROMPT_TIMEOUT_S: Final = 2.0
 # Replicas sync beacon signatures to disk every 2 s.
 _DURABILITY_DELAY_S: Final = 3.0
 # Longer than the longest epoch that a policy allows.
 _EPOCH_TIMEOUT_S: Final = 75.0
 _POLL_INTERVAL_S: Final = 0.2
+_ENTRIES_PATH: Final = "/v1/operator/entries"
+_TENANTS_PATH: Final = "/v1/operator/tenants"
 _PROGRESS_PATH: Final = "/v1/operator/progress"
 
 
@@ -85,17 +101,51 @@ class RemoteNetwork:
 
     def fetch_latest_header(self) -> Header:
         """Return the latest of the gateways' headers, each of which follows a barrier."""
-        headers = self._call_each_gateway(self._fetch_latest_header)
-        headers = headers or [self._call_gateways(self._fetch_latest_header)]
-        return max(headers, key=lambda header: header.round)
+        return max(self._collect_results(self._fetch_latest_header), key=lambda item: item.round)
 
-    def wait_out_leases(self, round_number: int, policy: Policy) -> None:
+    def fetch_rules_version(self, round_number: int) -> int:
+        if round_number == 0:
+            return self.genesis.policy.rules_version
+        fetch_header = partial(self._fetch_header, round_number=round_number)
+        return self._call_gateways(fetch_header).rules_version
+
+    def fetch_progress(self) -> list[GatewayProgress]:
+        return self._collect_results(lambda item: item.fetch_value(_PROGRESS_PATH, GatewayProgress))
+
+    def fetch_stored_tenants(self) -> list[StoredTenants]:
+        """Return the reply of each gateway that holds a lease, and whose entry the log proves."""
+
+        async def fetch_reply(endpoint: Endpoint) -> StoredTenants:
+            stored = await endpoint.fetch_value(_TENANTS_PATH, StoredTenants)
+            if stored.entry:
+                await self._verify_inclusion(endpoint, stored.entry, stored.round)
+            return stored
+
+        return self._collect_results(fetch_reply)
+
+    def fetch_tenants(self) -> ChangeTenants | None:
+        """Return the latest change of the tenants, if there has been one."""
+        entries = {item.round: item.entry for item in self.fetch_stored_tenants() if item.entry}
+        return entries[max(entries)] if entries else None
+
+    def submit_tenants(self, entry: ChangeTenants) -> int:
+        """Return the signed round that holds `entry`."""
+
+        async def submit_entry(endpoint: Endpoint) -> int:
+            body = msgspec.json.encode(entry)
+            applied = await endpoint.fetch_value(_ENTRIES_PATH, AppliedEntry, body)
+            await self._verify_inclusion(endpoint, entry, applied.round)
+            return applied.round
+
+        return self._call_gateways(submit_entry)
+
+    def wait_out_leases(self, round_number: int) -> None:
         """Return once no gateway serves from a state before the signed round `round_number`.
 
-        That is early if every gateway of `policy` confirms the round.
+        That is early if every listed gateway confirms the round.
         """
         end_time_s = time.monotonic() + LEASE_WAIT_S
-        listed_names = {spec.name for spec in policy.gateways}
+        listed_names = {spec.name for spec in self.fetch_policy().gateways}
 
         async def wait_for_confirmation(endpoint: Endpoint) -> str:
             while True:
@@ -127,8 +177,8 @@ class RemoteNetwork:
         return self._call_gateways(search_rounds)
 
     def submit_entry(self, entry: OperatorEntry) -> None:
-        path, body = "/v1/operator/entries", msgspec.json.encode(entry)
-        self._call_gateways(lambda endpoint: endpoint.fetch_value(path, dict, body))
+        body = msgspec.json.encode(entry)
+        self._call_gateways(lambda endpoint: endpoint.fetch_value(_ENTRIES_PATH, dict, body))
 
     def submit_revocations(self, crl_pem: str) -> set[str]:
         """Send CRLs to every gateway, and return the names of those that stored them."""
@@ -145,6 +195,13 @@ class RemoteNetwork:
 
     def _fetch_objects(self, path: str, body: bytes | None = None) -> list[dict[str, str]]:
         return self._call_each_gateway(lambda item: item.fetch_value(path, dict[str, str], body))
+
+    def _collect_results(
+        self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]
+    ) -> list[Result]:
+        """Return the results of the gateways that respond promptly, or else wait for any one."""
+        results = self._call_each_gateway(call, timeout_s=_PROMPT_TIMEOUT_S)
+        return results or [self._call_gateways(call)]
 
     def _call_each_gateway(
         self,
@@ -192,7 +249,23 @@ class RemoteNetwork:
             raise UnavailableError(f"{endpoint.url} cannot reach the log or enough signers")
         return await self._fetch_header(endpoint, head.round)
 
+    async def _verify_inclusion(
+        self, endpoint: Endpoint, entry: ChangeTenants, round_number: int
+    ) -> None:
+        previous = await self._fetch_header(endpoint, round_number - 1)
+        signed, log_hash = await self._fetch_round(endpoint, round_number), previous.log_hash
+        for logged in signed.entries:
+            log_hash = logged.extend_log_hash(log_hash, previous.rules_version)
+        expected = redact_entry(PublicEntry(0, entry, True)).entry
+        if log_hash != signed.header.log_hash or not any(
+            logged.is_valid and logged.entry == expected for logged in signed.entries
+        ):
+            raise VerificationError(f"{endpoint.url} named round {round_number} for other tenants")
+
     async def _fetch_header(self, endpoint: Endpoint, round_number: int) -> Header:
+        return (await self._fetch_round(endpoint, round_number)).header
+
+    async def _fetch_round(self, endpoint: Endpoint, round_number: int) -> PublicRound:
         path = f"/v1/log/rounds?first={round_number}&count=1"
         signed = await endpoint.fetch_value(path, PublicRound)
         header = signed.header
@@ -200,4 +273,4 @@ class RemoteNetwork:
             bls.verify_signature(self.genesis.beacon_key, header.compute_hash(), signed.signature)
         ):
             raise VerificationError(f"{endpoint.url} sent an invalid round {round_number}")
-        return header
+        return signed

@@ -29,7 +29,6 @@ from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.secret_file import read_secrets, seal_secrets
-from venire.gateway.tenants import create_api_key
 from venire.protocol.policy import Policy
 
 _INVITE_VALIDITY_S: Final = 7 * 86_400
@@ -57,7 +56,6 @@ class Rollout:
         self._renewed_machines = renewed_machines
         self._directory = operator.ca_path.parent
         self._applied_path = self._directory / "applied-inventory.json"
-        self._tenants_path = self._directory / "tenants.json"
         self._https_ca_path = None if inventory.has_public_https() else operator.ca_path
         self._applied: Inventory | None = None
         self._policy: Policy | None = None
@@ -100,9 +98,9 @@ class Rollout:
             if self._policy is None:
                 specs, size = self._inventory.list_gateway_specs(), self._inventory.planned_size
                 write_genesis(self._operator, ceremony, specs, planned_size=size)
-            self._write_client_config()
             self._send_network_files()
             self._start_machines()
+            self._write_client_config()
             self._change_policy(ceremony)
             write_json(self._applied_path, self._inventory)
             self._operator.pending_authority_path.unlink(missing_ok=True)
@@ -147,7 +145,7 @@ class Rollout:
         if path.exists():
             api_key = load_client_config(path).api_key
         else:
-            api_key = create_api_key(self._tenants_path, "operator")
+            api_key = self._create_administrator().tenants.create_api_key("operator")
         urls, genesis_path = self._inventory.list_gateway_urls(), self._operator.genesis_path
         write_client_files(path, ClientConfig(urls, api_key, genesis_path, self._https_ca_path))
 
@@ -206,7 +204,6 @@ class Rollout:
                 certificate = self._operator.read_latest_certificate(role=role, name=name)
                 files = self._mailboxes[machine_name].sent
                 files["secrets"] = seal_secrets(secrets, [certificate])
-                files["tenants"] = self._tenants_path.read_bytes()
         self._broadcast_file("genesis", self._operator.genesis_path.read_bytes())
 
     def _start_machines(self) -> None:

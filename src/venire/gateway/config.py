@@ -18,8 +18,8 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     # Where clients connect. Without `https`, it must be a loopback address.
     api_listen_address: str
     https: HttpsFiles | None = None
-    # Tenants, their limits and the hashes of their API keys. Changes apply without a restart.
-    tenants_path: Path
+    # The tenants file of releases up to 0.2.0. It is ignored once the log holds the tenants.
+    tenants_path: Path | None = None
     # Where nodes connect.
     node_listen_address: str
     # 32 random bytes per generation, equal at every gateway. Stored answers need them to be read.

@@ -5,12 +5,14 @@ append to the log. Its outcome returns in a signed round, from which `reads` ans
 """
 
 import asyncio
+import math
 import socket
 from abc import ABC, abstractmethod
 from collections.abc import Coroutine
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
 from venire.gateway.call_router import CallRouter
@@ -77,7 +79,8 @@ class Gateway(ABC):
         registrar: Registrar,
         peers: PeerMesh,
     ) -> None:
-        network_id = decode_genesis(config.genesis_path.read_bytes()).compute_network_id()
+        genesis = decode_genesis(config.genesis_path.read_bytes())
+        network_id = genesis.compute_network_id()
         self._secret_file, keyring = secret_file, secret_file.keyring
         secret_file.apply_policy(store.get_epoch().policy)
         self._store = store
@@ -98,7 +101,9 @@ class Gateway(ABC):
         self._report_exchange = ReportExchange(config, store, self.driver, peers)
         self._health = Health(store, self.driver)
         self._records = SharedRecords(store, keyring)
-        self.tenant_directory = TenantDirectory(config.tenants_path, store, self._records)
+        self.tenant_directory = TenantDirectory(
+            store, self._records, keyring, genesis=genesis, tenants_path=config.tenants_path
+        )
         self._usage = UsageMeter(config.name, self._records, self.tenant_directory)
         self._requests = RequestService(
             store=store,
@@ -126,6 +131,7 @@ class Gateway(ABC):
             health=self._health,
             reporter=reporter,
             registry=self._registry,
+            tenant_directory=self.tenant_directory,
             usage=self._usage,
             get_progress=self._get_progress,
             tasks=self._tasks,
@@ -154,7 +160,9 @@ class Gateway(ABC):
         await task
 
     def _get_progress(self) -> GatewayProgress:
-        return GatewayProgress(name=self._store.name, round=self._confirmed_round)
+        return GatewayProgress(
+            name=self._store.name, round=self._confirmed_round, erased_round=None
+        )
 
     async def _run_parts(self) -> None:
         await self._store.run(
@@ -163,7 +171,6 @@ class Gateway(ABC):
             self._store.lease.run(),
             self.driver.run(),
             self._report_exchange.run(),
-            self.tenant_directory.run(),
             self._usage.run(),
             self._history.run(),
             self._requests.run(),
@@ -218,12 +225,11 @@ class Gateway(ABC):
             await asyncio.sleep(_HEALTH_INTERVAL_S)
 
     def _update_frontends(self) -> None:
-        store, lease = self._store, self._store.lease
-        settings = Settings(
-            self.tenant_directory.list_tenants(), store.get_epoch().policy, store.is_current()
-        )
+        store, lease, directory = self._store, self._store.lease, self.tenant_directory
+        lease_end_ms = lease.end_ms if directory.update() else -math.inf
+        settings = Settings(directory.tenants, store.get_epoch().policy, store.is_current())
         acknowledgements = [
-            frontend.update_settings(settings, lease_end_ms=lease.end_ms)
+            frontend.update_settings(settings, lease_end_ms=lease_end_ms)
             for frontend in self._frontends
         ]
         if all(acknowledgements):
@@ -265,7 +271,7 @@ class LedgerGateway(Gateway):
             self.follower.monitor_catch_up(),
             self._ledger_registrar.run(),
             self._eraser.reseal_payloads(),
-            self._erase_expired_requests(),
+            self._eraser.erase_expired_requests(self.tenant_directory),
             self._feed.run(),
             self._adopt_requests(),
         ]
@@ -277,10 +283,10 @@ class LedgerGateway(Gateway):
             self._takeover.handle_round(update.completed, self.driver.requests)
         )
 
-    async def _erase_expired_requests(self) -> None:
-        while True:
-            await self._eraser.wait_for_sweep()
-            await self._eraser.erase_expired_requests(self.tenant_directory.tenants)
+    def _get_progress(self) -> GatewayProgress:
+        """Without a lease, a gateway cannot erase, so the operator does not wait for it."""
+        erased_round = self._eraser.erased_round if self._store.lease.is_valid() else None
+        return replace(super()._get_progress(), erased_round=erased_round)
 
     async def _adopt_requests(self) -> None:
         while True:

@@ -86,6 +86,10 @@ class GetProgress(Message, frozen=True):
     pass
 
 
+class GetTenants(Message, frozen=True):
+    pass
+
+
 class GetUsage(Message, frozen=True):
     tenant_id: bytes | None  # None for all tenants.
 
@@ -144,6 +148,7 @@ Operation: TypeAlias = (
     | GetOverview
     | GetHistory
     | GetProgress
+    | GetTenants
     | GetUsage
     | StoreOperation
 )

@@ -14,6 +14,7 @@ from venire.gateway.health import Health
 from venire.gateway.monitoring.metrics import OverviewCollector, StatusCollector
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.store.interface import Operations
+from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenancy.usage import UsageMeter
 from venire.protocol.api import GatewayProgress, NetworkStatus
 from venire.runtime import BackgroundTasks
@@ -27,6 +28,7 @@ class OperationService:
         health: Health,
         reporter: StatusReporter,
         registry: CollectorRegistry,
+        tenant_directory: TenantDirectory,
         usage: UsageMeter,
         get_progress: Callable[[], GatewayProgress],
         tasks: BackgroundTasks,
@@ -35,6 +37,7 @@ class OperationService:
         self._health = health
         self._reporter = reporter
         self._registry = registry
+        self._tenant_directory = tenant_directory
         self._usage = usage
         self._get_progress = get_progress
         self._tasks = tasks
@@ -60,6 +63,9 @@ class OperationService:
                 return b""
             case messages.GetProgress():
                 return msgspec.json.encode(self._get_progress()) + b"\n"
+            case messages.GetTenants():
+                async with self._budget.acquire_slice(is_busy=True):
+                    return msgspec.json.encode(self._tenant_directory.describe_tenants()) + b"\n"
             case messages.GetUsage():
                 async with self._budget.acquire_slice(is_busy=True):
                     return (

@@ -17,7 +17,14 @@ from venire.ledger.membership import Membership
 from venire.ledger.outcomes import OutcomeIndex
 from venire.ledger.ranges import RoundRange, delete_uninstalled_rows, index_run, split_rounds
 from venire.ledger.requests import RequestRegistry
-from venire.ledger.schema import CommitLocation, Counters, Round, SharedRecord, Tables
+from venire.ledger.schema import (
+    TENANTS_RECORD_KEY,
+    CommitLocation,
+    Counters,
+    Round,
+    SharedRecord,
+    Tables,
+)
 from venire.ledger.store import KeyValueStore
 from venire.protocol import entries
 from venire.protocol.effects import (
@@ -338,6 +345,10 @@ class Ledger:
                 self.tables.records[entry.key] = SharedRecord(
                     entry.version, entry.value, entry.gateway
                 )
+                self._is_round_requested = True
+            case entries.ChangeTenants():
+                record = SharedRecord(self.counters.round + 1, entry.encode(), "")
+                self.tables.records[TENANTS_RECORD_KEY] = record
                 self._is_round_requested = True
             case entries.Join():
                 self.membership.add_member(entry, self.position)

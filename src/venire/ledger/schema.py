@@ -20,6 +20,10 @@ from venire.protocol.entries import ChangePolicy, ClockReading, LoggedEntry, Pub
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header
 
+# The record that holds the latest `ChangeTenants`, with its round as the version. No `PutRecord`
+# has a key of this size.
+TENANTS_RECORD_KEY: Final = b"tenants"
+
 _ENTRY_PREFIX: Final = b"e"
 _GAP_PREFIX: Final = b"G"
 
@@ -86,7 +90,7 @@ class InviteState(_Row, frozen=True):
 class SharedRecord(_Row, frozen=True):
     version: int
     value: bytes
-    gateway: str  # Its last writer.
+    gateway: str  # Its last writer, or empty for the operator.
 
 
 class Departure(_Row, frozen=True):

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from venire.ledger.ledger import Ledger
+from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.protocol import bls, entries, limits
 from venire.protocol.authorization import (
     SignedEntry,
@@ -62,6 +63,11 @@ def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[Signatur
             is_allowed = ledger.tables.spent_invites.get(entry.invite_key) != b""
         case entries.Evict():
             is_allowed = membership.can_evict(entry.public_key) and _is_contradicted(ledger, entry)
+        case entries.ChangeTenants():
+            stored = ledger.tables.records.rows.get(TENANTS_RECORD_KEY)
+            is_allowed = entry.previous_hash == entries.hash_payload(
+                stored.value if stored else b""
+            )
         case entries.ChangePolicy():
             is_allowed = find_policy_error(ledger, entry.policy) is None
     return [build_signature_check(ledger, entry)] if is_allowed else None

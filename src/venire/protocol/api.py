@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from venire.errors import VenireError
 from venire.protocol.encoding import Hash, Uint
-from venire.protocol.entries import LoggedEntry, PublicEntry
+from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicEntry
 from venire.protocol.limits import MAX_DEADLINE_MS, MAX_REQUEST_ID_SIZE_BYTES, MAX_TEXT_SIZE_BYTES
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Policy
@@ -100,6 +100,17 @@ class GatewayProgress(Struct, frozen=True, kw_only=True):
     name: str
     # No process of the gateway serves stored data or accepts API keys as of an earlier round.
     round: Uint
+    # The latest `ChangeTenants` whose erasures are complete, by its round. None without a ledger.
+    erased_round: Uint | None
+
+
+class StoredTenants(Struct, frozen=True):
+    name: str
+    # The latest change of the tenants and its round, or None and 0.
+    round: Uint
+    entry: ChangeTenants | None
+    # Without an entry: the encrypted tenants of the gateways' files.
+    file_record: bytes
 
 
 class RevocationLists(Struct, frozen=True, forbid_unknown_fields=True):

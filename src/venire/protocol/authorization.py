@@ -9,6 +9,7 @@ from venire.protocol import bls, ed25519
 from venire.protocol.encoding import hash_fields, list_hashed_fields
 from venire.protocol.entries import (
     ChangePolicy,
+    ChangeTenants,
     ClockReading,
     Evict,
     Invite,
@@ -17,10 +18,11 @@ from venire.protocol.entries import (
     Leave,
     Revoke,
     Tick,
+    hash_payload,
 )
 from venire.protocol.policy import Policy
 
-SignedEntry: TypeAlias = Tick | Join | Leave | Revoke | Evict | ChangePolicy | Issue
+SignedEntry: TypeAlias = Tick | Join | Leave | Revoke | Evict | ChangePolicy | ChangeTenants | Issue
 
 
 def sign_invite(
@@ -81,6 +83,15 @@ def sign_policy(policy: Policy, *, network_id: bytes, operator_secret: bytes) ->
     return ChangePolicy(policy, ed25519.sign_message(operator_secret, message))
 
 
+def sign_tenants(
+    value: bytes, previous: ChangeTenants | None, *, network_id: bytes, operator_secret: bytes
+) -> ChangeTenants:
+    previous_hash = hash_payload(previous.encode() if previous else b"")
+    message = hash_fields("change-tenants", network_id, previous_hash, value)
+    signature = ed25519.sign_message(operator_secret, message)
+    return ChangeTenants(previous_hash=previous_hash, value=value, signature=signature)
+
+
 def sign_tick(reading: ClockReading, *, network_id: bytes, clock_secret: bytes) -> Tick:
     signature = ed25519.sign_message(clock_secret, reading.compute_message(network_id))
     return Tick(ed25519.derive_public_key(clock_secret), reading, signature)
@@ -107,6 +118,9 @@ def verify_entry_signatures(entry: SignedEntry, network_id: bytes, operator_key:
         case Evict():
             message = entry.execution.compute_message(network_id, entry.draw)
             return bls.verify_signature(entry.public_key, message, entry.signature)
+        case ChangeTenants():
+            message = hash_fields("change-tenants", network_id, entry.previous_hash, entry.value)
+            return ed25519.verify_signature(operator_key, message, entry.signature)
         case ChangePolicy():
             message = hash_fields("change-policy", network_id, entry.policy)
             return ed25519.verify_signature(operator_key, message, entry.signature)

@@ -211,13 +211,26 @@ class Reseal(Record, frozen=True, kw_only=True, tag="reseal"):
     items_hash: Hash
 
 
+class ChangeTenants(Record, frozen=True, kw_only=True, tag="change_tenants"):
+    """From version 3. Replaces all tenants, their settings and the hashes of their API keys."""
+
+    # Of the encoding of the entry that it replaces, or of no bytes. It cannot be replayed.
+    previous_hash: Hash
+    # Encrypted with the gateway secret.
+    value: Annotated[bytes, Meta(max_length=MAX_SHARED_RECORD_SIZE_BYTES)]
+    signature: ed25519.Signature
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+
 class Malformed(Record, frozen=True, tag="malformed"):
     """Stands for a log record that does not decode."""
 
     record_hash: Hash
 
 
-OperatorEntry: TypeAlias = ChangePolicy | Issue | Revoke
+OperatorEntry: TypeAlias = ChangePolicy | ChangeTenants | Issue | Revoke
 # Release 0.2.0 decodes exactly these. Their fields and constraints are frozen, nested records
 # included, or a record would get different headers from two releases during an upgrade.
 Version2Entry: TypeAlias = (
@@ -240,7 +253,7 @@ Version2Entry: TypeAlias = (
     | Malformed
 )
 # A type that is added here has no payload, and counts as `Malformed` before version 3.
-Entry: TypeAlias = Version2Entry
+Entry: TypeAlias = Version2Entry | ChangeTenants
 
 
 class RedactedAccept(Record, frozen=True, tag="redacted_accept"):
@@ -262,7 +275,7 @@ class RedactedSettle(Record, frozen=True, tag="redacted_settle"):
 class Redacted(Record, frozen=True, tag="redacted"):
     """Stands for an entry of which only the type is public."""
 
-    entry_type: Literal["put_record", "erase"]
+    entry_type: Literal["put_record", "erase", "change_tenants"]
     entry_hash: Hash
 
 
@@ -315,6 +328,8 @@ def redact_entry(logged: PublicEntry) -> PublicEntry:
             redacted = Redacted("put_record", hash_fields("redacted", entry))
         case Erase():
             redacted = Redacted("erase", hash_fields("redacted", entry))
+        case ChangeTenants():
+            redacted = Redacted("change_tenants", hash_fields("redacted", entry))
         case _:
             return logged
     return PublicEntry(logged.position, redacted, logged.is_valid)
@@ -355,7 +370,7 @@ _CHECK_COSTS_MS: Final[dict[type, int]] = {
     Leave: 2,
     Evict: 2,
     # They request a round, which a signer syncs, signs, sends and verifies.
-    **dict.fromkeys((Commit, Sync, PutRecord, Erase), 5),
+    **dict.fromkeys((Commit, Sync, PutRecord, Erase, ChangeTenants), 5),
 }
 _BYTES_PER_MS: Final = 16 << 10
 

@@ -70,20 +70,6 @@ class SnapshotTaken(Message, frozen=True):
     pass
 
 
-class GetErasureProgress(Message, frozen=True):
-    """Honored only from a holder of the replica's own certificate."""
-
-    tenant_id: bytes
-
-
-class ErasureProgress(Message, frozen=True, kw_only=True):
-    header: Header
-    is_current: bool
-    erased_before_ms: Uint
-    # Whether rounds of version 1, whose payloads name no tenant, are still unpruned.
-    has_version_1_requests: bool
-
-
 class OpenFeed(Message, frozen=True):
     """Switches a connection between two gateways to version 1 of a light gateway's messages."""
 
@@ -92,7 +78,5 @@ class SubscribeFailures(Message, frozen=True):
     """Asks a gateway to stream its failure reports on this connection, and nothing else."""
 
 
-Query: TypeAlias = (
-    OpenFeed | SubscribeFailures | Poll | FetchRounds | TakeSnapshot | GetErasureProgress
-)
-Response: TypeAlias = Status | Share | Transfer | SnapshotTaken | ErasureProgress
+Query: TypeAlias = OpenFeed | SubscribeFailures | Poll | FetchRounds | TakeSnapshot
+Response: TypeAlias = Status | Share | Transfer | SnapshotTaken

@@ -14,7 +14,6 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from venire.errors import VenireError
-from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.ranges import RoundRange
@@ -244,19 +243,8 @@ class Replica(ABC):
                 self._loop.call_at(peer.budget.next_transfer_s, self._send_transfer, peer, query)
             case messages.TakeSnapshot() if peer.name == self.name:
                 self._maintenance.start_snapshot(peer)
-            case messages.GetErasureProgress() if peer.name == self.name:
-                peer.send_message(self._read_erasure_progress(query.tenant_id))
             case _:
                 raise PeerError(f"unexpected {type(query).__name__} from {peer.name}")
-
-    def _read_erasure_progress(self, tenant_id: bytes) -> messages.ErasureProgress:
-        tables, policy = self.ledger.tables, self.ledger.membership.epoch.policy
-        return messages.ErasureProgress(
-            header=self.signed_header,
-            is_current=self.is_current(),
-            erased_before_ms=tables.cursors.get(compute_tenant_cursor_name(tenant_id)) or 0,
-            has_version_1_requests=tables.rounds[policy.pruned_round].header.rules_version == 1,
-        )
 
     def _send_transfer(self, peer: InboundPeer, query: messages.FetchRounds) -> None:
         if peer.is_open:

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 import click
 
 from venire.cli.admin import _options
+from venire.cli.admin.key import print_tenants
 from venire.deploy.ceremony import Ceremony
 from venire.protocol.policy import GatewaySpec, Policy
 
@@ -66,7 +67,11 @@ def upgrade_rules(administrator: "Administrator", issued_invite_count: int | Non
     This cannot be undone. Upgrade nodes and verifying clients first. Version 1 did not log
     unused invites, so their total is needed for the quorums to cover them.
     """
-    return administrator.upgrade_rules(issued_invite_count=issued_invite_count)
+    policy = administrator.upgrade_rules(issued_invite_count=issued_invite_count)
+    if (tenants := administrator.tenants.import_files()) is not None:
+        click.echo("The log now holds these tenants. Any gateway could edit them, so review them:")
+        print_tenants(tenants)
+    return policy
 
 
 @command.command("set-span")

@@ -23,7 +23,6 @@ from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.texts import load_texts
 from venire.cluster.launcher import LocalCluster
-from venire.gateway.tenants import create_api_key
 from venire.model.weights import DEFAULT_MODEL_PATH
 
 # For the load processes to start and draw their arrival times.
@@ -67,7 +66,7 @@ def run_benchmark(
         client = load_client_config(cluster.config_path)
         other_api_key = None
         if workload.is_other_tenant or workload.scenario == "noisy-tenant":
-            other_api_key = create_api_key(cluster.layout.tenants_path, "background")
+            other_api_key = cluster.tenants.create_api_key("background")
         counts = (workload.count_connections(is_background=value) for value in (False, True))
         delay_s = _START_DELAY_S + sum(counts) * _CONNECTION_CPU_TIME_S / len(
             os.sched_getaffinity(0)

@@ -19,7 +19,6 @@ from venire.cluster.bench.schedule import Phase, Schedule
 from venire.cluster.chaos.history import ExpectationKind
 from venire.cluster.chaos.load import START_DELAY_S
 from venire.cluster.chaos.trial import Trial
-from venire.gateway.tenants import create_api_key
 
 _OVERLOAD_DURATION_S: Final = 20.0
 _RECOVERY: Final = Phase(name="recovery", duration_s=5.0, rate_per_minute=120)
@@ -34,7 +33,7 @@ def prepare_overload(trial: Trial) -> ClientConfig:
     for node in trial.cluster.list_processes("node"):
         if node.pid:
             os.sched_setaffinity(node.pid, cores)
-    api_key = create_api_key(trial.cluster.layout.tenants_path, "noisy")
+    api_key = trial.cluster.tenants.create_api_key("noisy")
     return replace(trial.load.client, api_key=api_key)
 
 

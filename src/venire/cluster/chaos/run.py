@@ -27,7 +27,6 @@ from venire.cluster.chaos.resources import sample_resources
 from venire.cluster.chaos.scenarios import SCENARIOS, Requirements
 from venire.cluster.chaos.trial import RecoveryError, Trial, list_names
 from venire.cluster.launcher import LocalCluster
-from venire.gateway.tenants import create_api_key
 from venire.log.etcd.install import find_or_install_etcd
 
 
@@ -73,12 +72,12 @@ def record_scenario(
     )
     with ExitStack() as mounts, ExitStack() as stack:
         stack.callback(cluster.down)
-        other_api_key = create_api_key(cluster.layout.tenants_path, "other")
-        auditor_key = create_api_key(cluster.layout.tenants_path, "auditor", is_auditor=True)
         injector = _prepare_injector(cluster, requirements, namespaces, mounts)
         if requirements.has_distant_nodes:
             mounts.enter_context(delay_node_connections(cluster))
         cluster.up()
+        other_api_key = cluster.tenants.create_api_key("other")
+        auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
         activity_collector = ActivityCollector(cluster)
         replica_names = list_names(cluster, "gateway", "signer")
         injector.clock = Clock(time.time() + START_DELAY_S)

@@ -74,6 +74,15 @@ class OperationRoutes:
             ),
             Route(
                 "GET",
+                "/v1/operator/tenants",
+                self._get_tenants,
+                "Get the encrypted tenants",
+                is_public=True,
+                memory_bytes=1024 * 1024,
+                response_type=api.StoredTenants,
+            ),
+            Route(
+                "GET",
                 "/v1/usage",
                 self._get_usage,
                 "Get the tenant's usage by month, or with an auditor's key every tenant's",
@@ -100,7 +109,7 @@ class OperationRoutes:
                 "Apply an entry that the operator key has signed",
                 is_public=True,
                 body_type=OperatorEntry,
-                max_body_size_bytes=256 * 1024,
+                max_body_size_bytes=1024 * 1024,
                 response_type=api.AppliedEntry,
             ),
             Route(
@@ -129,6 +138,10 @@ class OperationRoutes:
     async def _get_metrics(self, call: Call) -> web.Response:
         body = await self._backend.perform_operation(messages.GetMetrics(), call.tenant.tenant_id)
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4"})
+
+    async def _get_tenants(self, call: Call) -> web.StreamResponse:
+        body = await self._backend.perform_operation(messages.GetTenants(), call.tenant.tenant_id)
+        return await calls.send_body(call, body, {"Content-Type": calls.JSON_TYPE})
 
     async def _get_usage(self, call: Call) -> web.Response:
         tenant_id = None if call.is_auditor else call.tenant.tenant_id

@@ -11,6 +11,7 @@ from typing import Final
 from venire.gateway.errors import ConflictError, UnavailableError, UnknownRequestError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.follower import Follower
+from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenants import Tenant
 from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.ledger import Ledger
@@ -71,6 +72,8 @@ class Eraser:
         self._follower = follower
         self._ledger = follower.ledger
         self._keyring = keyring
+        # The round of the latest `ChangeTenants` whose every `erased_before_ms` has been swept.
+        self.erased_round = 0
 
     async def erase_request(self, request_key: bytes) -> None:
         """Return once a signed round has erased the request, and no gateway can still serve it."""
@@ -85,7 +88,7 @@ class Eraser:
             await self._erase_targets(targets)
         await follower.wait_out_leases()
 
-    async def wait_for_sweep(self) -> None:
+    async def _wait_for_sweep(self) -> None:
         while True:
             await asyncio.sleep(_SWEEP_INTERVAL_S)
             if self._follower.is_current() and self._follower.signed_header.rules_version > 1:
@@ -95,17 +98,26 @@ class Eraser:
         rank = sum(name < self._follower.name for name in self._follower.get_gateway_statuses())
         await asyncio.sleep(rank * _DELAY_PER_GATEWAY_S)
 
-    async def erase_expired_requests(self, tenants: Iterable[Tenant]) -> None:
+    async def erase_expired_requests(self, directory: TenantDirectory) -> None:
         """Erase what is older than each tenant's `retention_ms` or `erased_before_ms`."""
-        for tenant in tenants:
-            time_ms = self._ledger.time_ms
-            expiry_ms = 0 if tenant.retention_ms is None else time_ms - tenant.retention_ms
-            before_ms = min(max(expiry_ms, tenant.erased_before_ms), time_ms)
+        while True:
+            await self._wait_for_sweep()
+            round_number, tenants, time_ms = (
+                directory.round,
+                directory.tenants,
+                self._ledger.time_ms,
+            )
             with suppress(UnavailableError):
-                await self._erase_tenant(tenant.tenant_id, before_ms=before_ms)
+                for tenant in tenants:
+                    await self._erase_tenant(tenant, directory)
+                if all(tenant.erased_before_ms <= time_ms for tenant in tenants):
+                    self.erased_round = round_number
 
-    async def _erase_tenant(self, tenant_id: bytes, *, before_ms: int) -> None:
-        ledger, cursor_name = self._ledger, compute_tenant_cursor_name(tenant_id)
+    async def _erase_tenant(self, tenant: Tenant, directory: TenantDirectory) -> None:
+        ledger, tenant_id = self._ledger, tenant.tenant_id
+        expiry_ms = 0 if tenant.retention_ms is None else ledger.time_ms - tenant.retention_ms
+        before_ms = min(max(expiry_ms, tenant.erased_before_ms), ledger.time_ms)
+        cursor_name = compute_tenant_cursor_name(tenant_id)
         if (erased_ms := ledger.tables.cursors.get(cursor_name) or 0) >= before_ms:
             return
         start, stop = self._find_position(erased_ms), self._find_position(before_ms)
@@ -117,6 +129,10 @@ class Eraser:
             ]
             if self._select_targets(masks):
                 await self._wait_for_preceding_gateways()
+                # The operator may have extended the retention period in the meantime.
+                self._follower.lease.require_validity()
+                if not directory.update() or tenant not in directory.tenants:
+                    raise UnavailableError(f"the settings of {tenant.name} changed during a sweep")
                 if targets := self._select_targets(masks):
                     await self._erase_targets(targets)
             start = masks[-1][0] + 1
@@ -158,7 +174,7 @@ class Eraser:
 
     async def reseal_payloads(self) -> None:
         while True:
-            await self.wait_for_sweep()
+            await self._wait_for_sweep()
             start = self._ledger.get_pruned_position() + 1
             with suppress(UnavailableError):
                 while positions := self._list_due_reseals(start):

@@ -12,8 +12,16 @@ from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import RoundUpdate
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.takeover import Takeover
-from venire.ledger.schema import Outcome, PendingRequest
-from venire.protocol.entries import Accept, Commit, Evict, LoggedEntry, PutRecord, Settle
+from venire.ledger.schema import TENANTS_RECORD_KEY, Outcome, PendingRequest
+from venire.protocol.entries import (
+    Accept,
+    ChangeTenants,
+    Commit,
+    Evict,
+    LoggedEntry,
+    PutRecord,
+    Settle,
+)
 from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SETTLE_WINDOW_MS
@@ -113,6 +121,8 @@ class FeedServer:
                         record_keys.append(entry.key)
                 case Settle() if commit := commits.get(entry.evidence.compute_commitment()):
                     entries[commit[0]].append(logged)
+                case ChangeTenants() if logged.is_valid:
+                    record_keys.append(TENANTS_RECORD_KEY)
                 case Evict() if logged.is_valid:
                     entries[None].append(logged)
         while commits and next(iter(commits.values()))[1] < time_ms:

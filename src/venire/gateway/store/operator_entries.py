@@ -3,10 +3,11 @@
 from venire.gateway.errors import ConflictError, ForbiddenError, UnavailableError
 from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import Ledger
+from venire.ledger.schema import TENANTS_RECORD_KEY
 from venire.ledger.validation import find_policy_error, list_signature_checks
 from venire.protocol.api import AppliedEntry
 from venire.protocol.authorization import verify_entry_signatures
-from venire.protocol.entries import ChangePolicy, Issue, OperatorEntry, Revoke
+from venire.protocol.entries import ChangePolicy, ChangeTenants, Issue, OperatorEntry, Revoke
 
 
 def check_operator_signature(ledger: Ledger, entry: OperatorEntry) -> None:
@@ -27,6 +28,11 @@ async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> Appl
         if list_signature_checks(ledger, entry) is not None:
             await follower.append_entry(entry)
             await follower.wait_for_barrier()
+    if isinstance(entry, ChangeTenants):
+        if _is_applied(ledger, entry):
+            return AppliedEntry(ledger.tables.records.rows[TENANTS_RECORD_KEY].version)
+        if list_signature_checks(ledger, entry) is None:
+            raise ConflictError("previous_hash is not that of the latest change of the tenants")
     if _is_applied(ledger, entry):
         return AppliedEntry(follower.signed_header.round)
     if isinstance(entry, ChangePolicy) and (error := find_policy_error(ledger, entry.policy)):
@@ -47,6 +53,9 @@ def _is_superseded(ledger: Ledger, entry: OperatorEntry) -> bool:
 def _is_applied(ledger: Ledger, entry: OperatorEntry) -> bool:
     if isinstance(entry, Issue):
         return all(map(ledger.membership.is_known_invite, entry.invite_keys))
+    if isinstance(entry, ChangeTenants):
+        stored = ledger.tables.records.rows.get(TENANTS_RECORD_KEY)
+        return stored is not None and stored.value == entry.encode()
     if isinstance(entry, Revoke):
         return ledger.tables.spent_invites.get(entry.invite_key) == b""
     return ledger.membership.get_latest_policy() == entry.policy

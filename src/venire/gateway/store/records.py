@@ -9,19 +9,12 @@ import msgspec
 from venire.gateway.errors import UnavailableError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.interface import RoundUpdate, Store
-from venire.gateway.tenants import Tenant
-from venire.ledger.schema import SharedRecord
+from venire.gateway.tenancy.migration import TenantsRecord
+from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.entries import PutRecord
 from venire.protocol.messages import Message
 
 _WRITE_TIMEOUT_S: Final = 3.0
-
-
-class TenantsRecord(Message, frozen=True, tag="tenants/1"):
-    """A gateway's tenants file, with the revocations and settings of its earlier versions."""
-
-    gateway: str
-    tenants: list[Tenant]
 
 
 class RateRecord(Message, frozen=True, tag="rate/1"):
@@ -45,6 +38,7 @@ _DECODER: Final[msgspec.msgpack.Decoder[RecordValue]] = msgspec.msgpack.Decoder(
 class VersionedValue(NamedTuple):
     version: int
     value: RecordValue | None  # None if the record is absent or unreadable.
+    gateway: str = ""  # Its writer, as the log authenticated it.
 
 
 class SharedRecords:
@@ -66,14 +60,15 @@ class SharedRecords:
         local_value = None if self.is_shared() else self._values.get(key)
         return local_value or VersionedValue(0, None)
 
-    def iterate_values(self) -> Iterator[RecordValue | None]:
-        return (self._decode_row(*item).value for item in self._store.get_records().items())
+    def iterate_values(self) -> Iterator[VersionedValue]:
+        rows = self._store.get_records().items()
+        return (self._decode_row(key, row) for key, row in rows if key != TENANTS_RECORD_KEY)
 
     async def put_value(self, label: bytes, value: RecordValue, *, previous_version: int) -> bool:
         """Return False if another write followed `previous_version` first."""
         key = self._keyring.derive_record_key(label)
         if not self.is_shared():
-            self._values[key] = VersionedValue(0, value)
+            self._values[key] = VersionedValue(0, value, self._store.name)
             return True
         data = self._keyring.encrypt_record(msgspec.msgpack.encode(value))
         entry = PutRecord(
@@ -103,5 +98,5 @@ class SharedRecords:
                 value = _DECODER.decode(self._keyring.decrypt_record(row.value))
             except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError):
                 return VersionedValue(row.version, None)
-            cached = self._values[key] = VersionedValue(row.version, value)
+            cached = self._values[key] = VersionedValue(row.version, value, row.gateway)
         return cached

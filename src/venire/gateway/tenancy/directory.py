@@ -1,98 +1,109 @@
-"""The network's tenants: the union of all gateways' tenants files, which each one publishes."""
+"""The network's tenants, which only entries with the operator's signature change."""
 
-import asyncio
 import logging
-from contextlib import suppress
 from pathlib import Path
-from typing import Final
 
+import msgspec
 from msgspec.structs import replace
 
-from venire.gateway.errors import UnavailableError
+from venire.errors import VenireError
+from venire.gateway.keyring import Keyring
 from venire.gateway.store.interface import Store
-from venire.gateway.store.records import SharedRecords, TenantsRecord
-from venire.gateway.tenants import Tenant, TenantsError, list_tenants, merge_tenants
-from venire.runtime import run_together
+from venire.gateway.store.records import SharedRecords
+from venire.gateway.tenancy.migration import (
+    FileTenant,
+    TenantsRecord,
+    convert_tenants,
+    merge_tenants,
+    read_tenants_file,
+)
+from venire.gateway.tenants import Tenant, decrypt_tenants
+from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
+from venire.protocol.api import StoredTenants
+from venire.protocol.entries import ChangeTenants
+from venire.protocol.policy import Genesis
 
 logger = logging.getLogger(__name__)
 
-_POLL_INTERVAL_S: Final = 0.2
-
 
 class TenantDirectory:
-    def __init__(self, tenants_path: Path, store: Store, records: SharedRecords) -> None:
-        self._tenants_path = tenants_path
+    """Holds the result of the latest `update`, so that a request costs one lookup."""
+
+    def __init__(
+        self,
+        store: Store,
+        records: SharedRecords,
+        keyring: Keyring,
+        *,
+        genesis: Genesis,
+        tenants_path: Path | None,
+    ) -> None:
         self._store = store
         self._records = records
-        self._file_version = self._read_file_version()
-        self._file_tenants = list_tenants(tenants_path)
-        self._sources: object = None
-        self._merge_sources()
-
-    def list_tenants(self) -> list[Tenant]:
-        self._merge_sources()
-        return self.tenants
+        self._keyring = keyring
+        self._had_files = genesis.policy.rules_version < 3
+        self._file_tenants: list[FileTenant] = []
+        if tenants_path and self._had_files and TENANTS_RECORD_KEY not in store.get_records():
+            self._file_tenants = read_tenants_file(tenants_path)
+        # That of the `ChangeTenants` which holds `tenants`, or 0.
+        self.round = 0
+        self.tenants: list[Tenant] = []
+        self._entry: ChangeTenants | None = None
+        self._rate_limits: dict[bytes, int | None] = {}
+        self._source: object = None
+        self._unreadable_row: SharedRecord | None = None
 
     def get_rate_limit(self, tenant_id: bytes) -> int | None:
         return self._rate_limits.get(tenant_id)
 
-    async def run(self) -> None:
-        await run_together(self._follow_sources(), self._publish_file())
-
-    async def _follow_sources(self) -> None:
-        while True:
-            await asyncio.sleep(_POLL_INTERVAL_S)
+    def update(self) -> bool:
+        """Return False if the store's tenants cannot be read, so that `tenants` is stale."""
+        row = self._store.get_records().get(TENANTS_RECORD_KEY)
+        source = row or self._list_published_files()
+        if source == self._source:
+            return True
+        if isinstance(source, SharedRecord):
             try:
-                if (file_version := self._read_file_version()) != self._file_version:
-                    self._file_version = file_version
-                    self._file_tenants = list_tenants(self._tenants_path)
-            except (OSError, TenantsError) as error:
-                logger.error("keeping the previous API keys", extra={"error": error})
-            self._merge_sources()
-
-    async def _publish_file(self) -> None:
-        name, published_tenants = self._store.name, None
-        label = f"tenants/{name}".encode()
-        while True:
-            await asyncio.sleep(_POLL_INTERVAL_S)
-            file_tenants = self._file_tenants
-            if file_tenants is published_tenants or not (
-                self._store.is_current() and self._records.is_shared()
-            ):
-                continue
-            version, stored = self._records.get_value(label)
-            previous = stored.tenants if isinstance(stored, TenantsRecord) else []
-            # An older copy of the file thus undoes no revocation.
-            record = TenantsRecord(name, merge_tenants([*file_tenants, *_remove_keys(previous)]))
-            with suppress(UnavailableError):
-                if record.tenants == previous or await self._records.put_value(
-                    label, record, previous_version=version
-                ):
-                    published_tenants = file_tenants
-
-    def _read_file_version(self) -> tuple[int, int, int] | None:
-        with suppress(FileNotFoundError):
-            metadata = self._tenants_path.stat()
-            return metadata.st_ino, metadata.st_ctime_ns, metadata.st_size
-        return None
-
-    def _merge_sources(self) -> None:
-        records = [
-            item for item in self._records.iterate_values() if isinstance(item, TenantsRecord)
-        ]
-        peer_names = {spec.name for spec in self._store.get_epoch().policy.gateways}
-        peer_names.discard(self._store.name)
-        if (sources := (self._file_tenants, records, peer_names)) == self._sources:
-            return
-        self._sources, tenants = sources, list(self._file_tenants)
-        for record in records:
-            # The keys of a retired gateway's file end with it. Its revocations and settings stay.
-            tenants += (
-                record.tenants if record.gateway in peer_names else _remove_keys(record.tenants)
-            )
-        self.tenants = merge_tenants(tenants)
+                entry = msgspec.msgpack.decode(source.value, type=ChangeTenants)
+                self.tenants = decrypt_tenants(entry.value, self._keyring)
+            except (VenireError, msgspec.DecodeError, UnicodeError) as error:
+                if source != self._unreadable_row:
+                    logger.error("cannot read the tenants", extra={"error": error})
+                self._unreadable_row = source
+                return False
+            self.round, self._entry = source.version, entry
+        else:
+            self.round, self._entry = 0, None
+            self.tenants = convert_tenants(self._merge_files(source))
+        self._source = source
         self._rate_limits = {item.tenant_id: item.requests_per_minute for item in self.tenants}
+        return True
 
+    def describe_tenants(self) -> StoredTenants:
+        self._store.lease.require_validity()
+        self.update()
+        file_record = b""
+        if self._entry is None:
+            tenants = self._merge_files(self._list_published_files())
+            file_record = self._keyring.encrypt_record(
+                msgspec.msgpack.encode(TenantsRecord(self._store.name, tenants))
+            )
+        return StoredTenants(self._store.name, self.round, self._entry, file_record)
 
-def _remove_keys(tenants: list[Tenant]) -> list[Tenant]:
-    return [replace(tenant, keys=[]) for tenant in tenants]
+    def _list_published_files(self) -> list[tuple[TenantsRecord, bool]]:
+        """Return each record, and whether the policy lists the gateway that wrote it."""
+        policy = self._store.get_epoch().policy
+        return [
+            (stored.value, policy.has_gateway(stored.gateway))
+            for stored in (self._records.iterate_values() if self._had_files else ())
+            if isinstance(stored.value, TenantsRecord)
+        ]
+
+    def _merge_files(self, records: list[tuple[TenantsRecord, bool]]) -> list[FileTenant]:
+        # A retired gateway's revocations stay, because its file may have been the only one edited.
+        published = (
+            tenant if is_listed else replace(tenant, keys=[], erased_before_ms=0)
+            for record, is_listed in records
+            for tenant in record.tenants
+        )
+        return merge_tenants([*self._file_tenants, *published])

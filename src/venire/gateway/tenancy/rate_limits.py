@@ -88,7 +88,9 @@ class RateLimits:
         return min_count - self._read_bucket(tenant_id, limit).token_count
 
     def _read_bucket(self, tenant_id: bytes, limit: int) -> _SharedBucket:
-        version, record = self._records.get_value(_format_label(tenant_id))
+        version, record, gateway = self._records.get_value(_format_label(tenant_id))
+        if not self._store.get_epoch().policy.has_gateway(gateway):
+            record = None  # A retired gateway may have emptied the bucket for years.
         time_ms = self._store.estimate_log_time_ms()
         full_time_ms = max(record.full_time_ms if isinstance(record, RateRecord) else 0, time_ms)
         return _SharedBucket(

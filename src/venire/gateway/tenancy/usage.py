@@ -48,7 +48,8 @@ class UsageMeter:
             if self._records.get_value(label).version == version
         ]
         months: defaultdict[str, dict[bytes, tuple[int, int]]] = defaultdict(dict)
-        for record in (*self._records.iterate_values(), *unconfirmed, *self._increments.values()):
+        published = (stored.value for stored in self._records.iterate_values())
+        for record in (*published, *unconfirmed, *self._increments.values()):
             if isinstance(record, UsageRecord):
                 _add_totals(months[record.month], record.totals)
         return UsageReport(
@@ -73,7 +74,7 @@ class UsageMeter:
 
     async def _write_record(self, label: bytes) -> None:
         """An unconfirmed write is repeated unchanged, so that it counts exactly once."""
-        version, stored = self._records.get_value(label)
+        version, stored, _ = self._records.get_value(label)
         if label not in self._writes:
             self._writes[label] = version, self._increments.pop(label)
         previous_version, increment = self._writes[label]

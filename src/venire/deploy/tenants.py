@@ -1,0 +1,203 @@
+"""Signed changes to a running network's tenants. Each returns once every gateway applies it."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+from typing import Any, Final, TypeVar
+
+import msgspec
+
+from venire.client.errors import ConflictError
+from venire.deploy.errors import DeploymentError
+from venire.deploy.network import RemoteNetwork
+from venire.deploy.operator import OperatorDirectory
+from venire.errors import VenireError
+from venire.gateway.keyring import Keyring
+from venire.gateway.secret_file import read_secrets
+from venire.gateway.tenancy.migration import TenantsRecord, convert_tenants
+from venire.gateway.tenants import (
+    ApiKeyRecord,
+    Tenant,
+    TenantsError,
+    decrypt_tenants,
+    encrypt_tenants,
+    generate_api_key,
+    hash_api_key,
+)
+from venire.protocol.api import parse_tenant_id
+from venire.protocol.authorization import sign_tenants
+from venire.protocol.entries import ChangeTenants
+from venire.protocol.policy import Policy
+
+Result = TypeVar("Result")
+
+# An attempt fails only if a concurrent command succeeds.
+_MAX_ATTEMPT_COUNT: Final = 32
+_POLL_INTERVAL_S: Final = 0.5
+
+
+class TenantAdministrator:
+    def __init__(self, operator: OperatorDirectory, network: RemoteNetwork) -> None:
+        self._operator = operator
+        self._network = network
+        self._had_files = network.genesis.policy.rules_version < 3
+
+    def list_tenants(self) -> list[Tenant]:
+        return self._decrypt_tenants(self._network.fetch_tenants())
+
+    def create_api_key(
+        self,
+        tenant_name: str,
+        *,
+        requests_per_minute: int | None = None,
+        lifetime_s: int | None = None,
+        is_auditor: bool = False,
+    ) -> str:
+        """Return a new key, creating the tenant if needed. None keeps an existing rate limit."""
+
+        def add_key(tenants: list[Tenant]) -> str:
+            if all(tenant.name != tenant_name for tenant in tenants):
+                tenants.append(Tenant(tenant_name, parse_tenant_id(generate_api_key()), []))
+            tenant = _get_tenant(tenants, tenant_name)
+            tenant.requests_per_minute = requests_per_minute or tenant.requests_per_minute
+            api_key = generate_api_key(tenant.tenant_id)
+            tenant.keys.append(_build_key_record(api_key, lifetime_s, is_auditor))
+            return api_key
+
+        return self._edit_tenants(add_key)[0]
+
+    def add_first_tenant(self, tenant_name: str, api_key: str) -> None:
+        """Register a key that was generated before the network ran, if it never had a tenant."""
+        if not self._had_files and self._network.fetch_tenants() is None:
+            tenant = Tenant(tenant_name, parse_tenant_id(api_key), [_build_key_record(api_key)])
+            self._store_tenants([tenant], None, self._network.fetch_policy())
+
+    def revoke_api_key(self, key: str) -> None:
+        """Revoke the key whose `key_id` or full text is `key`. Its tenant keeps its request IDs."""
+
+        def remove_key(tenants: list[Tenant]) -> None:
+            for tenant in tenants:
+                for record in tenant.keys:
+                    if key == record.key_id or hash_api_key(key) == record.key_hash:
+                        return tenant.keys.remove(record)
+            raise TenantsError("the network has no such API key or key ID")
+
+        self._edit_tenants(remove_key)
+
+    def update_tenant(self, tenant_name: str, **settings: Any) -> None:
+        """Set the fields of `Tenant` that `settings` names."""
+
+        def change_settings(tenants: list[Tenant]) -> None:
+            for name, value in settings.items():
+                setattr(_get_tenant(tenants, tenant_name), name, value)
+
+        self._edit_tenants(change_settings)
+
+    def erase_tenant(self, tenant_name: str) -> bool:
+        """Return whether that covers every request: those of rules version 1 name no tenant.
+
+        Gateways complete the erasure even if this call is interrupted.
+        """
+        network = self._network
+        header = network.fetch_latest_header()
+
+        def advance_cutoff(tenants: list[Tenant]) -> None:
+            tenant = _get_tenant(tenants, tenant_name)
+            tenant.erased_before_ms = max(tenant.erased_before_ms, header.time_ms + 1)
+
+        _, tenants_round = self._edit_tenants(advance_cutoff)
+        while True:
+            reports = [item for item in network.fetch_progress() if item.erased_round is not None]
+            if not reports:
+                raise DeploymentError(
+                    "no gateway with a ledger reports the erasure's progress; repeat the command"
+                )
+            complete_count = sum((item.erased_round or 0) >= tenants_round for item in reports)
+            if 2 * complete_count > len(reports):
+                break
+            time.sleep(_POLL_INTERVAL_S)
+        network.wait_out_leases(network.fetch_latest_header().round)
+        return network.fetch_rules_version(network.fetch_policy().pruned_round) > 1
+
+    def import_files(self) -> list[Tenant] | None:
+        """Move the gateways' tenants files into the log. Return None if nothing is left to move."""
+        network = self._network
+        if not self._had_files or network.fetch_tenants():
+            return None
+        policy, keyring = network.fetch_policy(), self._load_keyring()
+        records = {item.name: item.file_record for item in network.fetch_stored_tenants()}
+        if missing_names := [spec.name for spec in policy.gateways if spec.name not in records]:
+            raise DeploymentError(
+                f"no tenants from {', '.join(missing_names)}; repeat the command with every "
+                "gateway's URL. Until then the gateways keep serving the tenants of their files."
+            )
+        file_tenants = []
+        for spec in policy.gateways:
+            try:
+                data = keyring.decrypt_record(records[spec.name])
+                file_tenants += msgspec.msgpack.decode(data, type=TenantsRecord).tenants
+            except (VenireError, msgspec.DecodeError, UnicodeError) as error:
+                raise DeploymentError(f"{spec.name} sent invalid tenants: {error}") from error
+        tenants, time_ms = convert_tenants(file_tenants), network.fetch_latest_header().time_ms
+        for tenant in tenants:  # A gateway may have set a time that would erase future requests.
+            tenant.erased_before_ms = min(tenant.erased_before_ms, time_ms)
+        self._store_tenants(tenants, None, policy)
+        return tenants
+
+    def _edit_tenants(self, edit: Callable[[list[Tenant]], Result]) -> tuple[Result, int]:
+        """Return the result of `edit`, and the round that holds the change."""
+        policy = self._network.fetch_policy()
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            previous = self._network.fetch_tenants()
+            tenants = self._decrypt_tenants(previous)
+            result = edit(tenants)
+            with suppress(ConflictError):
+                return result, self._store_tenants(tenants, previous, policy)
+        raise DeploymentError(f"other commands changed the tenants {_MAX_ATTEMPT_COUNT} times")
+
+    def _store_tenants(
+        self, tenants: list[Tenant], previous: ChangeTenants | None, policy: Policy
+    ) -> int:
+        entry = sign_tenants(
+            encrypt_tenants(tenants, self._load_keyring(policy.secret_generation)),
+            previous,
+            network_id=self._network.network_id,
+            operator_secret=self._operator.read_keys().operator_secret,
+        )
+        round_number = self._network.submit_tenants(entry)
+        self._network.wait_out_leases(round_number)
+        return round_number
+
+    def _decrypt_tenants(self, entry: ChangeTenants | None) -> list[Tenant]:
+        if entry is None and self._had_files:
+            raise DeploymentError("the log holds no tenants yet; run `venire admin policy upgrade`")
+        return decrypt_tenants(entry.value, self._load_keyring()) if entry else []
+
+    def _load_keyring(self, active_generation: int = 0) -> Keyring:
+        path = self._operator.gateway_secret_path
+        secrets = read_secrets(path)
+        if active_generation >= len(secrets):
+            raise DeploymentError(
+                f"{path} lacks generation {active_generation}; copy it from a gateway first"
+            )
+        keyring = Keyring(secrets[0])
+        for generation, secret in enumerate(secrets):
+            keyring.add_secret(generation, secret)
+        keyring.activate_generation(active_generation)
+        return keyring
+
+
+def _get_tenant(tenants: list[Tenant], tenant_name: str) -> Tenant:
+    for tenant in tenants:
+        if tenant.name == tenant_name:
+            return tenant
+    raise TenantsError(f"the network has no tenant named {tenant_name!r}")
+
+
+def _build_key_record(
+    api_key: str, lifetime_s: int | None = None, is_auditor: bool = False
+) -> ApiKeyRecord:
+    key_hash, now = hash_api_key(api_key), datetime.now(UTC).replace(microsecond=0)
+    expiry_time = None if lifetime_s is None else now + timedelta(seconds=lifetime_s)
+    return ApiKeyRecord(key_hash[:6].hex(), key_hash, now, expiry_time, is_auditor)

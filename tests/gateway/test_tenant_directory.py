@@ -1,0 +1,155 @@
+"""The tenants that gateways serve: the log's, and before their import those of release 0.2.0."""
+
+from contextlib import contextmanager
+from datetime import UTC, datetime
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway.test_light import call_gateway
+from tests.simulation.clients import TENANT, Clients
+from tests.simulation.cluster import SimulatedCluster
+from venire.gateway.keyring import Keyring
+from venire.gateway.store.records import RateRecord
+from venire.gateway.tenancy.migration import FileTenant, TenantsRecord, convert_tenants
+from venire.gateway.tenants import ApiKeyRecord, encrypt_tenants, hash_api_key
+from venire.protocol.authorization import sign_tenants
+from venire.protocol.entries import PutRecord, encode_record
+
+KEY_NAMES = ("first", "second", "planted")
+FIRST, SECOND, PLANTED = (
+    ApiKeyRecord(name, hash_api_key(name), datetime(2020, 1, 1, tzinfo=UTC)) for name in KEY_NAMES
+)
+
+
+@contextmanager
+def start_network(rules_version):
+    options = {"gateway_count": 2, "light_gateway_count": 1, "rules_version": rules_version}
+    with SimulatedCluster(**options) as cluster:
+        for _ in range(10):
+            cluster.add_node()
+        clients = Clients(cluster)
+        assert clients.wait_for_service(timeout_s=30)
+        yield cluster, clients
+        assert cluster.loop.errors == []
+
+
+def append_entry(cluster, entry):
+    cluster.log.append_record(encode_record(entry))
+    cluster.loop.run_for(1.5)
+
+
+def put_record(cluster, gateway, label, record):
+    keyring = Keyring(cluster.keys.gateway_secret, bytes)
+    key, value = keyring.derive_record_key(label), msgspec.msgpack.encode(record)
+    entry = PutRecord(gateway=gateway, key=key, version=1, value=keyring.encrypt_record(value))
+    append_entry(cluster, entry)
+
+
+def publish_file(cluster, gateway, keys, **fields):
+    """The record names gateway-0 as its author, whichever gateway appends it."""
+    record = TenantsRecord("gateway-0", [FileTenant("a", TENANT.tenant_id, keys, **fields)])
+    put_record(cluster, gateway, gateway.encode(), record)
+
+
+def store_tenant(cluster, **fields):
+    keys = cluster.keys
+    value = encrypt_tenants([replace(TENANT, **fields)], Keyring(keys.gateway_secret, bytes))
+    append_entry(
+        cluster,
+        sign_tenants(value, None, network_id=keys.network_id, operator_secret=keys.operator_secret),
+    )
+
+
+def change_policy(cluster, **changes):
+    policy = replace(cluster.keys.genesis.policy, sequence=1, **changes)
+    append_entry(cluster, cluster.keys.sign_policy(policy))
+
+
+def retire_second_gateway(cluster):
+    first, _, light = cluster.keys.genesis.policy.gateways
+    change_policy(cluster, gateways=(first, light))
+
+
+def list_accepted_keys(cluster, name):
+    process = cluster.machines[name].process
+    identify_caller = cluster.frontends[process]._backend.authenticator.identify_caller
+    identities = {key: process.context.run(identify_caller, f"Bearer {key}") for key in KEY_NAMES}
+    return [key for key, identity in identities.items() if identity.error is None]
+
+
+@pytest.mark.parametrize("rules_version", [2, 3])
+def test_gateway_cannot_change_the_tenants_in_the_log(rules_version):
+    with start_network(rules_version) as (cluster, clients):
+        change_policy(cluster, rules_version=3)
+        store_tenant(cluster, keys=[FIRST])
+        publish_file(
+            cluster,
+            "gateway-1",
+            [PLANTED],
+            revoked_key_hashes=[FIRST.key_hash],
+            erased_before_ms=2**52,
+        )
+        assert call_gateway(clients, cluster.machines["gateway-0"], "id", "text").has_outcome()
+        cluster.loop.run_for(8)
+        for machine in cluster.list_machines("gateway"):
+            assert list_accepted_keys(cluster, machine.name) == ["first"]
+            assert call_gateway(clients, machine, "id", wait_ms=0).get_status() == "certified"
+
+
+def test_new_network_never_reads_a_published_file():
+    with start_network(3) as (cluster, _):
+        publish_file(cluster, "gateway-1", [PLANTED])
+        assert list_accepted_keys(cluster, "gateway-0") == []
+
+
+def test_published_files_apply_until_their_import_and_end_with_their_writer():
+    with start_network(2) as (cluster, clients):
+        publish_file(cluster, "gateway-0", [FIRST, SECOND])
+        publish_file(
+            cluster,
+            "gateway-1",
+            [PLANTED],
+            revoked_key_hashes=[SECOND.key_hash],
+            erased_before_ms=2**52,
+        )
+        assert list_accepted_keys(cluster, "gateway-2") == ["first", "planted"]
+        retire_second_gateway(cluster)
+        accepted_keys = [list_accepted_keys(cluster, f"gateway-{index}") for index in range(3)]
+        assert accepted_keys == [["first"], [], ["first"]]
+        first = cluster.machines["gateway-0"]
+        call_gateway(clients, first, "id", "text")
+        cluster.loop.run_for(8)
+        assert call_gateway(clients, first, "id", wait_ms=0).get_status() == "certified"
+
+
+def test_retirement_restores_a_rate_limit_that_the_gateway_exhausted():
+    with start_network(3) as (cluster, clients):
+        first = cluster.machines["gateway-0"]
+        store_tenant(cluster, requests_per_minute=10)
+        put_record(cluster, "gateway-1", b"rate/" + TENANT.tenant_id, RateRecord(2.0**52))
+        assert call_gateway(clients, first, "a", "text").get_status() == "OverloadedError"
+        retire_second_gateway(cluster)
+        assert call_gateway(clients, first, "b", "text").get_status() == "certified"
+
+
+def test_conversion_merges_copies_and_separates_equal_names():
+    copies = [
+        FileTenant("a", b"\1" * 16, [FIRST, SECOND], requests_per_minute=1),
+        FileTenant(
+            "a",
+            b"\1" * 16,
+            [],
+            requests_per_minute=2,
+            revoked_key_hashes=[FIRST.key_hash],
+            change_times_ms={"requests_per_minute": 1},
+        ),
+        FileTenant("a", b"\2" * 16, [PLANTED]),
+    ]
+    assert [
+        (item.name, item.keys, item.requests_per_minute) for item in convert_tenants(copies)
+    ] == [
+        ("a-01010101", [SECOND], 2),
+        ("a-02020202", [PLANTED], None),
+    ]
