@@ -78,6 +78,8 @@ def is_authentic_round(
             state_changes=stored.state_changes,
             lagged_signature=lagged_signature,
         )
+    elif stored.commitments or stored.outcome_leaves:
+        return False
     else:
         changes_hash = compute_effects_hash(stored.state_changes, lagged_signature)
         log_hash = previous.log_hash
