@@ -121,11 +121,15 @@ def test_slow_peers_delay_catch_up_only_once(cluster, install_rounds):
 def test_paused_gateway_installs_rounds_and_answers_its_clients(cluster, clients, install_rounds):
     machine = cluster.machines["gateway-0"]
     clients.start_operation(machine, "paused", "text", wait_ms=0)
+    # Without a worker's reply, the request stays pending until the gateway is paused.
+    cluster.loop.block_links(
+        links := [(name, machine.name) for name in cluster.machines if "node" in name]
+    )
     operation = clients.start_operation(machine, "paused", "text")
     ledger = cluster.gateways[cluster.machines["gateway-1"].process].follower.ledger
-    while not ledger.requests.pending:
-        cluster.loop.run_for(0.001)
+    assert cluster.loop.run_until(lambda: ledger.requests.pending, timeout_s=5)
     machine.process.is_paused = True
+    cluster.loop.unblock_links(links)
     cluster.loop.run_for(4)
     append_rounds(cluster, 100)
     assert not ledger.requests.pending and not operation.has_outcome()
