@@ -37,9 +37,13 @@ a ledger gateway and a light one. The page polls once a second.
 | Fault | Time |
 | --- | --- |
 | Every node killed | 1.5 s |
-| Every node paused, without traffic | 4.6 s |
 | 3 of 5 signers killed | 2.8 s |
 | 2 of 3 log members killed | 2.9 s |
+
+Before gateways pinged quiet nodes, pausing 20 of 23 on an idle network left the banner green for 60 s.
+With pings, three gateways were red after 2.5 to 3.0 s (three runs with 20 or 23 paused, loaded host).
+Each gateway pings only its part of the roster, so with 5 paused its own count was 21 or 22; the margin
+therefore also subtracts the members in the other gateways' failure reports.
 
 CPU time in the main process, as three means of 1,000 calls on a simulated gateway with 10 nodes: a sample
 17 to 18 µs (one per 5 s), an hour's history 17 µs, and an overview 128 to 135 µs. Finding the required

@@ -12,6 +12,7 @@ from threading import Thread
 import pytest
 
 from tests.api.harness import create_callers, generate_id
+from tests.api.test_lifecycle import pause_processes
 from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 from tests.web.browsers import EXECUTABLE_NAMES, run_steps
@@ -145,6 +146,26 @@ def test_restart_keeps_the_history_and_does_not_plot_the_catch_up(start_cluster)
     wait_until(lambda: list_known_samples()[-1]["outcome_counts"] == [1, 0])
     assert list_known_samples()[0] == first_sample
     assert {sample["certified"] for sample in list_known_samples()} == {0}
+
+
+def test_idle_network_reports_its_paused_nodes(start_cluster):
+    cluster = start_cluster(15, gateway_count=2, signer_count=1)
+    callers, nodes = create_callers(cluster), cluster.list_processes("node")
+
+    def collect_node_counts():
+        return {caller.get_status()["roles"]["nodes"]["healthy_count"] for caller in callers}
+
+    # The gateways divide the roster, so 6 failures are known only through their reports.
+    with pause_processes(nodes[:6]):
+        wait_until(lambda: collect_node_counts() == {9})
+        with pause_processes(nodes[6:10]):
+            wait_for_diagnosis(callers, "warning", "5 of 15 nodes respond, and answers need 4")
+            with pause_processes(nodes[10:12]):
+                wait_for_diagnosis(callers, "critical", "3 of 15 nodes respond, and answers need 4")
+                assert invoke_command("status", "--config", cluster.config_path).exit_code == 1
+                metrics = callers[0].send_request("GET", "/metrics").body
+                assert b"venire_answers_available 0.0" in metrics
+    wait_for_diagnosis(callers, "ok")
 
 
 def test_roster_below_half_of_the_invites_is_an_outage(start_cluster):

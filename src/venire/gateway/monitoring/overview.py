@@ -39,6 +39,7 @@ class Overview(Struct, frozen=True, kw_only=True):
     low_margin_roles: list[RoleName]
     dashboard_urls: dict[str, str]  # Those of the other gateways, by name.
     node_state_counts: dict[str, int]  # Roster members by their state at this gateway.
+    reported_node_count: int  # Those of the eligible ones that another gateway has seen fail.
     is_current: bool  # False if `network` is stale.
     network: NetworkStatus | None  # None at a light gateway without a source.
     last_minute: Traffic

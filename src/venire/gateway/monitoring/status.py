@@ -71,6 +71,7 @@ class StatusReporter:
                 is_https=self._config.https is not None,
             ),
             node_state_counts=self._driver.count_members_by_state(),
+            reported_node_count=self._count_reported_nodes(),
             is_current=self._store.is_current(),
             network=network,
             last_minute=traffic,
@@ -135,7 +136,8 @@ class StatusReporter:
         roles["light_gateways"] = count_members(errors[False], required_count=0)
         roles["nodes"] = RoleStatus(
             total_count=len(epoch.roster),
-            healthy_count=self._driver.count_eligible_nodes(model_id),
+            healthy_count=self._driver.count_eligible_nodes(model_id)
+            - self._count_reported_nodes(),
             required_count=self._driver.executor.detector.count_required_nodes(),
         )
         if epoch.reference_size:
@@ -145,6 +147,11 @@ class StatusReporter:
                 required_count=compute_eligible_floor(epoch.reference_size),
             )
         return roles
+
+    def _count_reported_nodes(self) -> int:
+        """Each gateway pings a part of the roster, and learns of the rest from failure reports."""
+        model_id = next(iter(self._store.get_epoch().manifests))
+        return self._driver.executor.detector.count_reported_nodes(model_id)
 
     def _find_own_error(self, model_id: bytes) -> str | None:
         if error := self._health.find_model_error(model_id):

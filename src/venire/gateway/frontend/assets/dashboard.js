@@ -16,6 +16,7 @@ const NODE_STATES = {
   suspected: "suspected after a timeout",
   backed_off: "backed off after repeated timeouts",
   quarantined: "quarantined for a wrong output or signature",
+  reported: "reported as failed by another gateway",
 };
 // By the name of the error that `fetch` throws.
 const FAILURE_CAUSES = {
@@ -61,7 +62,8 @@ function renderTiles({ last_minute: traffic, network, rejection_counts: rejectio
 }
 
 function createRoleRow(role, overview) {
-  const { roles, node_state_counts: nodeCounts, is_current: isCurrent } = overview;
+  const { roles, is_current: isCurrent } = overview;
+  const nodeCounts = { ...overview.node_state_counts, reported: overview.reported_node_count };
   const status = roles[role];
   if (!status) return createRow([ROLE_TITLES[role], "unknown", "–", "–", ""], "stale");
   const margin = status.healthy_count - status.required_count;
