@@ -175,6 +175,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     def is_closing(self) -> bool:
         return self._is_closing or self._transport.is_closing()
 
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._protocol = cast(asyncio.Protocol, protocol)
+
     def pause_reading(self) -> None:
         self._transport.pause_reading()
 
