@@ -1,19 +1,19 @@
 """Times the work of a replica's event loop in the ledger and its store.
 
-python -m benchmarks.ledger DIR [--batches 5000] [--batch-size 100]
+python -m benchmarks.ledger DIR [--batches 5000] [--batch-size 100] [--stored 20000000]
 
 Each batch is an `Accept`, a `Commit` and a `Settle` in two rounds, applied as a gateway applies
-them. Signatures are placeholders, because the ledger verifies none.
+them. Signatures are placeholders, because the ledger verifies none. With `--stored`, a store is
+first filled with that many answers, 550 bytes each, and then timed alternately with empty ones.
 """
 
-import resource
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
-from random import Random
 from tempfile import TemporaryDirectory
 
 import click
+import psutil
 
 from tests.support.signed_log import create_log
 from venire.ledger.rocks import RocksStore
@@ -23,10 +23,13 @@ from venire.protocol.limits import RULES_VERSION
 from venire.runtime import tune_garbage_collector
 
 BATCH_INTERVAL_MS = 20
-TEXT_SIZE_BYTES, OUTPUT_SIZE_BYTES = 500, 200
+# Compressed and encrypted.
+TEXT_SIZE_BYTES, OUTPUT_SIZE_BYTES = 190, 125
 
 
-def generate_batch(log, random, batch_index, batch_size):
+def generate_batch(log, batch_size):
+    random, batch_index = log.keys.random, log.ledger.counters.commit_count
+
     def generate_values(count, size_bytes=32):
         return tuple(random.randbytes(size_bytes) for _ in range(count))
 
@@ -60,35 +63,49 @@ def generate_batch(log, random, batch_index, batch_size):
     )
 
 
+@contextmanager
+def open_log(directory):
+    with TemporaryDirectory(dir=directory) as name, closing(RocksStore(Path(name))) as store:
+        yield create_log(store=store, rules_version=RULES_VERSION)
+
+
+def time_batches(label, log, *, batch_count, batch_size):
+    ledger, loop_cpu_s, slowest_s = log.ledger, 0.0, 0.0
+    request_count, first_count = batch_count * batch_size, ledger.counters.certified_count
+    start_background_s = time.process_time() - time.thread_time()
+    for _ in range(batch_count):
+        batch = list(generate_batch(log, batch_size))
+        start_s, start_cpu_s = time.monotonic(), time.thread_time()
+        for entry, payload in batch:
+            if ledger.apply_entry(entries.LoggedEntry(ledger.position + 1, entry, True), payload):
+                ledger.tables.write_signature(ledger.header.round, bytes(48), with_round=True)
+        loop_cpu_s += time.thread_time() - start_cpu_s
+        slowest_s = max(slowest_s, time.monotonic() - start_s)
+    assert ledger.counters.certified_count == first_count + request_count
+    background_cpu_s = time.process_time() - time.thread_time() - start_background_s
+    click.echo(
+        f"{label}, from {first_count} answers: loop {1e6 * loop_cpu_s / request_count:.2f} us per "
+        f"request, other threads {1e6 * background_cpu_s / request_count:.2f}; slowest batch "
+        f"{1000 * slowest_s:.0f} ms; RSS {psutil.Process().memory_info().rss >> 20} MiB"
+    )
+
+
 @click.command(help=__doc__)
 @click.argument("directory", type=Path)
 @click.option("--batches", "batch_count", default=5000)
 @click.option("--batch-size", default=100)
-def main(directory, batch_count, batch_size):
-    with TemporaryDirectory(dir=directory) as name, closing(RocksStore(Path(name))) as store:
-        log, random, loop_cpu_s = (
-            create_log(store=store, rules_version=RULES_VERSION),
-            Random(0),
-            0.0,
-        )
-        ledger = log.ledger
-        tune_garbage_collector()
-        for batch_index in range(batch_count):
-            batch = list(generate_batch(log, random, batch_index, batch_size))
-            start_s = time.thread_time()
-            for entry, payload in batch:
-                logged = entries.LoggedEntry(ledger.position + 1, entry, True)
-                if ledger.apply_entry(logged, payload):
-                    ledger.tables.write_signature(ledger.header.round, bytes(48), with_round=True)
-            loop_cpu_s += time.thread_time() - start_s
-        request_count = ledger.counters.certified_count
-        assert request_count == batch_count * batch_size
-    background_cpu_s = sum(resource.getrusage(resource.RUSAGE_SELF)[:2]) - time.thread_time()
-    click.echo(
-        f"loop: {1e6 * loop_cpu_s / request_count:.2f} us per request, "
-        f"{1e6 * loop_cpu_s / ledger.header.round:.0f} us per round; "
-        f"other threads: {1e6 * background_cpu_s / request_count:.2f} us per request"
-    )
+@click.option("--stored", "stored_count", default=0)
+def main(directory, batch_count, batch_size, stored_count):
+    tune_garbage_collector()
+    sizes = {"batch_count": batch_count, "batch_size": batch_size}
+    with open_log(directory) as log:
+        time_batches("empty", log, **sizes)
+        while log.ledger.counters.certified_count < stored_count:
+            time_batches("filling", log, **sizes)
+        for _ in range(3 if stored_count else 0):
+            time_batches("full", log, **sizes)
+            with open_log(directory) as empty_log:
+                time_batches("empty", empty_log, **sizes)
 
 
 if __name__ == "__main__":
