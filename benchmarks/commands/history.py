@@ -156,7 +156,7 @@ class History(SignedLog):
         self.advance_epoch()
         self._checker_indices = range(SEGMENT_COUNT, len(self.nodes))
         self._dishonest_indices = self._sample_checkers(DISHONEST_SHARE)
-        self._excluded = b""
+        self.excluded = b""
 
     def _sample_checkers(self, share):
         return set(self.keys.random.sample(self._checker_indices, int(share * len(self.nodes))))
@@ -174,33 +174,40 @@ class History(SignedLog):
         self.append_entry(self.keys.sign_leave(self.nodes[index]))
         self.nodes[index] = self.keys.create_node(replaced=self.nodes[index])
         self.append_entry(self.nodes[index].join)
-        self._excluded = encode_bitmap(
-            self._dishonest_indices | self._sample_checkers(PAUSED_SHARE)
-        )
+        self.exclude_absent_nodes()
+
+    def exclude_absent_nodes(self):
+        self.excluded = encode_bitmap(self._dishonest_indices | self._sample_checkers(PAUSED_SHARE))
 
     def append_batch(self, accept, settle, evidence):
-        ledger, random = self.ledger, self.keys.random
-        evidence = replace(evidence, excluded=self._excluded)
-        deadlines_ms = tuple(
-            ledger.time_ms + 10_000 + index for index in range(len(accept[0]["request_keys"]))
-        )
-        fields = {"gateway": "gateway-0", "model_id": evidence.model_id, **accept[0]}
-        self.append_entry(entries.Accept(deadlines_ms=deadlines_ms, **fields), accept[1])
+        ledger, evidence = self.ledger, replace(evidence, excluded=self.excluded)
+        self.append_entry(build_accept(ledger, "gateway-0", accept[0]), accept[1])
         self.append_entry(self.build_commit(evidence.compute_commitment()))
-        draw = Draw(evidence.compute_commitment(), ledger.tables.signatures[ledger.header.round])
-        eligible = EligibleSet(ledger.membership.epoch, ledger.header, evidence.excluded)
-        ranks = eligible.rule.find_quorum(
-            [rank for rank in range(128) if random.random() > UNKNOWN_ABSENT_SHARE]
-        )
-        aggregates = []
-        for index in range(SEGMENT_COUNT):
-            members = list(islice(eligible.rank_committee(draw, index), ranks[-1] + 1))
-            voters = [members[rank] for rank in ranks]
-            aggregates.append(sign_segment(self.keys, evidence, index, draw, voters))
-        bitmaps = (encode_bitmap(ranks),) * SEGMENT_COUNT
-        evidence = replace(evidence, bitmaps=bitmaps, aggregates=tuple(aggregates))
-        entry = entries.Settle(evidence=evidence, randomness=draw.randomness, **settle[0])
+        entry = build_settle(self.keys, ledger, ledger.header, evidence, settle[0])
         self.append_entry(entry, settle[1])
+
+
+def build_accept(ledger, gateway, fields):
+    [model_id] = ledger.membership.epoch.manifests
+    first_ms = ledger.time_ms + 10_000
+    deadlines_ms = tuple(range(first_ms, first_ms + len(fields["request_keys"])))
+    return entries.Accept(gateway=gateway, model_id=model_id, deadlines_ms=deadlines_ms, **fields)
+
+
+def build_settle(keys, ledger, draw_header, evidence, fields):
+    draw = Draw(evidence.compute_commitment(), ledger.tables.signatures[draw_header.round])
+    eligible = EligibleSet(ledger.membership.epoch, draw_header, evidence.excluded)
+    ranks = eligible.rule.find_quorum(
+        [rank for rank in range(128) if keys.random.random() > UNKNOWN_ABSENT_SHARE]
+    )
+    aggregates = []
+    for index in range(SEGMENT_COUNT):
+        members = list(islice(eligible.rank_committee(draw, index), ranks[-1] + 1))
+        voters = [members[rank] for rank in ranks]
+        aggregates.append(sign_segment(keys, evidence, index, draw, voters))
+    bitmaps = (encode_bitmap(ranks),) * SEGMENT_COUNT
+    evidence = replace(evidence, bitmaps=bitmaps, aggregates=tuple(aggregates))
+    return entries.Settle(evidence=evidence, randomness=draw.randomness, **fields)
 
 
 async def advance_log(cluster, position, record):
@@ -245,6 +252,40 @@ def write_answers(history, pool, *, answer_count, batch_size):
                     history.replace_node()
 
 
+def write_history(
+    cluster, *, answer_count, batch_size, node_count, process_count=1, is_roster_revoked=False
+):
+    first_directory, *other_directories = (
+        status.data_directory / STORE_DIRECTORY_NAME
+        for status in cluster.list_processes()
+        if status.role in ("gateway", "signer")
+    )
+    keys = ClusterKeys(cluster)
+    workers = [keys.create_node() for _ in range(node_count)][:SEGMENT_COUNT]
+    factory = BatchFactory(cluster, keys, workers)
+    with (
+        Pool(process_count, set_factory, (factory,)) as pool,
+        closing(RocksStore(first_directory)) as store,
+    ):
+        duration_ms = answer_count * TICK_INTERVAL_MS // ANSWERS_PER_TICK
+        history = History(keys, store, start_time_ms=int(time.time() - 10) * 1000 - duration_ms)
+        write_answers(history, pool, answer_count=answer_count, batch_size=batch_size)
+        for node in history.nodes if is_roster_revoked else ():
+            history.append_entry(keys.sign_revocation(node))
+        try:
+            cluster.start(*(status.name for status in cluster.list_processes("log")))
+            record = entries.encode_record(entries.Sync(bytes(32)))
+            end_position = asyncio.run(advance_log(cluster, history.ledger.position, record))
+        finally:
+            cluster.down()
+        history.ledger.position = end_position - 1
+        history.cut_round()
+        asyncio.run(store.purge_in_thread())
+        for output_directory in other_directories:
+            store.create_snapshot(output_directory)
+    return history, factory
+
+
 @click.command(help=__doc__)
 @click.argument("directory", type=Path)
 @click.option("--answers", "answer_count", default=1_000_000)
@@ -260,33 +301,15 @@ def main(directory, answer_count, batch_size, node_count, log_backend, strategy,
         cluster.create(node_count, log_backend=log_backend, strategy=strategy, **options)
     else:
         cluster.create(0, log_backend=log_backend, planned_size=node_count)
-    first_directory, *other_directories = (
-        status.data_directory / STORE_DIRECTORY_NAME
-        for status in cluster.list_processes()
-        if status.role in ("gateway", "signer")
+    history, _ = write_history(
+        cluster,
+        answer_count=answer_count,
+        batch_size=batch_size,
+        node_count=node_count,
+        process_count=process_count,
+        is_roster_revoked=bool(strategy),
     )
-    keys = ClusterKeys(cluster)
-    workers = [keys.create_node() for _ in range(node_count)][:SEGMENT_COUNT]
-    with (
-        Pool(process_count, set_factory, (BatchFactory(cluster, keys, workers),)) as pool,
-        closing(RocksStore(first_directory)) as store,
-    ):
-        duration_ms = answer_count * TICK_INTERVAL_MS // ANSWERS_PER_TICK
-        history = History(keys, store, start_time_ms=int(time.time() - 10) * 1000 - duration_ms)
-        write_answers(history, pool, answer_count=answer_count, batch_size=batch_size)
-        for node in history.nodes if strategy else ():
-            history.append_entry(keys.sign_revocation(node))
-        try:
-            cluster.start(*(status.name for status in cluster.list_processes("log")))
-            record = entries.encode_record(entries.Sync(bytes(32)))
-            end_position = asyncio.run(advance_log(cluster, history.ledger.position, record))
-        finally:
-            cluster.down()
-        history.ledger.position = end_position - 1
-        header = history.cut_round()
-        asyncio.run(store.purge_in_thread())
-        for output_directory in other_directories:
-            store.create_snapshot(output_directory)
+    header = history.ledger.header
     click.echo(f"{answer_count} answers in {header.round} rounds and {header.epoch + 1} epochs")
 
 
