@@ -5,6 +5,7 @@ run them in other processes while it applies earlier entries.
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from venire.ledger.ledger import Ledger
@@ -27,6 +28,14 @@ class SignatureCheck(NamedTuple):
 
     function: Callable[..., bool]
     arguments: tuple[Any, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class _DrawSignature:
+    statement: bls.Statement
+    # A stored signature was verified when it arrived. That changes no verdict, so a check that
+    # started before its arrival is not repeated.
+    is_stored: bool = field(compare=False)
 
 
 def list_signature_checks(ledger: Ledger, entry: entries.Entry) -> list[SignatureCheck] | None:
@@ -180,10 +189,10 @@ def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[Signature
         statements = resolve_statements(evidence, SignedHeader(header, entry.randomness), epoch)
     except VerificationError:
         return None
-    draw = None
-    # A stored signature was verified when it arrived, so skipping it changes no verdict.
-    if ledger.tables.signatures.get(header.round) != entry.randomness:
-        draw = ((ledger.genesis.beacon_key,), header.compute_hash(), entry.randomness)
+    draw = _DrawSignature(
+        ((ledger.genesis.beacon_key,), header.compute_hash(), entry.randomness),
+        is_stored=ledger.tables.signatures.get(header.round) == entry.randomness,
+    )
     # Two checks run in parallel. One would save a tenth of their CPU time and double the wait.
     return [
         SignatureCheck(bls.verify_statements, (statements.committees,)),
@@ -192,10 +201,10 @@ def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[Signature
 
 
 def _verify_opening(
-    entry: entries.Settle, workers: tuple[bls.Statement, ...], draw: bls.Statement | None = None
+    entry: entries.Settle, workers: tuple[bls.Statement, ...], draw: _DrawSignature
 ) -> bool:
     return entry.has_matching_root() and (
-        bls.verify_statements_and_signature(workers, draw)
-        if draw
-        else bls.verify_statements(workers)
+        bls.verify_statements(workers)
+        if draw.is_stored
+        else bls.verify_statements_and_signature(workers, draw.statement)
     )

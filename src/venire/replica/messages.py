@@ -9,7 +9,7 @@ from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, StoredRound
 from venire.log.interface import MAX_RECORD_SIZE_BYTES
 from venire.protocol import bls
 from venire.protocol.encoding import Uint
-from venire.protocol.entries import ChangePolicy
+from venire.protocol.entries import ChangePolicy, Settle
 from venire.protocol.header import Header
 from venire.protocol.messages import Message
 
@@ -19,7 +19,8 @@ TRANSFER_SIZE_BYTES: Final = 1024 * 1024
 MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
     MAX_ROUND_ENTRY_COUNT * MAX_RECORD_SIZE_BYTES
 )
-MAX_QUERY_SIZE_BYTES: Final = 1024
+# Fits the announcement of a full batch on a roster of 100,000.
+MAX_QUERY_SIZE_BYTES: Final = 32 * 1024
 
 
 class Poll(Message, frozen=True):
@@ -51,6 +52,12 @@ class Share(Message, frozen=True):
     signature: bls.Signature
 
 
+class Announcement(Message, frozen=True):
+    """Tells a signer of rules version 3 about an entry that a gateway is appending."""
+
+    entry: Settle
+
+
 class FetchRounds(Message, frozen=True):
     first_round: Annotated[int, Meta(ge=1, lt=2**53)]
     last_round: Uint
@@ -78,5 +85,5 @@ class SubscribeFailures(Message, frozen=True):
     """Asks a gateway to stream its failure reports on this connection, and nothing else."""
 
 
-Query: TypeAlias = OpenFeed | SubscribeFailures | Poll | FetchRounds | TakeSnapshot
+Query: TypeAlias = OpenFeed | SubscribeFailures | Poll | Announcement | FetchRounds | TakeSnapshot
 Response: TypeAlias = Status | Share | Transfer | SnapshotTaken

@@ -3,12 +3,13 @@
 import asyncio
 import ssl
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import msgspec
 
-from venire.protocol.policy import Policy
+from venire.protocol.entries import Settle
+from venire.protocol.policy import Policy, SignerSpec
 from venire.replica import messages
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import Query, Response, Share, Status
@@ -17,7 +18,7 @@ from venire.transport import tls
 from venire.transport.accepting import Listener, open_server_sockets
 from venire.transport.dialing import DialerSet, enable_keepalive, maintain_connection
 from venire.transport.framing import FrameConnection
-from venire.transport.messaging import MessageConnection, PeerError
+from venire.transport.messaging import MessageConnection, PeerError, encode_message
 from venire.transport.rates import TokenBucket
 from venire.transport.revocation import RevocationSet
 
@@ -26,13 +27,14 @@ POLL_INTERVAL_S: Final = 0.1
 STATUS_TIMEOUT_S: Final = 0.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
 RECONNECT_TIMEOUT_S: Final = 3.0
-# An honest peer sends 10 polls and at most 50 fetches a second.
+# An honest peer sends 10 polls, and at most 50 fetches and 40 announcements a second.
 MAX_QUERIES_PER_SECOND: Final = 100
+_MAX_ANNOUNCEMENTS_PER_SECOND: Final = 40
 # An honest signer sends one share per round, and the ledger allows 500 rounds a second.
 MAX_RESPONSES_PER_SECOND: Final = 1_000
 # The backlog that a paused replica reads on resuming fits this much of either rate.
 BURST_DURATION_S: Final = 2
-_MAX_UNSOLICITED_SIZE_BYTES: Final = 4 * messages.MAX_QUERY_SIZE_BYTES
+_MAX_UNSOLICITED_SIZE_BYTES: Final = 4096
 
 
 class PeerBudget:
@@ -190,6 +192,10 @@ class PeerMesh:
         self.inbound: dict[str, InboundPeer] = {}
         self.failure_subscribers: dict[str, InboundPeer] = {}
         self.budgets: defaultdict[str, PeerBudget] = defaultdict(PeerBudget)
+        self._announcements = TokenBucket(
+            tokens_per_second=_MAX_ANNOUNCEMENTS_PER_SECOND,
+            capacity=_MAX_ANNOUNCEMENTS_PER_SECOND / 4,
+        )
 
     async def run(self) -> None:
         context = tls.create_server_context(self._config.tls, require_client_certificate=True)
@@ -212,6 +218,14 @@ class PeerMesh:
             if peer.is_open and peer.get_silence_s() > RECONNECT_TIMEOUT_S:
                 peer.abort()
             peer.send_poll(signed_round)
+
+    def announce_entry(self, entry: Settle, signers: Iterable[SignerSpec], now_s: float) -> None:
+        """A signer without the announcement starts to verify `entry` one log write later."""
+        frame, peers = encode_message(messages.Announcement(entry)), self.get_live_peers()
+        if len(frame) <= messages.MAX_QUERY_SIZE_BYTES and self._announcements.take_token(now_s):
+            for peer, status in (peers[spec.name] for spec in signers if spec.name in peers):
+                if status.rules_version >= 3:
+                    peer.send_frame(frame)
 
     def get_live_peers(self) -> dict[str, tuple[OutboundPeer, Status]]:
         return {

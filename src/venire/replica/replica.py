@@ -20,7 +20,7 @@ from venire.ledger.ranges import RoundRange
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol import bls
-from venire.protocol.entries import Entry, LoggedEntry, encode_record
+from venire.protocol.entries import Entry, LoggedEntry, Settle, encode_record
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Policy, SignerSpec, decode_genesis
@@ -166,6 +166,9 @@ class Replica(ABC):
 
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         """Return True once `entry` is durable, or False if that is unknown."""
+        if isinstance(entry, Settle):
+            signers = self.get_signers_after(self.signed_header)
+            self.peers.announce_entry(entry, signers, self._loop.time())
         try:
             await self.log.append(encode_record(entry, payload))
         except LogUnavailableError:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Coroutine, Iterable
 from contextlib import closing, suppress
 from functools import lru_cache
@@ -14,10 +15,10 @@ from venire.ledger.ledger import CompletedRound
 from venire.ledger.validation import SignatureCheck, list_signature_checks
 from venire.log.interface import LogRecord, LogUnavailableError
 from venire.protocol import bls
-from venire.protocol.entries import Entry, LoggedEntry, Tick, decode_record, restrict_entry
+from venire.protocol.entries import Entry, LoggedEntry, Settle, Tick, decode_record, restrict_entry
 from venire.protocol.header import Header
 from venire.protocol.threshold import compute_threshold
-from venire.replica.messages import Poll, Proposal, Query, Share
+from venire.replica.messages import Announcement, Poll, Proposal, Query, Share
 from venire.replica.peers import InboundPeer
 from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import RESENT_ROUND_COUNT, SHARE_WINDOW_ROUND_COUNT
@@ -34,13 +35,14 @@ _MAX_QUEUED_ENTRY_COUNT: Final = 64
 # No request waits for a signer to learn a signature. It receives shares with the answer to each
 # poll, or once this many are due, and verifies their rounds together.
 _MAX_UNSENT_SHARE_COUNT: Final = SIGNATURE_LAG_ROUND_COUNT // 4
+# Announcements bypass the log's quota, so each gateway may have one for this many open commits.
+MAX_ANNOUNCED_COMMIT_COUNT: Final = 8
 
 
 class _QueuedEntry(NamedTuple):
     position: int
     entry: Entry
     payload: bytes
-    verdicts: dict[SignatureCheck, asyncio.Future[bool]]
 
 
 class _EncodedShare(NamedTuple):
@@ -56,6 +58,10 @@ class Signer(Replica):
         self._clock_secret = keys.clock_secret
         self._secret_shares = keys.index_shares()
         self._queue: asyncio.Queue[_QueuedEntry] = asyncio.Queue(_MAX_QUEUED_ENTRY_COUNT)
+        # A queued entry has up to two checks, and the rest is for announced ones.
+        self._start_check = lru_cache(3 * _MAX_QUEUED_ENTRY_COUNT)(self._submit_check)
+        # By gateway name.
+        self._announced_commitments: defaultdict[str, set[bytes]] = defaultdict(set)
         self._get_share = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._sign_round)
         self._guard = HeaderGuard(config.data_directory, config.name)
         self.is_clock_confirmed = False
@@ -81,40 +87,49 @@ class Signer(Replica):
     async def _handle_records(self, records: list[LogRecord]) -> None:
         for record in records:
             entry, payload = decode_record(record.data)
-            verdicts: dict[SignatureCheck, asyncio.Future[bool]] = {}
             if record.position > self.ledger.position and not isinstance(entry, Tick):
                 # Earlier entries may still change the checks, but they seldom do.
-                self._start_checks(entry, verdicts)
-            await self._queue.put(_QueuedEntry(record.position, entry, payload, verdicts))
+                self._start_checks(entry)
+            await self._queue.put(_QueuedEntry(record.position, entry, payload))
 
-    def _start_checks(
-        self, entry: Entry, verdicts: dict[SignatureCheck, asyncio.Future[bool]]
-    ) -> list[SignatureCheck] | None:
+    def _handle_announcement(self, gateway_name: str, entry: Settle) -> None:
+        """Verify `entry` while the log writes it. Only the logged entry can use the result."""
+        open_commits = self.ledger.tables.open_commits.rows
+        commitments = self._announced_commitments[gateway_name]
+        commitments -= commitments.difference(open_commits)
+        commitment = entry.evidence.compute_commitment()
+        if (
+            commitment in open_commits
+            and commitment not in commitments
+            and len(commitments) < MAX_ANNOUNCED_COMMIT_COUNT
+        ):
+            commitments.add(commitment)
+            self._start_checks(entry)
+
+    def _submit_check(self, check: SignatureCheck) -> asyncio.Future[bool]:
+        return self.pools.general.submit(check.function, *check.arguments)
+
+    def _start_checks(self, entry: Entry) -> list[asyncio.Future[bool]] | None:
         checks = list_signature_checks(self.ledger, entry)
-        for check in checks or ():
-            if check not in verdicts:
-                verdicts[check] = self.pools.general.submit(check.function, *check.arguments)
-        return checks
+        return None if checks is None else list(map(self._start_check, checks))
 
-    async def _validate_entry(
-        self, entry: Entry, verdicts: dict[SignatureCheck, asyncio.Future[bool]]
-    ) -> bool:
+    async def _validate_entry(self, entry: Entry) -> bool:
         if isinstance(entry, Tick):
             # One Ed25519 verification costs this loop less than a job for another process.
             checks = list_signature_checks(self.ledger, entry)
             return checks is not None and all(check.function(*check.arguments) for check in checks)
-        checks = self._start_checks(entry, verdicts)
-        return checks is not None and all([await verdicts[check] for check in checks])
+        verdicts = self._start_checks(entry)
+        return verdicts is not None and all([await verdict for verdict in verdicts])
 
     async def _apply_entries(self) -> None:
         while True:
-            position, entry, payload, verdicts = await self._queue.get()
+            position, entry, payload = await self._queue.get()
             while position > self.ledger.position and not self._can_cut_round():
                 self._signature_event.clear()
                 await self._signature_event.wait()
             is_valid = False
             if position > self.ledger.position:
-                is_valid = await self._validate_entry(entry, verdicts)
+                is_valid = await self._validate_entry(entry)
             if position <= self.ledger.position:
                 logged = self.ledger.tables.entries.get(position)
                 if logged is None or logged.entry not in (entry, restrict_entry(entry, 2)):
@@ -207,7 +222,10 @@ class Signer(Replica):
         return end_position
 
     def _handle_query(self, peer: InboundPeer, query: Query) -> None:
-        super()._handle_query(peer, query)
+        if isinstance(query, Announcement) and peer.role == "gateway":
+            self._handle_announcement(peer.name, query.entry)
+        else:
+            super()._handle_query(peer, query)
         if isinstance(query, Poll):
             self._send_shares(peer)
 
