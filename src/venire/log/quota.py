@@ -81,12 +81,20 @@ class GatewayQuota:
             self._untrimmed.schedule_release(position or self._get_end_position(), size_bytes)
             self._unread.schedule_release(position or self._get_end_position(), cost_ms)
 
+    def needs_progress(self) -> bool:
+        """Return whether the signers' next reports could spare this gateway a wait."""
+        self._release_read_charges()
+        return self._unread.total >= MAX_UNREAD_COST_MS // 4 or self.wait_reason is not None
+
     def release_space(self, trimmed_position: int) -> None:
         self._untrimmed.release_charges(trimmed_position)
 
-    def _find_wait_reason(self, cost_ms: int) -> str | None:
+    def _release_read_charges(self) -> None:
         read_position = self._reads.get_agreed_position()
         self._unread.release_charges(math.inf if read_position is None else read_position)
+
+    def _find_wait_reason(self, cost_ms: int) -> str | None:
+        self._release_read_charges()
         limit_ms = MAX_UNREAD_COST_MS + self._reads.get_round_trip_ms()
         if self._untrimmed.is_full:
             return "this gateway's share of the log's space is exhausted until the next trim"

@@ -111,18 +111,21 @@ class LogServer:
 
     async def _send_heartbeats(self) -> None:
         while True:
+            needs_progress = any(quota.needs_progress() for quota in self._quotas.values())
             for connection in self.connections if self._backend.is_responsive() else ():
                 if not self.fanout.is_subscriber(connection):
-                    connection.send_message(self._build_heartbeat(connection.access))
+                    heartbeat = self._build_heartbeat(connection.access, needs_progress)
+                    connection.send_message(heartbeat)
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
 
-    def _build_heartbeat(self, client: ClientAccess) -> messages.Heartbeat:
+    def _build_heartbeat(self, client: ClientAccess, needs_progress: bool) -> messages.Heartbeat:
         wait_reason = self._quotas[client].wait_reason if client in self._quotas else None
         return messages.Heartbeat(
             self.fanout.delivered_position,
             self.revocations.digest,
             wait_reason or self._backend.describe_failure(),
-            requests_progress=client.is_signer,
+            requests_progress=client.is_signer
+            and (needs_progress or not self.reads.has_report(client)),
         )
 
 

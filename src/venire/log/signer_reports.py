@@ -17,6 +17,9 @@ class SignerReports:
         if client.is_signer:
             self._positions[client] = position
 
+    def has_report(self, client: ClientAccess) -> bool:
+        return client in self._positions
+
     def get_round_trip_ms(self) -> float:
         return median_low([client.round_trip_ms for client in self._positions] or [0.0])
 
