@@ -23,6 +23,8 @@ from venire.transport.rates import TokenBucket
 from venire.transport.revocation import RevocationSet
 
 POLL_INTERVAL_S: Final = 0.1
+# No request waits for what a signer learns from a poll.
+SIGNER_POLL_INTERVAL_S: Final = 0.2
 # A peer that has answered no poll for this long counts as down.
 STATUS_TIMEOUT_S: Final = 0.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
@@ -110,7 +112,7 @@ class OutboundPeer(MessageConnection[Response]):
         self._response: asyncio.Future[Response | None] | None = None
         self._query_lock = asyncio.Lock()
         self.status: Status | None = None
-        self._unanswered_poll_count = 0
+        self._unanswered_duration_s = 0.0
         self._frame: bytes | memoryview = b""
         self.response_frame = b""  # Of the latest response to a query.
 
@@ -119,14 +121,14 @@ class OutboundPeer(MessageConnection[Response]):
 
     def get_silence_s(self) -> float:
         """Exclude the time in which this replica's own loop was too slow to poll or to read."""
-        polled_s = (self._unanswered_poll_count + 1) * POLL_INTERVAL_S
+        polled_s = self._unanswered_duration_s + POLL_INTERVAL_S
         return min(self._loop.time() - self.last_received_s, polled_s)
 
-    def send_poll(self, signed_round: int) -> None:
-        self._unanswered_poll_count += self.send_message(messages.Poll(signed_round))
+    def send_poll(self, signed_round: int, interval_s: float = POLL_INTERVAL_S) -> None:
+        self._unanswered_duration_s += interval_s * self.send_message(messages.Poll(signed_round))
 
     def data_received(self, data: bytes) -> None:
-        self._unanswered_poll_count = 0
+        self._unanswered_duration_s = 0.0
         super().data_received(data)
 
     async def send_query(self, query: Query, *, timeout_s: float) -> Response | None:
@@ -212,12 +214,12 @@ class PeerMesh:
                 for peer in list(registry.values()):
                     peer.abort()
 
-    def poll_peers(self, policies: list[Policy], signed_round: int) -> None:
+    def poll_peers(self, policies: list[Policy], signed_round: int, interval_s: float) -> None:
         self._update_dialers(policies)
         for peer in self._outbound.values():
             if peer.is_open and peer.get_silence_s() > RECONNECT_TIMEOUT_S:
                 peer.abort()
-            peer.send_poll(signed_round)
+            peer.send_poll(signed_round, interval_s)
 
     def announce_entry(self, entry: Settle, signers: Iterable[SignerSpec], now_s: float) -> None:
         """A signer without the announcement starts to verify `entry` one log write later."""

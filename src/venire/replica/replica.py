@@ -82,6 +82,8 @@ class VerifierPools:
 
 
 class Replica(ABC):
+    _poll_interval_s = POLL_INTERVAL_S
+
     def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
         self.name = config.name
         self.pools = pools
@@ -179,6 +181,11 @@ class Replica(ABC):
         while not is_satisfied():
             await asyncio.sleep(POLL_INTERVAL_S / 5)
 
+    async def _wait_while_current(self) -> None:
+        while self.is_current():
+            await asyncio.sleep(self._poll_interval_s)
+        self._has_caught_up = False
+
     def _apply_signed_round(
         self, signed: SignedHeader, entries: Iterable[tuple[LoggedEntry, bytes]]
     ) -> None:
@@ -260,12 +267,13 @@ class Replica(ABC):
             peer.budget.next_transfer_s = due_s + _TRANSFER_INTERVAL_S
 
     async def _poll_peers(self) -> None:
+        interval_s = self._poll_interval_s
         while True:
             if self.store.corruption:
                 raise self.store.corruption  # A request handler may have met and handled it.
-            self.peers.poll_peers(self._list_policies(), self.signed_header.round)
+            self.peers.poll_peers(self._list_policies(), self.signed_header.round, interval_s)
             self._progress_event.set()
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(interval_s)
 
     def _list_policies(self) -> list[Policy]:
         """Replicas of the next policy are dialed early, and those of the signed one are kept."""

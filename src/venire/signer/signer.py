@@ -19,7 +19,7 @@ from venire.protocol.entries import Entry, LoggedEntry, Settle, Tick, decode_rec
 from venire.protocol.header import Header
 from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Announcement, Poll, Proposal, Query, Share
-from venire.replica.peers import InboundPeer
+from venire.replica.peers import SIGNER_POLL_INTERVAL_S, InboundPeer
 from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import RESENT_ROUND_COUNT, SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
@@ -51,6 +51,8 @@ class _EncodedShare(NamedTuple):
 
 
 class Signer(Replica):
+    _poll_interval_s = SIGNER_POLL_INTERVAL_S
+
     def __init__(self, config: SignerConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
         self._keys_path = config.keys_path
@@ -175,8 +177,7 @@ class Signer(Replica):
         while True:
             await self.wait_until(has_reached_end)
             await self._finish_catch_up()
-            await self.wait_until(lambda: not self.is_current())
-            self._has_caught_up = False
+            await self._wait_while_current()
             await self.wait_until(self.is_beacon_advancing)
             end_position = await self._read_end_position()
 

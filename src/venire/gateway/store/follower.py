@@ -162,8 +162,7 @@ class Follower(Replica):
                 await self.wait_for_barrier()
                 await self._finish_catch_up()
                 logger.info("caught up", extra={"round": self.signed_header.round})
-                await self.wait_until(lambda: not self.is_current())
-                self._has_caught_up = False
+                await self._wait_while_current()
                 logger.warning("lost the log or the beacon")
 
     def _handle_share(self, signer_name: str, share: Share) -> None:
