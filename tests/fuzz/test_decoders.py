@@ -31,11 +31,13 @@ def test_mutated_transfer_is_accepted_only_as_a_prefix_of_the_original(seed):
         ledger, random, rejected_count = generate_log(seed, cycle_count=1).ledger, Random(seed), 0
         for _ in range(2000):
             start = random.randrange(1, ledger.header.round)
-            transfer = build_transfer(ledger.tables, range(start, start + 2))
-            data = mutate_message(msgspec.msgpack.encode(transfer), random)
+            frame = msgspec.msgpack.encode(build_transfer(ledger.tables, range(start, start + 2)))
+            transfer = msgspec.msgpack.decode(frame, type=Transfer)
+            data = mutate_message(frame, random)
             try:
                 mutant = msgspec.msgpack.decode(data, type=Transfer)
             except (msgspec.DecodeError, UnicodeError, RecursionError):
+                assert not verify_later_rounds([data], ledger.genesis.beacon_key, dict)
                 continue
             previous = ledger.tables.rounds[start - 1].header
             if verify_later_rounds([data], ledger.genesis.beacon_key, dict) and verify_first_rounds(

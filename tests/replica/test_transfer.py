@@ -19,7 +19,12 @@ from venire.ledger.ledger import Ledger
 from venire.ledger.ranges import RoundRange
 from venire.ledger.rocks import RocksStore
 from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, Transfer
-from venire.replica.transfer import build_transfer, verify_first_rounds, verify_later_rounds
+from venire.replica.transfer import (
+    build_transfer,
+    decode_rounds,
+    verify_first_rounds,
+    verify_later_rounds,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -54,7 +59,7 @@ def test_transfer_is_accepted_and_bounded(log):
         header = log.cut_round()
     transfer = build_transfer(log.ledger.tables, range(1, header.round + 1))
     assert len(transfer.rounds) == MAX_TRANSFER_ROUND_COUNT
-    assert is_accepted(log, transfer.rounds)
+    assert is_accepted(log, decode_rounds([msgspec.msgpack.encode(transfer)]))
 
 
 def test_altered_entries_verdicts_and_payloads_are_detected(log):

@@ -13,7 +13,7 @@ from venire.ledger.history import StoredRound
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.protocol.header import Header
-from venire.replica.messages import FetchRounds, Transfer
+from venire.replica.messages import EncodedTransfer, FetchRounds
 from venire.replica.peers import OutboundPeer, PeerMesh
 from venire.replica.processes import ProcessPool
 from venire.replica.shares import RESENT_ROUND_COUNT
@@ -185,7 +185,9 @@ class CatchUp:
         ):
             query = FetchRounds(numbers[0], numbers[-1])
             transfer = await peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
-            if not isinstance(transfer, Transfer) or not 0 < len(transfer.rounds) <= len(numbers):
+            if not isinstance(transfer, EncodedTransfer) or not 0 < len(transfer.rounds) <= len(
+                numbers
+            ):
                 self._demote_peer(fetch, "it did not send the rounds that it reported")
                 return
             fetch.frames.append(peer.response_frame)
@@ -216,4 +218,4 @@ class CatchUp:
         elif fetch.staged and previous == receiver.ledger.header and not receiver.is_current():
             receiver.install_staged_range(fetch.staged)
         else:
-            await receiver.store_rounds(list(decode_rounds(fetch.frames))[known_count:])
+            await receiver.store_rounds(decode_rounds(fetch.frames)[known_count:])

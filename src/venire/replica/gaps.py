@@ -8,8 +8,9 @@ import random
 from typing import Final
 
 from venire.ledger.ledger import Ledger
-from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, FetchRounds, Transfer
+from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, EncodedTransfer, FetchRounds
 from venire.replica.peers import PeerMesh
+from venire.replica.transfer import decode_rounds
 
 logger = logging.getLogger(__name__)
 
@@ -33,9 +34,10 @@ async def fill_payload_gaps(ledger: Ledger, peers: PeerMesh) -> None:
                 break
             transfer = await source.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
             sources.remove(source)
-            if isinstance(transfer, Transfer):
+            if isinstance(transfer, EncodedTransfer):
                 sources.append(source)
-                for entry in (entry for stored in transfer.rounds for entry in stored.entries):
+                rounds = decode_rounds([source.response_frame])
+                for entry in (entry for stored in rounds for entry in stored.entries):
                     if entry.payload and entry.position > ledger.get_pruned_position():
                         ledger.erasures.fill_gap(entry.position, entry.payload)
         if ledger.tables.payload_gaps.get(start):

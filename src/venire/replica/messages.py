@@ -69,6 +69,13 @@ class Transfer(Message, frozen=True):
     policy_change: ChangePolicy | None
 
 
+class EncodedTransfer(Message, frozen=True, tag="Transfer"):
+    """The same message as an event loop handles it, with each round left encoded."""
+
+    rounds: Annotated[list[msgspec.Raw], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
+    policy_change: ChangePolicy | None
+
+
 class TakeSnapshot(Message, frozen=True):
     """Honored only from a holder of the replica's own certificate."""
 
@@ -86,4 +93,4 @@ class SubscribeFailures(Message, frozen=True):
 
 
 Query: TypeAlias = OpenFeed | SubscribeFailures | Poll | Announcement | FetchRounds | TakeSnapshot
-Response: TypeAlias = Status | Share | Transfer | SnapshotTaken
+Response: TypeAlias = Status | Share | EncodedTransfer | SnapshotTaken

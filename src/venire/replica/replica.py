@@ -137,7 +137,9 @@ class Replica(ABC):
                 self._fill_gaps(),
                 self._delete_quarantined_stores(),
                 preload_roster_keys(
-                    self.pools.general, lambda: self.ledger.membership.epoch.roster
+                    self.pools.general,
+                    # The rosters that a catch-up passes through are of no use.
+                    lambda: self.ledger.membership.epoch.roster if self._has_caught_up else (),
                 ),
                 *coroutines,
             )

@@ -1,9 +1,9 @@
 """Signed rounds for a replica that is behind. The sender is not trusted."""
 
+import math
 import struct
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice
+from collections.abc import Iterable, Sequence
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -17,9 +17,15 @@ from venire.ledger.store import RowStager
 from venire.protocol import bls
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.header import Header
-from venire.replica.messages import MAX_TRANSFER_ROUND_COUNT, TRANSFER_SIZE_BYTES, Transfer
+from venire.replica.messages import (
+    MAX_TRANSFER_ROUND_COUNT,
+    TRANSFER_SIZE_BYTES,
+    EncodedTransfer,
+    Transfer,
+)
 
 _DECODER: Final = msgspec.msgpack.Decoder(Transfer)
+_DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 
 class StagedRange(NamedTuple):
@@ -27,18 +33,27 @@ class StagedRange(NamedTuple):
     staged_rows: Any
 
 
-def build_transfer(tables: Tables, round_numbers: range) -> Transfer:
+def build_transfer(tables: Tables, round_numbers: range) -> EncodedTransfer:
     rounds, size_bytes = [], 0
     for stored in history.read_stored_rounds(tables, round_numbers[:MAX_TRANSFER_ROUND_COUNT]):
-        rounds.append(stored)
-        size_bytes += len(msgspec.msgpack.encode(stored))
+        rounds.append(msgspec.Raw(msgspec.msgpack.encode(stored)))
+        size_bytes += len(rounds[-1])
         if size_bytes >= TRANSFER_SIZE_BYTES:
             break
-    return Transfer(rounds, tables.get_policy_change())
+    return EncodedTransfer(rounds, tables.get_policy_change())
 
 
-def decode_rounds(frames: Iterable[bytes]) -> Iterator[StoredRound]:
-    return (stored for frame in frames for stored in _DECODER.decode(frame).rounds)
+def decode_rounds(frames: Iterable[bytes], min_count: float = math.inf) -> list[StoredRound]:
+    """Decode `frames` until there are `min_count` rounds. Return none if a frame is malformed."""
+    rounds: list[StoredRound] = []
+    try:
+        for frame in frames:
+            rounds += _DECODER.decode(frame).rounds
+            if len(rounds) >= min_count:
+                break
+    except _DECODE_ERRORS:
+        return []
+    return rounds
 
 
 def verify_later_rounds(
@@ -48,7 +63,7 @@ def verify_later_rounds(
 
     With `stage_rows`, rounds from version 2 on are also prepared for installation.
     """
-    rounds = list(decode_rounds(frames))
+    rounds = decode_rounds(frames)
     if not rounds or (entries := _decode_entries(rounds)) is None:
         return False
     first_rounds, count = rounds[:SIGNATURE_LAG_ROUND_COUNT], SIGNATURE_LAG_ROUND_COUNT
@@ -71,7 +86,7 @@ def verify_later_rounds(
 
 def verify_first_rounds(frames: Sequence[bytes], tables: Tables, previous: Header) -> bool:
     """Check that the rounds follow `previous`, and cover the signatures through it."""
-    rounds = list(islice(decode_rounds(frames), SIGNATURE_LAG_ROUND_COUNT))
+    rounds = decode_rounds(frames, SIGNATURE_LAG_ROUND_COUNT)[:SIGNATURE_LAG_ROUND_COUNT]
     signatures = [
         history.read_lagged_signature(tables, previous.round + 1 + offset)
         for offset in range(len(rounds))
@@ -83,7 +98,7 @@ def verify_first_rounds(frames: Sequence[bytes], tables: Tables, previous: Heade
 def _decode_entries(rounds: Sequence[StoredRound]) -> list[list[LoggedEntry]] | None:
     try:
         return [stored.decode_entries() for stored in rounds]
-    except (msgspec.DecodeError, UnicodeError, RecursionError):
+    except _DECODE_ERRORS:
         return None
 
 
