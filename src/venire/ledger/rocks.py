@@ -106,16 +106,14 @@ def _build_options(family_name: str, cache: Cache) -> Options:
 def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | None]) -> Path:
     staging_directory.mkdir(exist_ok=True)
     directory = Path(tempfile.mkdtemp(dir=staging_directory))
-    writers: dict[str, SstFileWriter] = {}
     with _ErrorTranslator(directory, is_read_only=True):
         for code, keys in groupby(sorted(rows), itemgetter(0)):
-            if (name := _FAMILY_NAMES.get(bytes([code]), _DEFAULT_FAMILY_NAME)) not in writers:
-                writers[name] = SstFileWriter(_build_options(name, Cache(0)))
-                writers[name].open(str(directory / name))
-            writer = writers[name]
+            # One file per table overlaps no stored file, so it needs no flush or compaction.
+            name = _FAMILY_NAMES.get(bytes([code]), _DEFAULT_FAMILY_NAME)
+            writer = SstFileWriter(_build_options(name, Cache(0)))
+            writer.open(str(directory / f"{name}-{code}"))
             for key in keys:
                 writer[key] = rows[key]
-        for writer in writers.values():
             writer.finish()
     return directory
 
@@ -266,8 +264,8 @@ class RocksStore:
         options.set_move_files(True)
         with self._errors:
             for name, family in self._families.items():
-                if (staged_rows / name).exists():
-                    family.ingest_external_file([str(staged_rows / name)], options)
+                if paths := sorted(staged_rows.glob(f"{name}-*")):
+                    family.ingest_external_file(list(map(str, paths)), options)
 
     def discard_rows(self, staged_rows: Path) -> None:
         shutil.rmtree(staged_rows)
