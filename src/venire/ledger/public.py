@@ -26,5 +26,8 @@ class PublicLedger(Ledger):
             self.tables.entries[self.position] = LoggedEntry(self.position, entry, True)
         self._apply_valid_entry(entry)
 
+    def _apply_erasures(self, *arguments: object, **options: object) -> None:
+        """An export holds no payloads."""
+
     def end_public_round(self, header: Header) -> None:
         self._adopt_header(header)

@@ -9,6 +9,7 @@ Row = TypeVar("Row")
 
 PAYLOAD_PREFIX: Final = b"y"
 OUTCOME_PREFIX: Final = b"o"
+_MAX_DEFERRED_ROW_COUNT: Final = 16_384
 
 # Prepares new rows for a store's `ingest_rows`, in any process.
 RowStager: TypeAlias = Callable[[Mapping[bytes, bytes | None]], Any]
@@ -50,6 +51,29 @@ class WriteBuffer:
     def flush(self) -> None:
         self.store.write(self.changes)
         self.changes.clear()
+
+
+class DeferredStore:
+    """Merges the writes of many rounds, for a store that nobody reads after a crash."""
+
+    def __init__(self, store: KeyValueStore) -> None:
+        self._buffer = WriteBuffer(store)
+        self._store, self._changes = store, self._buffer.changes
+
+    def get(self, key: bytes) -> bytes | None:
+        return self._changes[key] if key in self._changes else self._store.get(key)
+
+    def get_many(self, keys: list[bytes]) -> list[bytes | None]:
+        return list(map(self._changes.get, keys, self._store.get_many(keys)))
+
+    def scan(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        self._buffer.flush()
+        return self._store.scan(start, stop)
+
+    def write(self, changes: Mapping[bytes, bytes | None]) -> None:
+        self._changes.update(changes)
+        if len(self._changes) >= _MAX_DEFERRED_ROW_COUNT:
+            self._buffer.flush()
 
 
 class Table(Generic[Row]):

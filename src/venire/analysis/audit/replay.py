@@ -23,7 +23,7 @@ from venire.ledger.ledger import CompletedRound
 from venire.ledger.public import PublicLedger
 from venire.ledger.rocks import RocksStore
 from venire.ledger.schema import Counters
-from venire.ledger.store import WriteBuffer
+from venire.ledger.store import DeferredStore, WriteBuffer
 from venire.ledger.validation import (
     SignatureCheck,
     find_open_draw,
@@ -69,7 +69,7 @@ def audit_log(
         ProcessPoolExecutor(process_count, context) as parallel_executor,
         ProcessPoolExecutor(1, context) as outcome_executor,
     ):
-        ledger = PublicLedger(genesis, ledger_store)
+        ledger = PublicLedger(genesis, DeferredStore(ledger_store))
         jobs = JobQueue(
             genesis.beacon_key,
             parallel_executor=parallel_executor,
