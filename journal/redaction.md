@@ -6,7 +6,7 @@ Every checker read the parties' names. The target was to remove 95% of their occ
 one point of recall, inside a client install of 80 MB, and to prove to a recipient that redaction did
 not change a clause's meaning.
 
-## Finding names
+## Finding names with a word list (0.2.0)
 
 A statistical recognizer (Presidio with spaCy, or a BERT tagger) was not tried: NumPy alone would take
 the client over its size limit. `phonenumbers` was used at first for international numbers, and took the
@@ -27,6 +27,47 @@ The rate is dominated by a few short names with hundreds of occurrences, so the 
 without any leak is reported too. About 5% of all characters are replaced, many of them acronyms and
 products. The first placeholders tried cost so little recall that no others were.
 
+## Replacing the word list with a recognizer
+
+The list removed FORBIDDEN, GDPR and UNEARNED, and kept General Electric and Grant Page. Its rule for
+defined terms was worse than that: over CUAD's 510 contracts it replaced "the" 1,457 times and "we" 1,119
+times, which the party-name score cannot show.
+
+Each recognizer read every clause of the 95 tuning contracts, and what it found was replaced throughout
+the contract. Names of only ordinary words stand in for wrong replacements. A tidied form of the script is
+`experiments/redaction_recognizers.py`, for commit a8e918f. CPU times are from a loaded machine.
+
+| Recognizer | Removed alone | With the old rules | Names replaced, alone | Of only ordinary words | CPU time |
+| --- | --- | --- | --- | --- | --- |
+| None: the rules | | 97.6% | 15,370 | 2,334 | |
+| None: the rules and the word list | | 98.6% | 22,477 | 2,327 | |
+| spaCy `en_core_web_sm` | 95.4% | 99.2% | 42,538 | 23,074 | 100 s |
+| spaCy `en_core_web_md` | 97.9% | 99.2% | 42,858 | 22,411 | 105 s |
+| `dslim/distilbert-NER` | 98.3% | 99.2% | 47,601 | 27,764 | 1,061 s |
+| `dslim/bert-base-NER` | 98.6% | 99.2% | 47,900 | 25,407 | 2,051 s |
+| **`dslim/bert-base-NER-uncased`** | 98.8% | 99.3% | 25,690 | 5,921 | 1,961 s |
+
+The cased models take defined terms ("Effective Date", "Confidential Information") for names. The guess
+that case helps was wrong: in a contract, it misleads. The uncased model also reads capitals and `adidas`.
+
+- **Public terms.** Its remaining errors were laws, authorities and jurisdictions, which a short list keeps.
+  The first list also kept "Bank of America", word by word, and gave 93.4%. Corrected, it gives 98.8%.
+- **A neutral sentence.** It misses "Grant Page shall be paid", and finds "We spoke to Grant Page
+  yesterday". Of 28 trial phrases that frame found all 10 names, and took 3 other words for names.
+- **Time.** It reads six words around each phrase's first occurrence, not every clause: 15,000 tokens of
+  the 292 KB sample. Redacting that file takes 54 s of CPU time, where the word list took 1 s.
+- **Size.** PyTorch would add gigabytes, and this model has no ONNX export at hand, so NumPy runs it. It
+  agrees with `transformers` on 7,036 of 7,037 tokens. `.[review]` grew from 75 to 172 MB, plus the
+  440 MB model. The client install is unchanged, and can no longer redact.
+- **Determinism.** A batch runs on one BLAS thread. The large sample gave the same texts with the AVX2 and
+  the AVX-512 kernels.
+- **Other scripts.** The model missed Cyrillic and Chinese names, so such words are always replaced.
+
+On the evaluation contracts, removal rose from 98.7% to 99.3%. Wrong names fell from 10 to 3 of 40
+model-labelled samples. The word list left no rare capitalized word; the recognizer leaves 1,530, of
+which about 115 identify something. Two changes followed that labelling: a year before "$175,000" is no
+longer an amount, and long runs in capitals count as sentences. The party-name and recall scores did not move.
+
 ## Proving the derivation
 
 | Option | Result |
@@ -38,3 +79,14 @@ products. The first placeholders tried cost so little recall that no others were
 A capitalized term can still be passed off as a name, so the browser verifier lists every distinct
 replaced text: about 190 for a contract of 1,162 clauses. Numbered placeholders were rejected because
 they would let volunteers follow one party through the shuffled clauses.
+
+### Version 3
+
+Version 2 took any capital for the mark of a name, so a submitter could blank a sentence in capitals. The
+verifiers now share a vocabulary, and such a sentence's ordinary words can go only if the bundle also
+replaces them where case does mark names. The same vocabulary lets a lowercase brand go.
+
+Stored bundles could not simply get the new rules: 225 of the 510 that 0.2.0 would write for CUAD break
+them, in 1.8% of all clauses, and some of those remove "BE LIMITED" exactly as a forger would. They verify
+with a warning that lists the clauses. A forger cannot choose version 2 for a new review, because the
+old rules apply only to certificates of rules versions that 0.2.0 could read.

@@ -11,6 +11,7 @@ from venire.review.redaction.rules import WORD, ReplacementRules, check_boundari
 
 LIABILITY = "Acme Ltd shall NOT indemnify 5 buyers, CANNOT sue and WON'T pay."
 CAPITALS = "QUILLON IS IN THE STATE OF NEW YORK WITH CLEAR POWER LTD."
+GRANT = "LICENSOR GRANTS LICENSEE A WORLDWIDE RIGHT OF USE."
 SELLER = "Best Buy agrees that BEST BUY SHALL PAY."
 # By name: a clause with its replacements, and whether a verifier accepts them.
 DERIVATIONS = {
@@ -33,6 +34,8 @@ DERIVATIONS = {
     "quoted verb": (build_redaction('Acme shall "pay".', ("pay", "name")), False),
     "rare participle": (build_redaction("Interest is imputed.", ("imputed", "name")), False),
     "clause in capitals": (build_redaction(CAPITALS, ("THE STATE OF NEW YORK", "name")), False),
+    "long clause in capitals": (build_redaction(GRANT, ("WORLDWIDE RIGHT", "name")), False),
+    "short clause in capitals": (build_redaction("RESALE PROHIBITED", ("RESALE", "name")), False),
     "word in capitals": (build_redaction(CAPITALS, ("STATE", "name")), False),
     "word in capitals as account": (build_redaction(CAPITALS, ("STATE", "account")), False),
     "rare name in capitals": (build_redaction(CAPITALS, ("QUILLON", "name")), True),
@@ -118,6 +121,8 @@ def list_redacted_texts(*texts, **options):
         ("National Insurance number QQ 12 34 56 C", "National Insurance number [ACCOUNT]"),
         ("It settles Case No. 1:20-cv-01234.", "It settles Case No. [ACCOUNT]."),
         ("It settles claim number HC-2020-000123.", "It settles claim number [ACCOUNT]."),
+        ("On 1 May 2030 $175,000 is due.", "On 1 May 2030 $[AMOUNT] is due."),
+        ("It binds 华为 and Иван Петров.", "It binds [NAME] and [NAME]."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
 )

@@ -4,6 +4,7 @@ import patterns from "../../../src/venire/review/redaction/rules.json" with { ty
 import vocabulary from "../../../src/venire/review/redaction/vocabulary.json" with { type: "json" };
 
 const MAX_REPLACED_LENGTH = 256;
+const MAX_NAME_WORD_COUNT = 6;
 const MAX_SUFFIXED_WORD_COUNT = 5;
 const VOCABULARY = new Set(vocabulary.words.join(" ").split(" "));
 const CLASSES = new Map(
@@ -68,6 +69,13 @@ function analyzeParts(parts) {
   });
 }
 
+function isSentence(words) {
+  return (
+    words.filter(isOrdinaryWord).length > MAX_NAME_WORD_COUNT ||
+    words.some((word) => isInClass(word, "prose_word", "protected_word", "operative_word"))
+  );
+}
+
 function markCapitalizedProse(words) {
   const runs = [[]];
   for (const item of words) {
@@ -75,7 +83,7 @@ function markCapitalizedProse(words) {
     else runs.at(-1).push(item);
   }
   for (const run of runs) {
-    if (!run.some(({ word }) => isInClass(word, "prose_word"))) continue;
+    if (!isSentence(run.map(({ word }) => word))) continue;
     let suffixedCount = 0;
     for (const item of run.reverse()) {
       if (isInClass(item.word, "name_suffix")) suffixedCount = MAX_SUFFIXED_WORD_COUNT;

@@ -38,9 +38,11 @@ _IRREGULAR_NAME: Final = re.compile(
     r"\b(?!R&D|M&A|P&L|T&C)[A-Z]{1,4}&[A-Z]{1,4}\b|\b[\w-]{1,63}\.(?i:com|net|org)\b"
     r"|(?<![\w.$/-])(?![2-5][DG]\b)\d(?:[A-Z]\b(?![.(-]\w)|-(?!Day|Week|Month|Year|Hour)[A-Z][a-z]+\b(?!-\d))"
 )
+# The recognizer reads only the Latin script.
+_FOREIGN_LETTER: Final = re.compile(r"[^\W\d\x00-\u036f\u1e00-\u1eff]")
 _REFERENCE: Final = re.compile(
     r"(?i)\b(?:section|clause|article|paragraph|exhibit|schedule|annex|appendix|attachment|form|rule"
-    r"|item|phase|part|table)s?\b(?:[ ,]|and|or|\d\w{0,2}){1,12}$"
+    r"|item|phase|part|table)s?\b(?:[ ,]|and|or|\d\w{0,2}+){1,12}$"
 )
 # The first term that is defined after a name, or after its description.
 _DEFINITION: Final = re.compile(
@@ -112,6 +114,8 @@ class NameFinder:
     def find_names(self, text: str) -> Iterator[Replacement]:
         words, indices = _Words(text), set[int]()
         for index, key in enumerate(words.keys):
+            if _FOREIGN_LETTER.search(key) and len(key) > 1 and not words.words[index].islower():
+                indices.add(index)
             for length in self._lengths.get(key, ()):
                 name_indices = range(len(words.keys))[index : index + length]
                 if tuple(words.keys[index : index + length]) in self._names and (

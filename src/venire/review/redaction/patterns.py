@@ -21,7 +21,7 @@ _CURRENCY: Final = (
     r"|PLN|BRL|MXN|ZAR|KRW|AED|ILS|NIS|Rs\.?)(?![A-Za-z])"
 )
 _UNIT: Final = (
-    rf"{_CURRENCY}|%|(?i:(?:(?:U\.?S\.?|United States|Canadian|Australian|Swiss) )?"
+    rf"(?:{_CURRENCY})(?!\d)|%|(?i:(?:(?:U\.?S\.?|United States|Canadian|Australian|Swiss) )?"
     r"(?:dollar|cent|euro|pound|pence|franc|yen|yuan|rupee|peso|kr|krone?r|kronor"
     r"|per ?cent|basis point)s?\b)"
 )

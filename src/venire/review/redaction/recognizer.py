@@ -135,7 +135,7 @@ def _load_model() -> tuple[BertWordPieceTokenizer, _Tagger]:
     # The errors of these libraries and of the HTTP client have no common base class.
     except Exception as error:
         raise RecognizerError(
-            f"redaction needs the model {MODEL_NAME} (440 MB), which could not be downloaded or "
-            f"read: {error}. Without Internet access, copy another machine's "
-            f"{huggingface_hub.constants.HF_HUB_CACHE}"
+            f"redaction needs the model {MODEL_NAME} (440 MB). Without Internet access, copy it "
+            f"from another machine to {huggingface_hub.constants.HF_HUB_CACHE}. "
+            f"Its download or reading failed: {error}"
         ) from error

@@ -15,6 +15,8 @@ from typing import Final
 from venire.review.redaction.replacements import Kind, Redaction
 
 MAX_REPLACED_LENGTH: Final = 256
+# More ordinary words in capitals are a sentence.
+_MAX_NAME_WORD_COUNT: Final = 6
 # A legal form or a street type marks itself and four preceding words as a name or an address.
 _MAX_SUFFIXED_WORD_COUNT: Final = 5
 
@@ -81,7 +83,7 @@ def _find_capitalized_prose(words: Iterable[re.Match[str]]) -> Iterator[int]:
         words, lambda word: bool(_LOWERCASE_LETTER.search(word[0]))
     ):
         run = list(group)
-        if has_lowercase or not any(is_in_class(word[0], "prose_word") for word in run):
+        if has_lowercase or not _is_sentence([word[0] for word in run]):
             continue
         suffixed_count = 0
         for word in reversed(run):
@@ -92,6 +94,12 @@ def _find_capitalized_prose(words: Iterable[re.Match[str]]) -> Iterator[int]:
             if suffixed_count <= 0:
                 yield word.start()
             suffixed_count -= 1
+
+
+def _is_sentence(words: list[str]) -> bool:
+    return sum(map(is_ordinary_word, words)) > _MAX_NAME_WORD_COUNT or any(
+        is_in_class(word, "prose_word", "protected_word", "operative_word") for word in words
+    )
 
 
 class ReplacementRules:
