@@ -16,8 +16,9 @@ import numpy as np
 from venire.model.architecture import LAYERS_PER_SEGMENT, MACS_PER_LAYER
 from venire.model.datasets import TextRecord, read_records
 from venire.model.engine import Engine
+from venire.model.kernels.backends import Avx2Backend, Avx2ByteBackend
 from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
-from venire.model.kernels.vectors import LANE_COUNT, VECTOR_SIZE_BYTES
+from venire.model.kernels.vectors import INT16, INT32, LANE_COUNT, VECTOR_SIZE_BYTES
 from venire.model.known_answers import check_known_answers
 from venire.model.weights import load_model
 
@@ -43,6 +44,9 @@ def measure_median_us(function, create_arguments, repeat_count, eviction_buffer=
 
 def measure_peak_macs_per_s(backend_type, repeat_count):
     """Return the rate of the back end's dot product instructions on register operands."""
+    # With AVX2, the limit is `vpmaddubsw` and an int16 addition, as if no sum had to be widened.
+    has_byte_sums = backend_type is Avx2Backend
+    backend_type = Avx2ByteBackend if has_byte_sums else backend_type
     tile_size = min(backend_type.tile_size, 16)
 
     @define_intrinsic
@@ -54,7 +58,13 @@ def measure_peak_macs_per_s(backend_type, repeat_count):
         with backend.emit_loop(ROOFLINE_ITERATION_COUNT) as iteration:
             operands = backend.load_vector(buffer, builder.and_(iteration, iteration.type(1)))
             for total, weight in zip(totals, weights, strict=True):
-                builder.store(backend.accumulate_dot(builder.load(total), operands, weight), total)
+                if has_byte_sums:
+                    sums = backend.cast_lanes(builder.load(total), INT16)
+                    sums = builder.add(sums, backend.multiply_bytes(operands, weight))
+                    result = backend.cast_lanes(sums, INT32)
+                else:
+                    result = backend.accumulate_dot(builder.load(total), operands, weight)
+                builder.store(result, total)
         for index, total in enumerate(totals):
             backend.store_vector(builder.load(total), buffer, index)
 

@@ -42,20 +42,21 @@ async def request_vote(network, node):
     return replies[0], run_task(ReferenceEngine(MODEL), task).roots[-1]
 
 
-@pytest.mark.parametrize("is_file_corrupt", [False, True])
-async def test_corrupt_segment_is_declined_and_restored(network, is_file_corrupt):
+@pytest.mark.parametrize("is_file_truncated", [False, True])
+async def test_corrupt_segment_is_declined_and_restored(network, is_file_truncated):
     node = await start_node(network, "3MB")
     engine = node.engines[MODEL.model_id]
     os.pwrite(engine._network._segments[3].descriptor, b"data", 70_000)
-    if is_file_corrupt:
-        os.truncate(get_model_path(node.config.data_directory / "models", MODEL.model_id), 10**6)
+    if is_file_truncated:
+        path = get_model_path(node.config.data_directory / "models", MODEL.model_id)
+        os.truncate(path, path.stat().st_size - MODEL_CHUNK_SIZE_BYTES)
     reply, _ = await request_vote(network, node)
     assert isinstance(reply, Decline)
     await wait_until(lambda: node.engines.get(MODEL.model_id, engine) is not engine)
     await network.wait_for_model([node], MODEL.model_id)
     vote, expected_root = await request_vote(network, node)
     assert vote.output_root == expected_root
-    assert network.message_counts[FetchModel] == CHUNK_COUNT * (1 + is_file_corrupt)
+    assert network.message_counts[FetchModel] == CHUNK_COUNT + 2 * is_file_truncated
 
 
 async def test_file_that_is_corrupt_at_a_restart_is_fetched_again(network):

@@ -107,17 +107,16 @@ class ModelDownloader:
         path.parent.mkdir(parents=True, exist_ok=True)
         is_resumed = path.exists() and path.stat().st_size >= MODEL_CHUNK_SIZE_BYTES
         try:
-            if not await self._fetch_file(session, model_id, path):
-                return
-            if await self._engine_set.load_download(model_id):
-                return
+            if await self._fetch_file(session, model_id, path):
+                await self._engine_set.load_download(model_id)
         except InvalidModelError as error:
-            logger.warning("invalid model file", extra={"error": error})
+            logger.warning(
+                "no valid model", extra={"gateway": session.gateway_name, "error": error}
+            )
             path.unlink(missing_ok=True)
-        logger.warning("no valid model", extra={"gateway": session.gateway_name})
-        # A stored part may have been corrupt, so a resumed download is repeated from its start.
-        if not is_resumed:
-            session.unavailable_model_ids.add(model_id)
+            # A stored part may have been corrupt, so a resumed download is repeated from its start.
+            if not is_resumed:
+                session.unavailable_model_ids.add(model_id)
 
     async def _fetch_file(self, session: Session, model_id: bytes, path: Path) -> bool:
         """Return whether `path` has its full size. A model that cannot fit is refused early."""

@@ -83,21 +83,19 @@ class EngineSet:
         return outline
 
     async def load_model(self, model_id: bytes) -> bool:
-        """Return whether the stored file is the model. Delete it if it is corrupt."""
-        if not (path := self._get_path(model_id)).exists():
-            return False
-        try:
-            # Hashing, packing and checking a large model takes seconds.
-            self.engines[model_id] = await asyncio.to_thread(self._load_engine, path, model_id)
-        except InvalidModelError as error:
-            logger.warning("invalid model file", extra={"error": error})
-            path.unlink(missing_ok=True)
+        """Return whether the stored file is the model. A download resumes from a damaged one."""
+        if (path := self._get_path(model_id)).exists():
+            try:
+                await self._add_engine(path, model_id)
+            except InvalidModelError as error:
+                logger.warning("a stored model is damaged", extra={"error": error})
+                path.replace(self.get_partial_path(model_id))
         return model_id in self.engines
 
-    async def load_download(self, model_id: bytes) -> bool:
-        """Like `load_model`, for the file at `get_partial_path`."""
-        self.get_partial_path(model_id).replace(self._get_path(model_id))
-        return await self.load_model(model_id)
+    async def load_download(self, model_id: bytes) -> None:
+        """Raise InvalidModelError unless the file at `get_partial_path` is the model."""
+        await self._add_engine(path := self.get_partial_path(model_id), model_id)
+        path.replace(self._get_path(model_id))
 
     def remove_models(self, retained_ids: Set[bytes], *, includes_unloaded: bool) -> None:
         """Remove the engine and the file of each other model, except the shipped one."""
@@ -113,10 +111,14 @@ class EngineSet:
         for path in paths:
             path.unlink(missing_ok=True)
 
-    def _load_engine(self, path: Path, model_id: bytes) -> Engine:
-        footprint = estimate_footprint(self.check_model_file(path, model_id))
-        _SEGMENT_CACHE.capacity_bytes = self._compute_capacity(footprint)
-        return _create_engine(load_model(path), path.parent)
+    async def _add_engine(self, path: Path, model_id: bytes) -> None:
+        def load_engine() -> Engine:
+            footprint = estimate_footprint(self.check_model_file(path, model_id))
+            _SEGMENT_CACHE.capacity_bytes = self._compute_capacity(footprint)
+            return _create_engine(load_model(path), path.parent)
+
+        # Hashing, packing and checking a large model takes seconds.
+        self.engines[model_id] = await asyncio.to_thread(load_engine)
 
     def _compute_capacity(self, added_footprint: Footprint) -> int:
         """Return the memory left for segments. It must hold the largest one of every model."""
