@@ -120,26 +120,32 @@ def measure_cold_tasks(model_path, arguments):
     cache = SegmentCache()
     engine = Engine(load_model(model_path), cache=cache, temporary_directory=arguments.directory)
     buffer = bytearray(1 << 20)
+    network = engine._network
 
-    def evict_segment(descriptor):
+    def evict_segment(descriptors):
         cache.release_segments()
-        os.fsync(descriptor)
-        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        for descriptor in descriptors:
+            os.fsync(descriptor)
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
-    def read_segment(descriptor):
-        offset = 0
-        while size := os.preadv(descriptor, [buffer], offset):
-            offset += size
+    def read_segment(descriptors):
+        for descriptor in descriptors:
+            offset = 0
+            while size := os.preadv(descriptor, [buffer], offset):
+                offset += size
 
     print("tokens  read ms  warm ms  cached ms  cold ms  cold / (read + warm): median, worst")
     for token_count in (8, 75, 512):
         rows = []
         for _ in range(arguments.repeats):
             inputs = [generate_text(token_count).encode()]
-            for index, segment in enumerate(engine._network._segments):
-                evict_segment(segment.descriptor)
-                read_ms = measure_ms(read_segment, segment.descriptor)
-                evict_segment(segment.descriptor)
+            for index, segment in enumerate(network._segments):
+                descriptors = [segment.descriptor]
+                if index == 0:
+                    descriptors.append(network._weights.tensors["words"].descriptor)
+                evict_segment(descriptors)
+                read_ms = measure_ms(read_segment, descriptors)
+                evict_segment(descriptors)
                 start_bytes = psutil.Process().io_counters().read_bytes
                 cold_ms = measure_ms(engine.run_segment, index, inputs)
                 read_bytes = psutil.Process().io_counters().read_bytes - start_bytes

@@ -77,6 +77,14 @@ def test_corrupt_segment_gives_no_output(encoder, corrupt_file, is_resident):
             engine.run_segment(2, [ACTIVATION])
 
 
+def test_corrupt_word_embedding_gives_no_output(encoder):
+    engine = Engine(encoder)
+    os.pwrite(engine._network._weights.tensors["words"].descriptor, b"data", 3 * 256)
+    assert engine.compute_outputs(["b"]) == ReferenceEngine(encoder).compute_outputs(["b"])
+    with pytest.raises(CorruptSegmentError):
+        engine.compute_outputs(["a"])
+
+
 def test_page_that_is_read_again_during_a_task_is_verified_again(encoder, monkeypatch):
     engine = Engine(encoder)
     descriptor = list_segments(engine)[2].descriptor

@@ -84,6 +84,30 @@ class MappedSegment:
         self._memory.madvise(mmap.MADV_DONTNEED)
 
 
+class StoredTable:
+    """A table in a file without a name. A text needs few of its rows, so it is never mapped."""
+
+    def __init__(self, table: Tensor, directory: Path | None) -> None:
+        self._dtype, self._row_size_bytes = table.dtype, table[0].nbytes
+        self._checksums = np.array([xxh3_64_intdigest(row.data) for row in table], np.uint64)
+        with tempfile.TemporaryFile(dir=directory) as file:
+            file.write(table.data)
+            self.descriptor = retain_descriptor(self, file)
+
+    def __getitem__(self, indices: Tensor) -> Tensor:
+        size_bytes = self._row_size_bytes
+        try:
+            rows = [
+                os.pread(self.descriptor, size_bytes, index * size_bytes)
+                for index in indices.tolist()
+            ]
+        except OSError as error:
+            raise CorruptSegmentError(f"cannot read a row of a table: {error.strerror}") from error
+        if list(map(xxh3_64_intdigest, rows)) != self._checksums[indices].tolist():
+            raise CorruptSegmentError("a row of a table is corrupt on disk")
+        return np.frombuffer(b"".join(rows), self._dtype).reshape(len(rows), -1)
+
+
 class SegmentCache:
     """Keeps the most recently used segments of any engines resident. One runs at a time."""
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -10,7 +11,7 @@ from venire.model.kernels.backends import Backend
 from venire.model.kernels.encoder import Buffers, Dimensions, PackedBlock, compile_encoder_kernel
 from venire.model.kernels.matrices import pack_matrix
 from venire.model.kernels.vectors import VECTOR_SIZE_BYTES
-from venire.model.segments import Footprint, MappedSegment, SegmentCache
+from venire.model.segments import Footprint, MappedSegment, SegmentCache, StoredTable
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
 from venire.model.transformer.architecture import EncoderConfig
@@ -35,8 +36,10 @@ class TunedEncoder(ReferenceEncoder):
             MappedSegment(_pack_tensors(weights, names, backend), directory)
             for names in _list_segment_tensors(model.outline, config)
         ]
-        tensors = {name: view for item in self._segments for name, view in item.tensors.items()}
-        # NumPy computes the embedding and the head, from the mapped copies of their tensors.
+        tensors: dict[str, Any] = {"words": StoredTable(weights.tensors["words"], directory)}
+        for segment in self._segments:
+            tensors |= segment.tensors
+        # NumPy computes the embedding and the head, from these copies of their tensors.
         self._weights = weights._replace(tensors=tensors)
         self._embedding_norm = tensors["embedding.norm"].ctypes.data
         self._block_tables = [
@@ -108,7 +111,8 @@ def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footp
         for names in _list_segment_tensors(outline, config)
     ]
     tokenizer_size = estimate_tokenizer_size(outline.description_data)
-    return Footprint(tokenizer_size, max(sizes) + _compute_scratch_size(config), sum(sizes))
+    disk_size = sum(sizes) + outline.formats["words"].size_bytes
+    return Footprint(tokenizer_size, max(sizes) + _compute_scratch_size(config), disk_size)
 
 
 def _compute_scratch_size(config: EncoderConfig) -> int:
@@ -118,13 +122,14 @@ def _compute_scratch_size(config: EncoderConfig) -> int:
 
 
 def _list_segment_tensors(outline: Outline, config: EncoderConfig) -> list[list[str]]:
-    """Return the names of the tensors that each segment reads."""
-    indices = dict.fromkeys(("words", "word_multipliers", "positions", "embedding"), 0)
+    """Return the names of the tensors that each segment maps."""
+    indices = dict.fromkeys(("word_multipliers", "positions", "embedding"), 0)
     for index, blocks in enumerate(config.list_segment_blocks()):
         indices |= dict.fromkeys(map(str, blocks), index)
     segments: list[list[str]] = [[] for _ in range(SEGMENT_COUNT)]
     for name in outline.formats:
-        segments[indices.get(name.partition(".")[0], -1)].append(name)
+        if name != "words":
+            segments[indices.get(name.partition(".")[0], -1)].append(name)
     return segments
 
 
