@@ -127,3 +127,20 @@ the fastest call from 27.8 to 27.0; a tile of 24 is within the noise of 16.
 With every cache evicted, the interpreter dominates a call at batch 1. The kernel alone takes 50 µs, and
 747e526 took 59, or 72 with the splitting of the result that its caller did. The list interface first
 took 92. Remembering the valid sizes, in one plain loop, lowered that to 80.
+
+## What is left with AVX2
+
+The benchmark's roofline still timed `vpmaddwd`, which the kernel had overtaken. On a loaded Zen 5,
+alternating call by call, `vpmaddubsw` with an int16 addition needs 27 to 29 µs for a segment's products,
+and the kernel 41 to 44 µs at the 1st percentile: 62% to 67% in the median pair, against 81% to 85% with VNNI.
+
+The generated code has about 26,400 multiplications per layer, where the roofline has 19,200. The
+difference widens int16 sums, fills runs and mixes tokens in int16. That ratio, 73%, is the limit of this
+schedule, and the kernel reaches about nine tenths of it. These ideas were counted, and not built:
+
+| Idea | Count |
+| --- | --- |
+| Recenter each run's sum, so that runs of 3 fit the expand matrix | 11% fewer multiplications there, but 6% more vector operations, which are the next limit |
+| Widen with a shift and two additions instead of a multiplication | 12% more vector operations |
+| Runs of 16 or 24 in the project matrix, whose inputs have 7 bits | 2% of a layer |
+| Runs of 6 when normalized values are small, with a second path otherwise | 12% fewer multiplications and 4% fewer vector operations, for a second copy of the weights |
