@@ -1,5 +1,6 @@
 """Upgrades a network of the previous release one process at a time, under recorded load."""
 
+import asyncio
 import subprocess
 import sys
 import time
@@ -20,9 +21,13 @@ from venire.cluster.chaos.report import render_report
 from venire.cluster.chaos.trial import Trial
 from venire.cluster.fork_client import SERVER_NAME
 from venire.cluster.launcher import LocalCluster
+from venire.config import load_config
+from venire.gateway.config import GatewayConfig
+from venire.log.client import LogClient
+from venire.protocol.entries import ChangeTenants, encode_record
 from venire.runtime import split_chunks
 
-RELEASE_COMMIT = "747e526"
+RELEASE_COMMIT = "0541fcb"
 
 
 def install_release(directory):
@@ -35,23 +40,36 @@ def install_release(directory):
     return directory / ".venv/bin/venire"
 
 
+async def append_later_entry(cluster):
+    """A replica that hashes it differently from the other release halts, which fails the trial."""
+    config = load_config(GatewayConfig, cluster.layout.get_config_path("gateway-0"))
+    entry = ChangeTenants(previous_hash=bytes(32), value=b"", signature=bytes(64))
+    log = LogClient(config.log, config.tls)
+    try:
+        await log.append(encode_record(entry))
+    finally:
+        await log.close()
+
+
 def upgrade_processes(trial):
     cluster = trial.cluster
     cluster.processes.stop_processes([SERVER_NAME])
     for name in (*trial.log_members, *trial.signers, *trial.gateways):
         cluster.stop(name)
         cluster.start(name)
+        trial.wait_until_ready()
+        asyncio.run(append_later_entry(cluster))
         trial.wait_for_recovery()
     for names in split_chunks(trial.sample_nodes(1.0), 5):
         cluster.stop(*names)
         cluster.start(*names)
         trial.wait_for_recovery()
-    assert certify_clause(cluster.config_path).certificate.version == 1
+    assert certify_clause(cluster.config_path).certificate.version == 2
     run_command(
-        f"admin policy upgrade --issued-invites 0 --config {cluster.config_path} "
+        f"admin policy upgrade --config {cluster.config_path} "
         f"--operator {cluster.layout.operator_directory}"
     )
-    assert certify_clause(cluster.config_path).certificate.version == 2
+    assert certify_clause(cluster.config_path).certificate.version == 3
     cluster.remove(*trial.sample_nodes(0.1))
     cluster.wait_until_serving([node.name for node in cluster.add_nodes(5)])
 
@@ -76,7 +94,7 @@ def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
             time.sleep(2 * START_DELAY_S)
             upgrade_processes(trial)
             auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
-            trial.observe_service("rules version 2", 5)
+            trial.observe_service("rules version 3", 5)
         finally:
             load.end_event.set()
         recording.result()

@@ -72,8 +72,10 @@ class RemoteNetwork:
         """Return the policy in force, after waiting for any change that is under way."""
         deadline_s = time.monotonic() + _EPOCH_TIMEOUT_S
         while time.monotonic() < deadline_s:
-            if policy := self._call_gateways(self._fetch_settled_policy):
-                return policy
+            results = self._collect_results(self._fetch_settled_policy)
+            # One gateway can neither pass off an old policy nor feign a change that is under way.
+            if 2 * len(policies := list(filter(None, results))) > len(results):
+                return max(policies, key=lambda policy: policy.sequence)
             time.sleep(_POLL_INTERVAL_S)
         raise DeploymentError("the latest policy is not in force; check `venire status`")
 
@@ -177,8 +179,20 @@ class RemoteNetwork:
         return self._call_gateways(search_rounds)
 
     def submit_entry(self, entry: OperatorEntry) -> None:
-        body = msgspec.json.encode(entry)
-        self._call_gateways(lambda endpoint: endpoint.fetch_value(_ENTRIES_PATH, dict, body))
+        """Every gateway gets `entry`, so that one can neither discard nor veto it."""
+
+        async def find_refusal(endpoint: Endpoint) -> GatewayError | None:
+            try:
+                await endpoint.fetch_value(_ENTRIES_PATH, dict, msgspec.json.encode(entry))
+            except UnavailableError:
+                raise
+            except GatewayError as error:
+                return error
+            return None
+
+        results = self._collect_results(find_refusal, timeout_s=_GATEWAY_TIMEOUT_S)
+        if 2 * len(refusals := list(filter(None, results))) >= len(results):
+            raise refusals[0]
 
     def submit_revocations(self, crl_pem: str) -> set[str]:
         """Send CRLs to every gateway, and return the names of those that stored them."""
@@ -197,10 +211,13 @@ class RemoteNetwork:
         return self._call_each_gateway(lambda item: item.fetch_value(path, dict[str, str], body))
 
     def _collect_results(
-        self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]
+        self,
+        call: Callable[[Endpoint], Coroutine[Any, Any, Result]],
+        *,
+        timeout_s: float = _PROMPT_TIMEOUT_S,
     ) -> list[Result]:
         """Return the results of the gateways that respond promptly, or else wait for any one."""
-        results = self._call_each_gateway(call, timeout_s=_PROMPT_TIMEOUT_S)
+        results = self._call_each_gateway(call, timeout_s=timeout_s)
         return results or [self._call_gateways(call)]
 
     def _call_each_gateway(
