@@ -106,7 +106,7 @@ class InvitedNode:
                 self.invitation.network_id, "gateway-0"
             )
             signature = bls.sign_message(self.secret_key, message)
-            connection.send_message(messages.Hello(self.join, signature))
+            connection.send_message(messages.Hello(self.join, signature, messages.LINK_VERSION))
             await wait_until_async(lambda: connection.list_messages(messages.Directory))
         return connection
 
@@ -128,7 +128,7 @@ async def test_node_port_survives_mutated_messages(cluster, is_admitted, seed):
     node = InvitedNode(cluster)
     model_id = decode_genesis(cluster.genesis_path.read_bytes()).policy.models[0].compute_model_id()
     samples = [
-        messages.Hello(node.join, node.join.possession_proof),
+        messages.Hello(node.join, node.join.possession_proof, messages.LINK_VERSION),
         messages.FetchModel(model_id, 0),
         messages.FetchModel(model_id, 2**53 - 1),
         messages.Ready((bytes(32),)),

@@ -243,8 +243,7 @@ class LedgerRegistrar(Registrar):
         if not member:
             error = ledger.membership.find_invite_error(join, ledger.time_ms)
             departure = ledger.tables.departures.get(join.public_key)
-            # A node of version 1 cannot sign a use count.
-            if departure and (error or link.leave or link.version == 1):
+            if departure and (error or link.leave):
                 update = _DEPARTURE_UPDATES[departure.reason]
                 can_explain = departure.reason == "left" and error and not link.leave
                 return replace(update, reason=error) if can_explain else update
