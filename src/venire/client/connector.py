@@ -1,31 +1,45 @@
-"""An aiohttp connector whose handshakes outlive a cancelled call."""
+"""An aiohttp connector that bounds its handshakes, and lets them outlive a cancelled call."""
 
 import asyncio
 import ssl
-from typing import Any
+from collections import defaultdict
+from typing import Any, Final
 
 import aiohttp
+from aiohappyeyeballs import start_connection
+from aiohttp.client_proto import ResponseHandler
+from aiohttp.client_reqrep import ConnectionKey
 from aiohttp.connector import Connection
 
 from venire.runtime import cancel_tasks
+from venire.transport.tls_threads import HandshakeThreads
+
+# Per gateway. A handshake costs several calls' CPU time, so without a bound a stall causes a
+# longer one. A further call takes the first connection that is free or new.
+_MAX_HANDSHAKE_COUNT: Final = 8
 
 
 class ShieldedConnector(aiohttp.TCPConnector):
-    """The connection of a cancelled call joins the pool, so the gateway's handshake is not wasted.
-
-    Cancelling uvloop's `create_connection` also closes the socket beneath its TLS layer, which then
-    logs "Fatal error on SSL protocol" if the server's reply has already arrived.
-    """
+    """The connection of a cancelled call joins the pool, so its handshake is not wasted."""
 
     def __init__(self, context: ssl.SSLContext | bool) -> None:
         super().__init__(limit=0, ssl=context)
+        self._threads = HandshakeThreads()
         self._connect_tasks: set[asyncio.Task[Connection]] = set()
+        self._handshake_tasks: defaultdict[ConnectionKey, set[object]] = defaultdict(set)
 
-    async def connect(self, *arguments: Any, **options: Any) -> Connection:
-        task = asyncio.create_task(super().connect(*arguments, **options))
+    async def connect(
+        self, req: aiohttp.ClientRequest, *arguments: Any, **options: Any
+    ) -> Connection:
+        key = req.connection_key
+        if connection := await self._get(key, []):
+            return connection
+        task = asyncio.create_task(super().connect(req, *arguments, **options))
         try:
             return await asyncio.shield(task)
         except asyncio.CancelledError:
+            if task not in self._handshake_tasks[key]:
+                task.cancel()
             self._connect_tasks.add(task)
             task.add_done_callback(self._release_connection)
             raise
@@ -38,3 +52,46 @@ class ShieldedConnector(aiohttp.TCPConnector):
         self._connect_tasks.remove(task)
         if not task.cancelled() and task.exception() is None:
             task.result().release()
+        else:
+            self._release_waiter()  # The task may have been woken in place of another.
+
+    async def _wrap_create_connection(
+        self, *arguments: Any, **options: Any
+    ) -> tuple[asyncio.Transport, ResponseHandler]:
+        """Run the TLS handshake in a thread, and so on another core."""
+        if not options["ssl"]:
+            return await super()._wrap_create_connection(*arguments, **options)
+        protocol = arguments[0]()
+        try:
+            async with asyncio.timeout(options["timeout"].sock_connect):
+                tcp_socket = await start_connection(
+                    options["addr_infos"], happy_eyeballs_delay=self._happy_eyeballs_delay
+                )
+                await self._threads.start_tls(
+                    protocol, tcp_socket, options["ssl"], options["server_hostname"]
+                )
+        except TimeoutError:
+            raise
+        except OSError as error:
+            raise aiohttp.ClientConnectorError(options["req"].connection_key, error) from error
+        return protocol.transport, protocol
+
+    # The methods below extend aiohttp's queue of calls that wait for a connection.
+
+    def _available_connections(self, key: ConnectionKey) -> int:
+        return key in self._conns or len(self._handshake_tasks[key]) < _MAX_HANDSHAKE_COUNT
+
+    async def _create_connection(
+        self, req: aiohttp.ClientRequest, *arguments: Any
+    ) -> ResponseHandler:
+        tasks = self._handshake_tasks[req.connection_key]
+        tasks.add(asyncio.current_task())
+        try:
+            return await super()._create_connection(req, *arguments)
+        finally:
+            tasks.remove(asyncio.current_task())
+            self._release_waiter()
+
+    def _release(self, *arguments: Any, **options: Any) -> None:
+        super()._release(*arguments, **options)
+        self._release_waiter()

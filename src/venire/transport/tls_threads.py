@@ -86,3 +86,9 @@ class _PrivateStream(TlsStream):
     def write(self, data: bytes | bytearray | memoryview) -> None:
         for start in range(0, len(data), MAX_RECORD_SIZE_BYTES):
             super().write(data[start : start + MAX_RECORD_SIZE_BYTES])
+
+    def close(self) -> None:
+        """A client has no output that its peer needs, so it does not wait for that peer."""
+        super().close()
+        if not self.ssl_object.server_side:
+            self._transport.close()
