@@ -230,10 +230,10 @@ async def advance_log(cluster, position, record):
         signers = [connect(SignerConfig, item.name) for item in cluster.list_processes("signer")]
         # A log member admits only a few records that the signers have not read.
         readers = [asyncio.create_task(read_records(signer)) for signer in signers]
-        while (
-            end_position := await gateway.get_end_position()
-        ) <= position + MAX_WRITE_RECORD_COUNT:
-            await asyncio.gather(*(gateway.append(record) for _ in range(MAX_WRITE_RECORD_COUNT)))
+        while await gateway.get_end_position() <= position + MAX_WRITE_RECORD_COUNT:
+            await asyncio.gather(*(gateway.append(b"") for _ in range(MAX_WRITE_RECORD_COUNT)))
+        await gateway.append(record)
+        end_position = await gateway.get_end_position()
         await cancel_tasks(*readers)
         await asyncio.gather(*(signer.trim(end_position - 1) for signer in signers))
     return end_position

@@ -47,7 +47,7 @@ from venire.protocol.threshold import compute_threshold
 ROUND_INTERVAL_MS: Final = 2
 MAX_ROUND_TOKENS: Final = 250
 HEARTBEAT_INTERVAL_MS: Final = 400
-# From version 2, a clock reading counts for this much log time, or five of a signer's ticks.
+# From version 2, a clock reading counts for this much log time, or three of a signer's ticks.
 # Signers whose clocks were wrong at different times thus never form a threshold.
 READING_LIFETIME_MS: Final = 1_000
 # Replies are assembled within a few rounds of their outcome.

@@ -26,7 +26,7 @@ class ClientLimits(NamedTuple):
     repeated_reads_per_second: int
 
 
-# An honest signer has two connections, makes 5 calls a second, and opens 10 subscriptions a second
+# An honest signer has two connections, makes 4 calls a second, and opens 10 subscriptions a second
 # after a trim.
 SIGNER_LIMITS: Final = ClientLimits(20, 20, 4, 2)
 # Each process of a gateway may have its own client.

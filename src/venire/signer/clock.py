@@ -13,8 +13,9 @@ from venire.replica.replica import Replica
 
 logger = logging.getLogger(__name__)
 
-# Log time lags real time by about half of this, and so do refusals.
-TICK_INTERVAL_S: Final = 0.2
+# Log time lags real time by about half of this, and so do refusals. Each reading costs a log
+# write, but every signer must append one within the ledger's HEARTBEAT_INTERVAL_MS.
+TICK_INTERVAL_S: Final = 0.3
 # Half of the default deadline, so that a step of log time by this much refuses no such request.
 MAX_CLOCK_DIFFERENCE_MS: Final = 5_000
 _COMPARISON_INTERVAL_S: Final = 0.02
