@@ -120,7 +120,7 @@ class StubGateway:
                 segment_index=1,
                 draw=None,
                 keyed_salts=(bytes(64),),
-                inputs=random.randbytes(request_count * INPUT_SIZE_BYTES),
+                inputs=tuple(random.randbytes(INPUT_SIZE_BYTES) for _ in range(request_count)),
             )
             if len(self.links) >= COMMITTEE_SIZE:
                 deliver_message(compress_task(task), random.sample(self.links, COMMITTEE_SIZE))

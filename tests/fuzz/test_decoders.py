@@ -69,7 +69,7 @@ def test_mutated_crl_revokes_no_other_certificate(tmp_path, seed):
 def test_mutated_compressed_frames_are_decoded_or_rejected(seed):
     random = Random(seed)
     inputs = bytes(random.choices(range(16), k=1536))
-    data = msgspec.msgpack.encode(msgspec.structs.replace(TASK, inputs=inputs))
+    data = msgspec.msgpack.encode(msgspec.structs.replace(TASK, inputs=(inputs,)))
     for _ in range(1000):
         for frame in (
             mutate_bytes(zstandard.compress(data), random),

@@ -26,6 +26,7 @@ SECRET_KEY = 7
 
 
 def compute_input_root(segment_index, inputs, keyed_salt=bytes(64), **fields):
+    fields = {"input_segment_index": segment_index} | fields
     task = build_task(segment_index, inputs, (keyed_salt,), **fields)
     return run_task(FakeEngine(), task).roots[0]
 
@@ -47,12 +48,11 @@ def build_task(segment_index, inputs, keyed_salts, draw=DRAW, **fields):
 @pytest.mark.parametrize(
     ("segment_index", "inputs"),
     [
-        pytest.param(0, ACTIVATION, id="activation_for_segment_0"),
         pytest.param(0, (), id="no_text"),
         pytest.param(0, (b"a", b"b"), id="extra_text"),
         pytest.param(0, (bytes(MAX_TEXT_SIZE_BYTES + 1),), id="long_text"),
-        pytest.param(1, ACTIVATION[1:], id="short_activation"),
-        pytest.param(5, ACTIVATION * 2, id="extra_activation"),
+        pytest.param(1, (ACTIVATION[1:],), id="short_activation"),
+        pytest.param(5, (ACTIVATION,) * 2, id="extra_activation"),
     ],
 )
 def test_inputs_that_do_not_fit_the_segment_are_refused(segment_index, inputs):
@@ -62,7 +62,7 @@ def test_inputs_that_do_not_fit_the_segment_are_refused(segment_index, inputs):
 
 @pytest.mark.parametrize(
     ("segment_index", "inputs", "other_inputs"),
-    [(0, (b"text",), (b"text\0",)), (1, ACTIVATION, ACTIVATION[1:] + b"\1")],
+    [(0, (b"text",), (b"text\0",)), (1, (ACTIVATION,), (ACTIVATION[1:] + b"\1",))],
     ids=["text", "activation"],
 )
 def test_input_root_covers_all_that_determines_the_output_root(segment_index, inputs, other_inputs):

@@ -64,7 +64,7 @@ def test_node_signs_nothing_for_an_invalid_task_and_keeps_serving(cluster, clien
     votes, claims = (loop.record_messages(item, "node-0") for item in (Vote, Claim))
     loop.intercept_messages(
         Task,
-        lambda _, node, task: [replace(task, inputs=b"short") if node.name == "node-0" else task],
+        lambda _, node, task: [replace(task, inputs=()) if node.name == "node-0" else task],
     )
     assert clients.wait_for_service(timeout_s=1)
     assert votes + claims == []

@@ -18,13 +18,13 @@ TASK = Task(
     segment_index=1,
     draw=None,
     keyed_salts=(bytes(64),),
-    inputs=bytes(range(48)) * 32,
+    inputs=(bytes(range(48)) * 32,),
 )
 
 
 def test_task_survives_compression():
     message = compress_task(TASK)
-    assert len(message.data) < len(TASK.inputs)
+    assert len(message.data) < len(TASK.inputs[0])
     assert decompress_task(message) == TASK
 
 
@@ -49,12 +49,12 @@ def test_invalid_compressed_task_is_rejected(data, expected_error):
 
 @pytest.mark.parametrize("size_difference", [-1, 0, 1])
 def test_compressed_claim_is_read_only_within_the_size_limit(size_difference):
-    claim = compress_claim(Claim(1, TASK.inputs, bytes(48)))
-    assert len(claim.outputs) < len(TASK.inputs)
+    claim = compress_claim(Claim(1, TASK.inputs[0], bytes(48)))
+    assert len(claim.outputs) < len(TASK.inputs[0])
     outputs = decode_claim_outputs(
-        claim, request_count=1, max_size_bytes=len(TASK.inputs) + size_difference
+        claim, request_count=1, max_size_bytes=len(TASK.inputs[0]) + size_difference
     )
-    assert outputs == (None if size_difference < 0 else (TASK.inputs,))
+    assert outputs == (None if size_difference < 0 else (TASK.inputs[0],))
 
 
 @pytest.mark.parametrize("sizes", [(), (5,), (1, 3), (3, 3), (1, 1, 3)])

@@ -11,11 +11,7 @@ from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
-from venire.protocol.requests import (
-    build_input_tree,
-    compute_input_commitment,
-    split_activations,
-)
+from venire.protocol.requests import build_input_tree, compute_input_commitment
 
 
 class InvalidTaskError(VenireError):
@@ -29,8 +25,9 @@ class TaskResult(NamedTuple):
 
 def run_task(engine: BaseEngine, task: Task) -> TaskResult:
     """Raise InvalidTaskError, or the engine's InvalidInputError, if the inputs do not fit."""
-    first_index, values = _read_inputs(task)
-    for segment_index in range(first_index, task.segment_index):
+    _check_inputs(task)
+    values: Sequence[bytes] = task.inputs
+    for segment_index in range(task.input_segment_index, task.segment_index):
         values = engine.run_segment(segment_index, values)
     result = TaskResult([compute_root(task.segment_index, task.keyed_salts, values)], [])
     for segment_index in range(task.segment_index, task.segment_index + task.segment_count):
@@ -98,18 +95,14 @@ def build_reply(
     )
 
 
-def _read_inputs(task: Task) -> tuple[int, Sequence[bytes]]:
-    """Return the index of the first segment to run, and its input for each request."""
+def _check_inputs(task: Task) -> None:
     inputs, request_count = task.inputs, len(task.keyed_salts)
-    if task.input_segment_index <= task.segment_index <= SEGMENT_COUNT - task.segment_count:
-        if isinstance(inputs, bytes):
-            if task.segment_index > 0 and inputs and len(inputs) % request_count == 0:
-                return task.segment_index, split_activations(inputs, request_count)
-        elif len(inputs) == request_count and (
-            task.input_segment_index > 0 or max(map(len, inputs)) <= MAX_TEXT_SIZE_BYTES
-        ):
-            return task.input_segment_index, inputs
-    raise InvalidTaskError(
-        f"the inputs do not fit segment_index={task.segment_index}, "
-        f"segment_count={task.segment_count} and {request_count=}"
-    )
+    if not (
+        task.input_segment_index <= task.segment_index <= SEGMENT_COUNT - task.segment_count
+        and len(inputs) == request_count
+        and (task.input_segment_index > 0 or max(map(len, inputs)) <= MAX_TEXT_SIZE_BYTES)
+    ):
+        raise InvalidTaskError(
+            f"the inputs do not fit segment_index={task.segment_index}, "
+            f"segment_count={task.segment_count} and {request_count=}"
+        )

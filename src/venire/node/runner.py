@@ -44,8 +44,7 @@ class TaskRunner:
         self.is_busy = False
 
     def submit_task(self, session: Session, task: Task, engine: BaseEngine) -> None:
-        first_index = task.segment_index if type(task.inputs) is bytes else task.input_segment_index
-        segment_count = task.segment_index + task.segment_count - first_index
+        segment_count = task.segment_index + task.segment_count - task.input_segment_index
         segment_macs = engine.model.manifest.compute_max_segment_macs(MAX_TEXT_SIZE_BYTES)
         is_short = segment_macs * segment_count * len(task.keyed_salts) <= MAX_INLINE_MACS
         # A mapped segment may have to be read from the disk.

@@ -180,8 +180,8 @@ class Task(Message, frozen=True, kw_only=True):
     draw: Draw | None  # None for a worker.
     keyed_salts: Annotated[tuple[KeyedSalt, ...], Meta(min_length=1, max_length=MAX_BATCH_SIZE)]
     # One input of segment `input_segment_index` per request. The node first runs the segments
-    # from there to `segment_index`. Version 1 concatenates the inputs of a later `segment_index`.
-    inputs: tuple[bytes, ...] | bytes
+    # from there to `segment_index`.
+    inputs: tuple[bytes, ...]
     input_segment_index: SegmentIndex = 0
     segment_count: Annotated[int, Meta(ge=1, le=SEGMENT_COUNT)] = 1
     # Whether a worker returns the outputs of every segment that it signs, or only of the last.

@@ -49,7 +49,7 @@ class Check:
 
         Redundant tasks lengthen that queue, so at 1 they cover only the median number of failures.
         """
-        assert task.draw is not None and isinstance(task.inputs, tuple)
+        assert task.draw is not None
         self.task = task
         self._claimed = claimed
         self._claimed_roots = claimed.list_roots()[1:]
