@@ -15,7 +15,7 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.fair_queue import FlowKey
-from venire.gateway.executor.request import Request
+from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.signatures import aggregate_votes
 from venire.gateway.keyring import Keyring
 from venire.protocol.entries import Commit, LoggedEntry
@@ -73,7 +73,7 @@ class ModeledNetwork:
         self.executors = [self._create_executor(spec.name) for spec in self._epoch.policy.gateways]
         self._relays = {executor: Link(14_000) for executor in self.executors}
         self._pause_node(list(self._nodes.values()))
-        self._exchange_reports()
+        self._run_maintenance()
 
     def submit_request(
         self, label, *, tenant_id=None, text_size=400, timeout_ms=10_000, is_bulk=False
@@ -95,14 +95,16 @@ class ModeledNetwork:
         )
         self._open_requests[key] = label, request
         scheduler.add_request(request, now_ms)
-        self.clock.call_later(0.9 * timeout_ms, self._shed_request, scheduler, request)
+        self.clock.call_later(
+            UNBOUND_TIME_SHARE * timeout_ms, self._shed_request, scheduler, request
+        )
 
     def _shed_request(self, scheduler, request):
         if request.is_active:
             scheduler.remove_requests([request.key])
             self._record_outcomes([request.key], "shed")
 
-    def _exchange_reports(self):
+    def _run_maintenance(self):
         names = [spec.name for spec in self._epoch.policy.gateways]
         reports = {
             name: item.detector.build_report()
@@ -111,7 +113,10 @@ class ModeledNetwork:
         for name, executor in zip(names, self.executors, strict=True):
             others = {key: report for key, report in reports.items() if key != name}
             self.clock.call_later(50, executor.handle_failure_reports, others)
-        self.clock.call_later(100, self._exchange_reports)
+            now_ms, scheduler = self.clock.now_ms, executor.scheduler
+            for request in scheduler.list_excess_requests(log_time_ms=now_ms, now_ms=now_ms):
+                self._shed_request(scheduler, request)
+        self.clock.call_later(100, self._run_maintenance)
 
     def _create_node(self, index):
         options, random = self._options, self.random

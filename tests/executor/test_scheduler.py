@@ -103,13 +103,24 @@ def test_queue_serves_a_tenant_by_deadline_with_bulk_last(network):
     assert queue.take_requests(10, [network.keys.model_id]) == [*requests, bulk]
 
 
-def test_overloaded_flow_serves_its_newest_call_and_finishes_it(network):
-    queue, requests = fill_queue(network, (1_000, 2_000, 2_000, 2_000))
-    model_ids = [network.keys.model_id]
-    served = queue.take_requests(2, model_ids, min_deadline_ms=requests[1].deadline_ms)
-    queue.push_request(newest := network.create_request("text", "id", deadline_ms=3_000))
-    *remainder, second, last = queue.take_requests(10, model_ids)
-    assert ({*served, *remainder}, second, last) == (set(requests[1:]), newest, requests[0])
+def test_overloaded_flow_sheds_whole_calls_but_not_the_started_or_the_newest(network):
+    queue, requests = fill_queue(network, (1_000, 1_000, 2_000, 2_000, 3_000, 3_000, 9_000))
+    queue.take_requests(1, [network.keys.model_id])
+    [flow] = queue.flows.values()
+    # The oldest has 100 ms left of 2,200.
+    log_time_ms = requests[0].deadline_ms - 100
+    excess = flow.list_excess_requests(
+        kept_cost_ms=1, required_ms=500, log_time_ms=log_time_ms, now_ms=2_100
+    )
+    assert set(excess) == set(requests[2:4])
+
+
+def test_missed_short_deadline_does_not_shed_a_burst_with_long_ones(network):
+    burst = Load(requests_per_second=20_000)
+    network.apply_load(burst, duration_s=0.1)
+    network.apply_load(Load(requests_per_second=400, deadline_ms=300), duration_s=0.5)
+    network.run_until_idle()
+    assert (len(burst.latencies_ms), burst.rejected_count) == (2_000, 0)
 
 
 def test_discarded_requests_are_released_and_the_others_keep_their_order(network):

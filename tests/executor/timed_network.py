@@ -8,7 +8,7 @@ from tests.support.fakes import FakeEngine
 from tests.support.network import TENANT_ID, InMemoryNetwork
 from venire.gateway.executor.effects import AppendEntry
 from venire.gateway.executor.fair_queue import get_flow_key
-from venire.gateway.executor.request import TASK_OVERHEAD_MS, estimate_cost_ms
+from venire.gateway.executor.request import TASK_OVERHEAD_MS, UNBOUND_TIME_SHARE, estimate_cost_ms
 from venire.node.execution import run_task, sign_result
 from venire.protocol.entries import Settle
 
@@ -74,10 +74,15 @@ class TimedNetwork(InMemoryNetwork):
             while self._replies and self._replies[0][0] <= self.now_ms:
                 self.send_reply(*heapq.heappop(self._replies)[2:])
             super().run_for(STEP_MS)
+            scheduler, log_time_ms = self.executor.scheduler, self.ledger.time_ms
+            excess = scheduler.list_excess_requests(log_time_ms=log_time_ms, now_ms=self.now_ms)
+            keys = [request.key for request in excess]
             while self._expiries and self._expiries[0][0] <= self.now_ms:
-                if request := self._unbound_requests.pop(heapq.heappop(self._expiries)[1], None):
-                    self.executor.scheduler.remove_requests([request.key])
-                    self._open_requests.pop(request.key)[0].rejected_count += 1
+                keys.append(heapq.heappop(self._expiries)[1])
+            for key in keys:
+                if self._unbound_requests.pop(key, None):
+                    scheduler.remove_requests([key])
+                    self._open_requests.pop(key)[0].rejected_count += 1
 
     def run_until_idle(self):
         while self._unbound_requests:
@@ -101,6 +106,7 @@ class TimedNetwork(InMemoryNetwork):
         scheduler, request_id = self.executor.scheduler, f"load-{next(self._sequence)}"
         fields = {"tenant_id": load.tenant_id, "is_bulk": load.is_bulk}
         request = self.create_request(load.text, request_id, deadline_ms=load.deadline_ms, **fields)
+        request.deadline_ms += self.now_ms % 200  # Log time advances in steps of 200 ms here.
         timeout_ms = None if load.is_waiting else load.deadline_ms
         if scheduler.is_queue_full(get_flow_key(request), binding_timeout_ms=timeout_ms):
             load.rejected_count += 1
@@ -110,7 +116,9 @@ class TimedNetwork(InMemoryNetwork):
         if not load.is_waiting:
             return [request]
         self._unbound_requests[request.key] = request
-        heapq.heappush(self._expiries, (self.now_ms + 0.9 * load.deadline_ms, request.key))
+        heapq.heappush(
+            self._expiries, (self.now_ms + UNBOUND_TIME_SHARE * load.deadline_ms, request.key)
+        )
         return []
 
     def _perform_effect(self, effect):

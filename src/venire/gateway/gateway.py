@@ -219,7 +219,7 @@ class Gateway(ABC):
                 relays_and_verifiers=[self._pools.beacon, self._pools.general, *self._relays],
                 frontends=self._frontends,
             )
-            self._requests.bind_stalled_requests()
+            self._requests.release_waiting_requests()
             self._history.check_catch_up()
             self._update_frontends()
             await asyncio.sleep(_HEALTH_INTERVAL_S)

@@ -17,7 +17,7 @@ from venire.gateway import errors
 from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.driver import Driver
 from venire.gateway.executor.fair_queue import FlowKey
-from venire.gateway.executor.request import Request
+from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.health import Health
 from venire.gateway.keyring import Keyring
@@ -28,10 +28,10 @@ from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.runtime import BackgroundTasks, run_together
 
-# The rest of an unbound request's time is left for the log to settle or to refuse it.
-_UNBOUND_DEADLINE_SHARE: Final = 0.9
 # The calls with several texts whose admission is remembered. Their items arrive within a second.
 _MAX_GROUP_COUNT: Final = 4096
+# Shedding this many requests blocks the loop for about 10 ms.
+_MAX_SHED_COUNT: Final = 2048
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
 
@@ -88,8 +88,15 @@ class RequestService:
         # A round can overtake the log's confirmation of an append.
         self._release_reads(filter(self._unappended.__contains__, update.completed.bound_keys))
 
-    def bind_stalled_requests(self) -> None:
-        """Let other gateways take over what this one cannot serve, unless load is the cause."""
+    def release_waiting_requests(self) -> None:
+        """Shed the excess of each backlog, and let other gateways take over what stalls here."""
+        if not self._binder.unbound:
+            return
+        excess = self._scheduler.list_excess_requests(
+            log_time_ms=self._store.estimate_log_time_ms(), now_ms=read_clock_ms()
+        )
+        for request in excess[:_MAX_SHED_COUNT]:
+            self._expire_request(request)
         served_model_ids = self._health.served_model_ids
         if len(served_model_ids) < len(self._health.serving_errors):
             self._binder.bind_requests(
@@ -124,7 +131,7 @@ class RequestService:
             raise errors.UnavailableError(error)
         is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
         queued_ms = read_clock_ms() - submit.arrival_time_ms
-        remaining_ms = _UNBOUND_DEADLINE_SHARE * submit.timeout_ms - queued_ms
+        remaining_ms = UNBOUND_TIME_SHARE * submit.timeout_ms - queued_ms
         admission = self._group_admissions.get((caller, submit.group_id or 0))
         if admission is None:
             is_full = self._scheduler.is_queue_full(

@@ -1,7 +1,7 @@
 """Collects a quorum of one committee, from the shortest prefix that is likely to suffice."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import Final
 
 from msgspec.structs import replace
@@ -141,8 +141,13 @@ class Check:
             self._vote_times.add_sample(service_time_ms)
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)
-        # The plan counted on this vote for the leading roots, which may have changed.
-        self._needs_members |= len(self._votes) > 1 or not self._awaited
+        # The plan counted on this vote for the leading roots, which it may also have changed.
+        is_dissent = len(self._votes) > 1 and any(
+            len(votes) + 1 >= len(self._votes[roots])
+            for other_roots, votes in self._votes.items()
+            if other_roots != roots
+        )
+        self._needs_members |= is_dissent or not self._awaited
         return reply
 
     def expire_members(self, *, cutoff_ms: float, now_ms: float) -> None:
@@ -188,13 +193,20 @@ class Check:
         """Take the verified aggregate, or else the keys whose signatures are invalid."""
         if isinstance(result, bytes):
             self.aggregate = result
+            # The quorum is verified, so the others are wrong, and need not wait for an eviction.
+            for roots, votes in self._votes.items():
+                if roots != self._claimed_roots:
+                    self._reject_voters(votes, now_ms)
             return []
         self._quorum_signers, self._needs_members = None, True
         self._searched.update(self._job_voters)
-        for node in map(self._detector.get_record, result):
-            self._detector.quarantine_node(node, now_ms)
-        self._detector.record_missing_votes(len(result))
+        self._reject_voters(list(map(self._detector.get_record, result)), now_ms)
         return self._examine_votes(self._claimed_roots, now_ms) or self.extend_committee(now_ms)
+
+    def _reject_voters(self, nodes: Collection[NodeRecord], now_ms: float) -> None:
+        for node in nodes:
+            self._detector.quarantine_node(node, now_ms)
+        self._detector.record_missing_votes(len(nodes))
 
     def _count_round_trips(self, node: NodeRecord) -> int:
         """With caches, the reference and the vote take one round trip, and the fetch another."""

@@ -62,7 +62,6 @@ class Executor:
         # The batches that are running or that await a reply.
         self._timed_batches: dict[Batch, None] = {}
         self._evictions: dict[bytes, Evict] = {}  # Unverified, by public key.
-        self._log_clock_offset_ms = 0.0
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
         self._timer_time_ms = self._progress_time_ms = self._sweep_time_ms = now_ms
         self._maintenance_time_ms = self._eviction_time_ms = self._retry_time_ms = now_ms
@@ -117,7 +116,6 @@ class Executor:
             self._epoch, self._dishonest_count = epoch, header.dishonest_count
             self.detector.set_epoch(epoch, dishonest_count=header.dishonest_count)
             self._apply_policy()
-        self._log_clock_offset_ms = header.time_ms - now_ms
         self.scheduler.remove_requests(summary.finished_keys)
         effects: list[Effect] = []
         for logged in summary.entries:
@@ -164,8 +162,7 @@ class Executor:
         if not self.scheduler.requests or now_ms < self._retry_time_ms:
             return effects
         model_ids = set(filter(self.detector.can_reach_quorum, self._epoch.manifests))
-        log_time_ms = now_ms + self._log_clock_offset_ms
-        while plan := self.scheduler.plan_batch(model_ids, log_time_ms=log_time_ms, now_ms=now_ms):
+        while plan := self.scheduler.plan_batch(model_ids, now_ms):
             batch_id = next(self._batch_ids)
             batch = self._batches[batch_id] = Batch(
                 plan,

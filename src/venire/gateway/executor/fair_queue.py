@@ -5,7 +5,7 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from venire.gateway.executor.request import Request
+from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 
 
 class FlowKey(NamedTuple):
@@ -20,25 +20,38 @@ def get_flow_key(request: Request) -> FlowKey:
 
 @dataclass(slots=True)
 class Flow:
-    """Requests in order of deadline. Those of one call share a deadline, and so are adjacent.
-
-    The earliest is served first. Once that one is too late for a batch, each next one would be too,
-    so the latest is served first until the flow is empty, as in adaptive LIFO.
-    """
+    """Requests in order of deadline. Those of one call share a deadline, and so are adjacent."""
 
     entries: list[tuple[int, bytes, Request]] = field(default_factory=list)
     cost_ms: float = 0.0
-    is_overloaded: bool = False
     served_deadline_ms: int = 0
+    # The longest timeout of a request that has waited too long since the flow was last empty.
+    missed_timeout_ms: float = 0.0
 
-    def peek_request(self) -> Request:
-        """A call is finished before another starts, because a part of it may be useless."""
-        if not self.is_overloaded:
-            return self.entries[0][-1]
-        index = bisect_left(self.entries, (self.served_deadline_ms,))
-        if index < len(self.entries) and self.entries[index][0] == self.served_deadline_ms:
-            return self.entries[index][-1]
-        return self.entries[-1][-1]
+    def list_excess_requests(
+        self, *, kept_cost_ms: float, required_ms: float, log_time_ms: float, now_ms: float
+    ) -> list[Request]:
+        """A request has waited too long if less than half its time and `required_ms` remains.
+
+        Each next one would too. As in CoDel, the flow then keeps only its newest calls, and the
+        one that has started, until it is empty. Requests with longer timeouts stay.
+        """
+        deadline_ms, _, oldest = self.entries[0]
+        waited_ms = now_ms - oldest.arrival_time_ms
+        timeout_ms = waited_ms + deadline_ms - log_time_ms
+        if waited_ms > max(UNBOUND_TIME_SHARE * timeout_ms - required_ms, timeout_ms / 2):
+            self.missed_timeout_ms = max(self.missed_timeout_ms, timeout_ms)
+        if not self.missed_timeout_ms:
+            return []
+        index = bisect_left(self.entries, (log_time_ms + self.missed_timeout_ms + 1,))
+        min_deadline_ms = log_time_ms + min(required_ms, self.missed_timeout_ms / 2)
+        while index and self.entries[index - 1][0] > min_deadline_ms:
+            deadline_ms, _, request = self.entries[index - 1]
+            if kept_cost_ms <= 0 and deadline_ms < self.entries[index][0]:
+                break
+            index, kept_cost_ms = index - 1, kept_cost_ms - request.cost_ms
+        entries = self.entries[:index]
+        return [item for deadline_ms, _, item in entries if deadline_ms != self.served_deadline_ms]
 
 
 class FairQueue:
@@ -76,22 +89,16 @@ class FairQueue:
             del self._virtual_times_ms[key.tenant_id]
         return [request for _, _, request in flow.entries]
 
-    def take_requests(
-        self, cost_limit_ms: float, model_ids: Container[bytes], *, min_deadline_ms: float = 0
-    ) -> list[Request]:
-        """Remove a request for one of `model_ids`, and more of its model up to `cost_limit_ms`.
-
-        A request whose deadline precedes `min_deadline_ms` is too late for a batch.
-        """
+    def take_requests(self, cost_limit_ms: float, model_ids: Container[bytes]) -> list[Request]:
+        """Remove a request for one of `model_ids`, and more of its model up to `cost_limit_ms`."""
         times_ms = self._virtual_times_ms
         keys = [key for key in self.flows if key.model_id in model_ids]
         keys.sort(key=lambda key: (times_ms[key.tenant_id], key.is_bulk))
         requests: list[Request] = []
         for key in keys:
             flow = self.flows[key]
-            flow.is_overloaded |= flow.entries[0][0] < min_deadline_ms
             while flow.entries and key.model_id == keys[0].model_id:
-                request = flow.peek_request()
+                request = flow.entries[0][-1]
                 cost_limit_ms -= request.cost_ms
                 if requests and cost_limit_ms < 0:
                     return requests

@@ -14,6 +14,8 @@ _MACS_PER_MS: Final = 150e6
 _BYTES_PER_MS: Final = 200e3
 # A larger batch would save under 6% of its cost, and delay every request in it.
 FULL_BATCH_COST_MS: Final = 16 * TASK_OVERHEAD_MS
+# A waiting request is shed or bound after this share of its time. The rest is left for the log.
+UNBOUND_TIME_SHARE: Final = 0.9
 
 
 @dataclass(slots=True, eq=False, kw_only=True)

@@ -33,7 +33,11 @@ _BATCH_INTERVAL_MS: Final = 60
 # The cost per millisecond that a tenant may send to the foregrounds of all gateways. That is twice
 # the user's peak of 30,000 clauses a minute. More would dominate the other tenants' latency.
 _MAX_FOREGROUND_RATE: Final = 0.044
-# The background's target while the foreground has traffic.
+# What such a tenant sends to one of three gateways between two batches.
+_BURST_COST_MS: Final = 2 * TASK_OVERHEAD_MS
+# The background's targets. Alone, only its throughput matters. While the foreground has traffic,
+# the delay is a part of that traffic's latency.
+_BACKGROUND_DELAY_MS: Final = TARGET_DELAY_MS * 2
 _YIELD_DELAY_MS: Final = TARGET_DELAY_MS / 3
 # A tenant may hold as many bytes as remain free, so that one alone takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
@@ -113,7 +117,8 @@ class Scheduler:
         if binding_timeout_ms is None or flow is None:
             return False
         window_count = max(binding_timeout_ms / MIN_TTL_MS, 1.0)
-        return flow.is_overloaded or flow.cost_ms > window_count * self.background.window.size_ms
+        max_cost_ms = window_count * self.background.window.size_ms
+        return flow.missed_timeout_ms > 0 or flow.cost_ms > max_cost_ms
 
     def add_request(self, request: Request, now_ms: float) -> None:
         """Queue `request` in place of any other with its key."""
@@ -135,9 +140,20 @@ class Scheduler:
                 self._get_queue(request).discard_request(request)
                 self._count_size(request, -1)
 
-    def plan_batch(
-        self, usable_model_ids: set[bytes], *, log_time_ms: float, now_ms: float
-    ) -> BatchPlan | None:
+    def list_excess_requests(self, *, log_time_ms: float, now_ms: float) -> list[Request]:
+        """Return the queued requests to shed."""
+        excess: list[Request] = []
+        for traffic_class in (self.foreground, self.background):
+            for flow in traffic_class.queue.flows.values():
+                excess += flow.list_excess_requests(
+                    kept_cost_ms=self._get_cost_limit_ms(traffic_class, now_ms),
+                    required_ms=traffic_class.duration.median_ms,
+                    log_time_ms=log_time_ms,
+                    now_ms=now_ms,
+                )
+        return excess
+
+    def plan_batch(self, usable_model_ids: set[bytes], now_ms: float) -> BatchPlan | None:
         """Take the requests of a batch that should start now."""
         for traffic_class in (self.foreground, self.background):
             if not (
@@ -146,11 +162,8 @@ class Scheduler:
                 and self._is_batch_due(traffic_class, now_ms)
             ):
                 continue
-            if requests := traffic_class.queue.take_requests(
-                self._get_cost_limit_ms(traffic_class),
-                usable_model_ids,
-                min_deadline_ms=log_time_ms + 2 * traffic_class.duration.median_ms,
-            ):
+            cost_limit_ms = self._get_cost_limit_ms(traffic_class, now_ms)
+            if requests := traffic_class.queue.take_requests(cost_limit_ms, usable_model_ids):
                 return self._start_batch(traffic_class, requests, now_ms)
         return None
 
@@ -178,26 +191,32 @@ class Scheduler:
             if request.is_active:
                 self._get_queue(request).push_request(request)
 
-    def _get_target_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
+    def _is_yielding(self, traffic_class: TrafficClass, now_ms: float) -> bool:
         foreground_time_ms = max(self._foreground_times_ms.values(), default=-math.inf)
-        is_yielding = traffic_class.is_background and now_ms - foreground_time_ms < MIN_TTL_MS
-        return _YIELD_DELAY_MS if is_yielding else TARGET_DELAY_MS
+        return traffic_class.is_background and now_ms - foreground_time_ms < MIN_TTL_MS
+
+    def _get_target_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
+        if self._is_yielding(traffic_class, now_ms):
+            return _YIELD_DELAY_MS
+        return _BACKGROUND_DELAY_MS if traffic_class.is_background else TARGET_DELAY_MS
 
     def _is_window_open(self, traffic_class: TrafficClass, now_ms: float) -> bool:
         """The size adapts only as batches end, so twice the target delay closes it at once."""
         if not traffic_class.plans:
             return now_ms >= traffic_class.resume_time_ms
         window, target_ms = traffic_class.window, self._get_target_ms(traffic_class, now_ms)
-        cost_ms = min(traffic_class.queue.cost_ms, self._get_cost_limit_ms(traffic_class))
+        cost_ms = min(traffic_class.queue.cost_ms, self._get_cost_limit_ms(traffic_class, now_ms))
         is_fitting = window.running_cost_ms + cost_ms / 2 < window.size_ms
         return is_fitting and self._get_delay_ms() < 2 * target_ms
 
     def _get_queue(self, request: Request) -> FairQueue:
         return (self.background if request.is_bulk or request.is_demoted else self.foreground).queue
 
-    def _get_cost_limit_ms(self, traffic_class: TrafficClass) -> float:
-        """Two batches share the window, so that one's checks overlap the other's other stages."""
-        return min(max(traffic_class.window.size_ms / 2, MIN_BATCH_LIMIT_MS), FULL_BATCH_COST_MS)
+    def _get_cost_limit_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
+        """Every batch's checks are one burst, so a class that yields sends smaller ones."""
+        size_ms = traffic_class.window.size_ms / (1 + self._is_yielding(traffic_class, now_ms))
+        min_ms = MIN_BATCH_LIMIT_MS if traffic_class.is_background else _BURST_COST_MS
+        return min(max(size_ms, min_ms), FULL_BATCH_COST_MS)
 
     def _is_batch_due(self, traffic_class: TrafficClass, now_ms: float) -> bool:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
@@ -205,7 +224,7 @@ class Scheduler:
         It waits longer while work queues. On an idle gateway, the few callers may all be waiting
         for their answers, so it waits only in proportion to the previous batch.
         """
-        if traffic_class.queue.cost_ms >= self._get_cost_limit_ms(traffic_class):
+        if traffic_class.queue.cost_ms >= self._get_cost_limit_ms(traffic_class, now_ms):
             return True
         interval_ms = _BATCH_INTERVAL_MS * math.sqrt(self._gateway_count)
         interval_ms *= max(2 * self.get_congestion(), 1.0)
@@ -220,14 +239,15 @@ class Scheduler:
         return max([self._delay_ms, *(plan.delay_ms for plan in plans)])
 
     def _charge_bucket(self, request: Request, now_ms: float) -> bool:
-        """Return whether the tenant exceeds its rate, or already has a burst in the foreground."""
-        key = get_flow_key(request)
-        tenant_id, burst_ms = request.tenant_id, 2 * TASK_OVERHEAD_MS
-        level_ms, time_ms = self._buckets.get(tenant_id, (0.0, now_ms))
-        level_ms -= (now_ms - time_ms) * _MAX_FOREGROUND_RATE / self._gateway_count
-        level_ms = max(level_ms, self.foreground.queue.flows[key].cost_ms - request.cost_ms)
-        self._buckets[tenant_id] = min(level_ms + request.cost_ms, 2 * burst_ms), now_ms
-        return level_ms > burst_ms
+        """Return whether the tenant exceeds its rate, or has more than a batch queued."""
+        level_ms, time_ms = self._buckets.get(request.tenant_id, (0.0, now_ms))
+        level_ms -= min((now_ms - time_ms) * _MAX_FOREGROUND_RATE / self._gateway_count, level_ms)
+        self._buckets[request.tenant_id] = (
+            min(level_ms + request.cost_ms, 2 * _BURST_COST_MS),
+            now_ms,
+        )
+        queued_ms = self.foreground.queue.flows[get_flow_key(request)].cost_ms - request.cost_ms
+        return level_ms > _BURST_COST_MS or queued_ms > FULL_BATCH_COST_MS
 
     def _demote_flow(self, key: FlowKey) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
