@@ -32,6 +32,12 @@ async def cluster(backend, tmp_path):
         yield cluster
 
 
+async def test_appends_that_begin_together_keep_their_order_across_writes(cluster):
+    payloads = [bytes([index]) * (MAX_RECORD_SIZE_BYTES if index % 2 else 1) for index in range(12)]
+    await asyncio.gather(*map(cluster.log.append, payloads))
+    assert [record.data[0] for record in await read_records(cluster.log)] == list(range(12))
+
+
 async def test_records_of_every_size_are_delivered_in_order(cluster):
     log = cluster.log
     assert await log.get_end_position() == 0

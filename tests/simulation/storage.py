@@ -104,6 +104,7 @@ class LogConnection(OrderedLog):
         self._loop = service.loop
         self._process = process
         self._timeout_s = timeout_s
+        self._last_send = None, 0.0
         self._random = service.loop.create_random(LOG_NAME, process.name)
 
     async def append(self, data):
@@ -119,7 +120,10 @@ class LogConnection(OrderedLog):
         async def send_record():
             while self._loop.is_blocked(self._process.name, LOG_NAME):
                 await asyncio.sleep(0.05)
-            latency_s = self._loop.sample_latency_s(self._random)
+            latency_s, now_s = self._loop.sample_latency_s(self._random), self._loop.now_s
+            if now_s == self._last_send[0]:  # Appends that begin together keep their order.
+                latency_s = self._last_send[1] + 1e-6
+            self._last_send = now_s, latency_s
             if fault not in ("lost", "late"):
                 # A record that has been sent takes effect even if its sender crashes.
                 self._loop.call_later(latency_s, self._service.append_record, data)

@@ -36,6 +36,7 @@ class LogClient(OrderedLog):
         self._call_ids = itertools.count()
         self._queued_appends: OrderedDict[asyncio.Event, bytes] = OrderedDict()
         self._queued_event = asyncio.Event()
+        self._is_write_split = False
         self._tasks: set[asyncio.Task[None]] = set()
         self._start_task(self._members.run())
         for _ in range(config.max_concurrent_writes):
@@ -82,11 +83,16 @@ class LogClient(OrderedLog):
         """The cost is mostly per write, so batches grow and the load falls when the log is slow."""
         writer_id = secrets.token_bytes(messages.WRITER_ID_SIZE_BYTES)
         for sequence_number in itertools.count():
-            while not self._queued_appends:
+            while not self._queued_appends or self._is_write_split:
                 self._queued_event.clear()
                 await self._queued_event.wait()
             batch = self._take_batch()
+            # Appends that began together keep their order, so the rest waits for this write.
+            self._is_write_split = is_split = bool(self._queued_appends)
             await self._send_write(messages.WriteId(writer_id, sequence_number), [*batch.values()])
+            if is_split:
+                self._is_write_split = False
+                self._queued_event.set()
             for durable_event in batch:
                 durable_event.set()
 

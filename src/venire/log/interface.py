@@ -55,7 +55,8 @@ class OrderedLog(ABC):
     async def append(self, data: bytes) -> None:
         """Add one record, durable on return. One call adds at most one record.
 
-        Calls may be concurrent, in which case their order is unspecified.
+        Calls may be concurrent. Those that begin in one iteration of the event loop and succeed
+        keep their order, and the order of others is unspecified.
         """
 
     @abstractmethod
