@@ -67,7 +67,9 @@ class Router:
         except VenireError as error:
             if request.writer.output_size:
                 raise
-            response = build_error_response(error, path)
+            # A frame that holds the error would form a cycle with its traceback. In an overload,
+            # collecting those paused the loop for hundreds of milliseconds.
+            response = build_error_response(error.with_traceback(None), path)
         self._response_counter.add_response(response.status, is_tenant_call=is_tenant_call)
         return response
 
@@ -113,8 +115,6 @@ class Router:
                 error := self._backend.authenticator.identify_caller(authorization).error
             ):
                 raise error
-            if body:
-                update_connection(tenant.tenant_id, True)
             cpu_budget = self._cpu_budgets[tenant.tenant_id]
             call = Call(request, tenant, is_auditor, cpu_budget, reservation, arguments, body)
             return await route.handle_call(call)
