@@ -47,3 +47,61 @@ That raised rejections to 47,000 to 52,000 a second, and about 0.1% of the items
 Its sibling kept answering, so the client took the gateway for slow and waited the full 1.5 s before
 its hedge. The wait is now twice the mean latency, from 0.5 to 1.5 s, within the same budget of ten
 hedges a second. Closing a stalled frontend's connections from the main process was not tried.
+
+## Handshakes in threads
+
+A handshake took the loop [3.5 ms](load-generator.md#lag-over-https), and an iteration ran every one
+whose hello had arrived. OpenSSL releases the GIL, so they now run in four threads. A thread cannot use
+the [shared BIOs](connections.md), so HTTPS connections have their own, fed one record at a time. Node
+links keep the shared ones. A time budget on the loop was the alternative: it needs no BIOs, but limits
+a gateway to three cores of handshakes, about 850 a second.
+
+## Memory of anonymous connections
+
+Idle connections were counted but not weighed, and aiohttp holds up to 360 KB of headers for each. It
+also keeps the previous request and response, queues 32 pipelined requests, and does not tell where a
+request ends.
+
+| Option | Why not |
+| --- | --- |
+| Feed aiohttp one request at a time (on paper) | A second parser, which could disagree with the first |
+| A small fixed limit per connection, and fewer connections (on paper) | A slow client with 10,000 new connections would lose some before its first request. |
+| **Charge an upper bound, and evict by tenant and size class** | Chosen |
+
+| 15,000 connections to one gateway, each with | Growth of RSS, MiB |
+| --- | --- |
+| Nothing; a short unfinished header | 56; 59 |
+| 180 KB of unfinished headers | 101, from 5,400 |
+| The same headers, finished and answered | 166 |
+| 2,000 pipelined requests, never read | 23 |
+| A body that no route reads; a stalled upload | 83; 160 |
+| The first 21 bytes of a 128 KiB ClientHello: API port | 162, from 2,211 |
+| The same: node port; peer port | 4; 4, from about 2,300 |
+
+The last two rows were a surprise. OpenSSL allocates and clears the declared size at once. Also, an
+evicted handshake's state stayed in a reference cycle with its exception, so that even a limit of 256
+bounded nothing until the next collection.
+
+The old rule at the handshake limit closed the new connection unless another address had more. Stalled
+connections from many addresses, or through the clients' own proxy, therefore excluded everyone.
+Replacing the oldest would, under overload, replace each handshake just before it finishes. A random
+one has neither fault.
+
+## CPU per request
+
+`python -m benchmarks.frontend` runs a frontend without sockets or TLS. Variants ran at the same time,
+three times, at a load average above 100, which roughly doubles the times.
+
+| Change, alone | Workload | µs before | µs after |
+| --- | --- | --- | --- |
+| Drop the traceback of an error | 429, with 7,000 calls waiting | 330, 333, 355 | 172, 174, 203 |
+| One budget update fewer | Answers | 223, 229, 232 | 199, 225, 230: within the noise |
+
+Each 429 had left its frames in a reference cycle, and collecting them took half of the time. No
+collection now runs while the number of waiting calls is steady. While it grows to 7,000, collections
+still pause the loop: for 70 to 110 ms several times, and once for 400 ms.
+
+An answer's profile is flat. No function has more than about 6%, the connection budget's included, and
+the certificate's assembly and encoding take 4%. The roofline is two TLS records, three system calls and
+the JSON, estimated at 30 µs. Approaching it would mean replacing aiohttp, to save at most 0.2 ms of
+the network's 13 ms per answer.

@@ -31,3 +31,39 @@ generator on aiohttp's client was not measured.
 Goodput was first counted by scheduled time, like latency. That credits an overload phase with the
 backlog that drains after it: 5,641 answers in a phase in which the gateways settled about 3,860.
 Goodput and CPU per answer now count answers by arrival time.
+
+## Lag over HTTPS
+
+Over HTTPS the generator lagged by 5 to 8 s in overload. The cause was the TLS handshakes, at both
+ends. This machine's OpenSSL 3.0 configuration prefers P-384.
+
+| Key exchange; ms of CPU per handshake, in memory | Client | Server |
+| --- | --- | --- |
+| The host's default, two session tickets | 4.4 | 3.9 |
+| The host's default, no tickets | 4.0 | 3.5 |
+| X25519 at the server only, which costs a retry | 1.9 | 0.4 |
+| X25519 at both ends | 0.66 | 0.32 |
+
+A rise in latency needs rate times rise more connections. Opening 7,500 a second would take over 50
+cores, so no client on this machine can start an overload from an empty pool.
+
+| Option | Result |
+| --- | --- |
+| Pin X25519 | Not done. It overrides the host's policy, and would exclude post-quantum groups. |
+| Session resumption (on paper) | TLS 1.3 repeats the key exchange. |
+| HTTP/2 (on paper) | aiohttp has none, and the client must stay a plain one. |
+| **Handshakes in threads, and a pool that is opened before the run** | Chosen. `step` and `burst` still start from no connections. |
+
+`venire bench --nodes 60 --scenario noisy-tenant --background-rate 450000 --duration 8`, one run each on
+18 cores that other jobs saturated, with the scheduler of 0541fcb. The second had `--connections 20000`.
+The two changes were not measured alone.
+
+| During the overload | Before | After |
+| --- | --- | --- |
+| Quiet tenant: p99 of the time until a request is written, ms | 1,483 | 4.5 |
+| Noisy tenant: the same | Not reported | 4.9 |
+| Quiet tenant certified | 95.2% | 100% |
+| Goodput per minute | 9,112 | 26,618 |
+
+The old figure mixed the generator's delay with the gateway's. A slow handshake is the gateway's
+latency, so the report now gives both, and only a wait of over 1 s invalidates a run.

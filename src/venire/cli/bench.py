@@ -110,7 +110,7 @@ _add_load_options = _combine_options(
         "--connections",
         "connection_count",
         type=click.IntRange(0, 1_000_000),
-        show_default="1 s of the peak rate, 6 s of an overload, none for step",
+        show_default="1 s of the peak rate, 10 s of an overload, none for step",
         help="Connections that the load, or the noisy tenant, opens before the run.",
     ),
 )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from venire.cluster.bench.results import BenchError
 from venire.cluster.bench.schedule import Phase
+from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
 # The default rate per minute and duration in seconds of each scenario.
 SCENARIO_DEFAULTS: Final = {
@@ -24,10 +25,11 @@ SCENARIO_DEFAULTS: Final = {
 OVERLOAD_PHASE_NAMES: Final = ("baseline", "overload", "recovery")
 _RATE_FACTORS: Final = {"overload": (1, 10, 1), "noisy-tenant": (1, 1, 1)}
 # How long a request is expected to hold its connection, below and above the network's capacity.
+# In an overload, most wait for their deadline.
 _WAIT_S: Final = 1
-_OVERLOAD_WAIT_S: Final = 6
-# Three gateways keep 73,728 idle connections, but do not spread them evenly over their frontends.
-_MAX_DEFAULT_CONNECTION_COUNT: Final = 54_000
+_OVERLOAD_WAIT_S: Final = DEFAULT_DEADLINE_MS / 1000
+# Three gateways let about 72,000 calls of one tenant wait, and reject any further one at once.
+_MAX_DEFAULT_CONNECTION_COUNT: Final = 75_000
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -27,7 +27,7 @@ _IDLE_TIMEOUT_S: Final = 75.0
 _IDLE_CHECK_INTERVAL_S: Final = 1.0
 # The limits for connections that have presented an API key, and for the others. The sizes are
 # those of buffered requests and responses, and exclude the fixed cost of a connection.
-_MAX_TENANT_CONNECTION_COUNT: Final = 8_192
+_MAX_TENANT_CONNECTION_COUNT: Final = 12_288
 _MAX_TENANT_SIZE_BYTES: Final = 256 * 1024 * 1024
 _MAX_ANONYMOUS_CONNECTION_COUNT: Final = 4_096
 _MAX_ANONYMOUS_SIZE_BYTES: Final = 32 * 1024 * 1024
@@ -125,6 +125,7 @@ class _Connection(web.RequestHandler):
         self._budget.remove_connection(self)
 
     def data_received(self, data: bytes) -> None:
+        """aiohttp also calls this, with no data, after a handler has read from a body."""
         super().data_received(data)
         self._input_size_bytes += len(data)
         self._update_budget()
