@@ -77,7 +77,7 @@ def upgrade_processes(trial):
 @pytest.mark.timeout(1200)
 def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
     release, cluster = install_release(tmp_path / "release"), LocalCluster(tmp_path / "cluster")
-    options = "--nodes 40 --log etcd --dishonest 0.2 --strategy delay --detach --dir"
+    options = "--nodes 40 --gateways 6 --log etcd --dishonest 0.2 --strategy delay --detach --dir"
     subprocess.run([release, "cluster", "up", *options.split(), cluster.directory], check=True)
     request.addfinalizer(cluster.down)
     load = LoadConfig(
