@@ -71,6 +71,7 @@ def main(node_count, changes_per_minute, duration_s):
         for gateway in gateways:
             cluster.start_altered(gateway.name, "experiments.churn_gateway")
         cluster.wait_until_serving([item.name for item in cluster.list_processes("node")])
+        cluster.tenants.add_first_tenant("local", cluster.api_key)
         start_s = time.monotonic()
         statuses = asyncio.run(submit_under_churn(cluster, changes_per_minute, duration_s))
         click.echo(f"Verified replies in {time.monotonic() - start_s:.0f} s: {dict(statuses)}")

@@ -83,6 +83,7 @@ def main(node_count, duration_s, log_backend):
         assert max(latencies_ms) < float("inf")
 
     async def run_phases(gateway):
+        await asyncio.to_thread(cluster.tenants.add_first_tenant, "local", cluster.api_key)
         await run_flood(gateway, "no flood", None)
         for name, create_record in (await list_floods(gateway)).items():
             await run_flood(gateway, name, create_record)

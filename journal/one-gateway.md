@@ -4,12 +4,14 @@
 
 At 0541fcb, one unproven `evicted` message ended 10 of 10 nodes, and one `Accept` with an empty
 payload stopped trimming at every replica. A copy of the operator's directory could revoke
-certificates for good. Listing everything that is believed on one gateway's word found three more:
+certificates for good. Listing everything that is believed on one gateway's word found four more:
 
 - A node signed whatever use count a gateway named. A gateway could collect signatures for future
   counts, and later rejoin or remove the node at will.
 - A gateway that said `joining` lifted the node's CPU limit, because a joining node does not pause.
 - `invite revoke` printed success on the reply of the first gateway, which need not append anything.
+- An `Erase` could name a future position. Replicas that followed the log ignored it, but one that
+  installed both entries in one range erased the later request.
 
 ## Ending a node
 
@@ -32,6 +34,9 @@ The cost: with half of the ledger gateways down, a node cannot rejoin or learn o
 | Trailing fields, as version 2 did | A field at its default, or hidden behind a repeated map key, decodes in the new release only. The decoded value no longer shows it. |
 | Decode by the current version | Signers decode up to 64 records ahead of the ledger, across the switch. |
 | **Frozen types; a new type has one encoding** | The ledger recomputes the record's hash from the entry when it applies it. |
+
+104,715 records that 0541fcb judged, most of them mutants, gave the same verdicts and the same 2,862
+headers in the new code. 1,627 such records are a fixture.
 
 The restored invite could not be fixed under version 2: headers that 0541fcb signed must replay, and
 both releases must agree on a join during the upgrade. Version 3 ends such invites when it starts.

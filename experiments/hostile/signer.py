@@ -43,11 +43,11 @@ class CorruptingSigner(Signer):
 class WeakSigner(Signer):
     seeding = "beacon"
 
-    def _start_checks(self, entry, verdicts):
+    def _start_checks(self, entry):
         if not isinstance(entry, Settle):
-            return super()._start_checks(entry, verdicts)
+            return super()._start_checks(entry)
         with use_weak_design(self.seeding, entry.evidence, self.ledger):
-            return super()._start_checks(entry, verdicts)
+            return super()._start_checks(entry)
 
 
 if __name__ == "__main__":
