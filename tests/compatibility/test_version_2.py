@@ -1,33 +1,26 @@
 """Everything that release 0.2.0 stored opens, and its records get the same verdicts and headers."""
 
 import json
-import shutil
 from typing import get_args
 
 import msgspec
 import pytest
 
 from tests.compatibility.schema import describe_type
+from tests.compatibility.upgrade import GENESIS, check_upgrade
 from tests.fixtures.archives import extract_version_2
 from tests.support.signed_log import is_valid_entry
 from tests.support.store import MemoryStore
 from tests.system.helpers import (
     certify_clause,
-    finish_command,
     open_client,
     run_command,
-    start_command,
-    wait_for_node_status,
 )
 from venire.client.errors import AuthenticationError, PrunedError
-from venire.cluster.launcher import LocalCluster
 from venire.ledger.ledger import Ledger
 from venire.protocol.certificate import decode_reply
 from venire.protocol.entries import Entry, LoggedEntry, Version2Entry, decode_record
 from venire.protocol.policy import Genesis
-
-CONFIG = "--config cluster/cluster.json"
-GENESIS = "--genesis cluster/genesis.json"
 
 
 class ReleasedLog(msgspec.Struct):
@@ -92,36 +85,4 @@ def check_stored_data(cluster, directory):
 
 
 def test_network_resumes_from_its_disks_and_backups_and_upgrades(directory, request):
-    cluster = LocalCluster(directory / "cluster")
-    request.addfinalizer(cluster.down)
-    for role in ("gateway", "signer"):
-        shutil.rmtree(cluster.layout.get_data_directory(f"{role}-0"))
-        run_command(f"admin restore {role} {role}-backup --config cluster/{role}-0.toml")
-    cluster.up()
-    check_stored_data(cluster, directory)
-    assert certify_clause(cluster.config_path).certificate.version == 2
-
-    run_command(f"admin policy upgrade {CONFIG} --operator cluster/operator")
-    run_command(f"admin rotate gateway-secret {CONFIG} --operator cluster/operator")
-    assert certify_clause(cluster.config_path).certificate.version == 3
-
-    # An empty disk must catch up across the change of rules.
-    cluster.stop("gateway-1", "signer-1")
-    for name in ("gateway-1", "signer-1"):
-        shutil.rmtree(cluster.layout.get_data_directory(name))
-    cluster.up()
-    check_stored_data(cluster, directory)
-
-    nodes = {
-        name: start_command(
-            f"node --invite {(directory / f'{name}.invite').read_text()} --dir {name}"
-        )
-        for name in ("unused", "revoked")
-    }
-    request.addfinalizer(nodes["unused"].kill)
-    assert "revoked" in finish_command(nodes["revoked"], expected_exit_code=1)
-    wait_for_node_status(directory / "unused/data", "active")
-
-    run_command(f"export --output export {CONFIG}")
-    assert "The audit passed" in run_command(f"audit export {GENESIS}")
-    run_command(f"verify pruned-answers.jsonl --log export {GENESIS}")
+    check_upgrade(directory, request, check_stored_data, rules_version=2)
