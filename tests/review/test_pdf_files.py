@@ -232,14 +232,21 @@ def test_box_on_scan_covers_its_ocr_text(operations, has_box):
     assert ("Secret $5,000." in text, HIDDEN in text) == (not has_box, has_box)
 
 
-def test_text_in_font_that_is_not_installed_is_read():
+@pytest.mark.parametrize("cover", ["black box", "white box", "white text", "shading"])
+def test_text_in_font_that_is_not_installed_is_read_unless_hidden(cover):
     registerFont(UnicodeCIDFont("STSong-Light"))
     canvas = Canvas(None)
     canvas.setFont("STSong-Light", 12)
     canvas.drawString(72, 700, "The buyer is 华为.")
-    assert extract_clauses(canvas.getpdfdata(), suffix=".pdf", encoding="") == [
-        "The buyer is 华为."
-    ]
+    canvas.setFillGray(0.8)
+    canvas.rect(70, 595, 200, 20, stroke=0, fill=cover == "shading")
+    canvas.setFillGray(cover == "white text")
+    canvas.drawString(72, 600, "机密价格")
+    canvas.setFillGray(cover == "white box")
+    canvas.rect(70, 595, 60, 20, stroke=0, fill=cover.endswith("box"))
+    expected = "机密价格" if cover == "shading" else "[Not reviewed: hidden text on page 1.]"
+    clauses = extract_clauses(canvas.getpdfdata(), suffix=".pdf", encoding="")
+    assert clauses == ["The buyer is 华为.", expected]
 
 
 # Objects 8 and 9 are layers with equal content, and object 10 is the condition under test.

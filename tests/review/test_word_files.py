@@ -191,6 +191,8 @@ def test_struck_text_is_omitted_with_notice(properties):
         ('<w:highlight w:val="black"/>', "", True),
         ('<w:color w:val="000000"/><w:shd w:fill="000000"/>', "", True),
         ('<w:color w:val="FFFFFF"/>', "", True),
+        ('<w:color w:val="FF0000"/><w:highlight w:val="red"/>', "", True),
+        ("<w14:textFill><w14:noFill/></w14:textFill>", "", True),
         ('<w:color w:val="FFFFFF"/><w:highlight w:val="black"/>', "", False),
         ('<w:color w:val="FFFFFF"/>', '<w:shd w:fill="1F3864"/>', False),
         ('<w:color w:val="FFFFFF"/>', '<w:pStyle w:val="Banner"/>', False),
@@ -204,6 +206,76 @@ def test_text_in_its_background_color_is_omitted(run_properties, paragraph_prope
         styles=build_style("Banner", "paragraph", '<w:pPr><w:shd w:fill="1F3864"/></w:pPr>'),
     )
     assert clauses == ["Fees apply.", "[Not reviewed: hidden text.]" if is_hidden else "Tax too."]
+
+
+WHITE_PARAGRAPH = "<w:p>" + build_run("Tax too.", '<w:color w:val="FEFEFE"/>') + "</w:p>"
+DARK_SHADING = '<w:tcPr><w:shd w:fill="1F3864"/></w:tcPr>'
+COLOR_STYLES = build_style(
+    "Header", "table", f'<w:tblStylePr w:type="firstRow">{DARK_SHADING}</w:tblStylePr>'
+) + build_style("White", "paragraph", '<w:rPr><w:color w:val="FFFFFF"/></w:rPr>')
+HEADER_STYLE = '<w:tblPr><w:tblStyle w:val="Header"/></w:tblPr>'
+BLACK_FILL = '<a:solidFill><a:schemeClr val="tx1"/></a:solidFill>'
+WHITE_FILL = '<a:solidFill><a:srgbClr val="FFFFFF"/></a:solidFill>'
+
+
+def build_shape(fill, text="", *, is_behind=0, wrap="wrapNone", width_points=200):
+    return f"""<w:p><w:r><wp:anchor {nsdecls("wp")} behindDoc="{is_behind}">
+      <wp:extent cx="{12_700 * width_points}" cy="254000"/><wp:{wrap}/>
+      <wsp xmlns="http://schemas.microsoft.com/office/word/2010/wordprocessingShape">
+        <spPr>{fill}</spPr><txbx><w:txbxContent>{text}</w:txbxContent></txbx>
+      </wsp></wp:anchor></w:r></w:p>"""
+
+
+def build_legacy_shape(attributes, text=""):
+    return f"""<w:p><w:r><rect xmlns="urn:schemas-microsoft-com:vml" {attributes}>
+      <w:txbxContent>{text}</w:txbxContent></rect></w:r></w:p>"""
+
+
+@pytest.mark.parametrize(
+    ("body", "is_hidden"),
+    [
+        (build_paragraph("Tax too.", '<w:pStyle w:val="White"/>'), True),
+        (f"<w:tbl>{build_row(WHITE_PARAGRAPH)}</w:tbl>", True),
+        (f"<w:tbl>{build_row(DARK_SHADING + WHITE_PARAGRAPH)}</w:tbl>", False),
+        (f"<w:tbl>{HEADER_STYLE}{build_row(WHITE_PARAGRAPH)}{build_row()}</w:tbl>", False),
+        (f"<w:tbl>{HEADER_STYLE}{build_row()}{build_row(WHITE_PARAGRAPH)}</w:tbl>", True),
+        (build_shape("<a:noFill/>", WHITE_PARAGRAPH), True),
+        (build_shape(BLACK_FILL, WHITE_PARAGRAPH, wrap="wrapSquare"), False),
+        (build_legacy_shape("", WHITE_PARAGRAPH), True),
+        (build_legacy_shape('fillcolor="black [3213]"', WHITE_PARAGRAPH), False),
+    ],
+)
+def test_white_text_is_read_only_on_a_fill(body, is_hidden):
+    clauses = read_word_clauses(build_paragraph("Fees apply.") + body, styles=COLOR_STYLES)
+    assert clauses == ["Fees apply.", "[Not reviewed: hidden text.]" if is_hidden else "Tax too."]
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        build_shape(BLACK_FILL),
+        build_shape(WHITE_FILL),
+        build_shape(BLACK_FILL, WHITE_PARAGRAPH),
+        build_legacy_shape('style="position:absolute;width:90pt;height:14pt;z-index:1"'),
+    ],
+)
+def test_shape_that_may_cover_text_is_an_error(shape):
+    with pytest.raises(DocumentError, match="may cover some: save it as PDF"):
+        read_word_clauses(build_paragraph("Fees apply.") + shape)
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        build_shape("<a:noFill/>"),
+        build_shape(BLACK_FILL, is_behind=1),
+        build_shape(WHITE_FILL, width_points=12),
+        build_shape(WHITE_FILL, build_paragraph("Tax too.")),
+        build_legacy_shape('style="position:absolute;width:90pt;height:14pt;z-index:-1"'),
+    ],
+)
+def test_shape_that_covers_no_text_is_accepted(shape):
+    assert read_word_clauses(build_paragraph("Fees apply.") + shape)[0] == "Fees apply."
 
 
 def test_hidden_paragraph_hides_its_number_text_box_and_footnote():

@@ -10,6 +10,7 @@ from venire.review.errors import DocumentError
 # An lxml element. lxml ships no type annotations.
 Element: TypeAlias = Any
 
+VML: Final = "{urn:schemas-microsoft-com:vml}"
 _NAMESPACES: Final = {"w": nsmap["w"]}
 _VALUE: Final = qn("w:val")
 # Word's integers have 32 bits. The bound also limits the length of a paragraph's label.

@@ -15,7 +15,7 @@ Bounds: TypeAlias = tuple[float, float, float, float]
 
 # PDFium shows the keys of a marked sequence's layer. A file cannot predict and forge this one.
 HIDDEN_LAYER_KEY: Final = f"Hidden{secrets.token_hex(8)}"
-UNPAINTED_MODES: Final = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
+_UNPAINTED_MODES: Final = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
 # More than PDFium parses.
 _MAX_FORM_DEPTH: Final = 100
 # The rows and columns of the grid on which text and graphics are tested for overlap.
@@ -29,7 +29,7 @@ class PageObject(NamedTuple):
 
     @property
     def is_painted(self) -> bool:
-        return raw.FPDFTextObj_GetTextRenderMode(self.handle) not in UNPAINTED_MODES
+        return raw.FPDFTextObj_GetTextRenderMode(self.handle) not in _UNPAINTED_MODES
 
 
 def collect_objects(page: pypdfium2.PdfPage) -> defaultdict[int, list[PageObject]]:

@@ -12,20 +12,19 @@ import pypdfium2
 from PIL import Image, ImageChops
 from pypdfium2 import raw
 
+from venire.review.extraction.colors import MIN_TEXT_CONTRAST
 from venire.review.extraction.pdf_objects import Bounds, PageObject
 
 _PIXELS_PER_POINT: Final = 2
 # A larger page is rendered at a lower resolution.
 _MAX_PIXEL_COUNT: Final = 8_000_000
-# Of 255 levels. Near-white text on white stays below it, and a gray watermark exceeds it.
-_MIN_TEXT_CONTRAST: Final = 20
 # Above the noise of a scanned black or white area.
 _MIN_SCAN_CONTRAST: Final = 64
 # A box that was drawn by hand can miss this share of a glyph's top or bottom.
 _MARGIN_RATIO: Final = 0.25
 # Text objects that overlap more deeply share the last rendering.
 _MAX_RENDERING_COUNT: Final = 8
-_THRESHOLDS: Final = [255 * (level >= _MIN_TEXT_CONTRAST) for level in range(256)] * 3
+_THRESHOLDS: Final = [255 * (level >= MIN_TEXT_CONTRAST) for level in range(256)] * 3
 
 
 class PageRendering:

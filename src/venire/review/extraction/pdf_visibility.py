@@ -9,10 +9,10 @@ import pypdfium2
 from pypdfium2 import raw
 
 from venire.review.extraction.pdf_objects import (
-    UNPAINTED_MODES,
     Bounds,
     PageObject,
     collect_objects,
+    compute_bounds,
     contains_center,
     select_doubtful_texts,
 )
@@ -48,8 +48,18 @@ class VisibleText:
         rendering = PageRendering(page, all_texts, [item for item in texts if item.is_painted])
         transcripts = _find_transcripts(page, all_texts, objects[raw.FPDF_PAGEOBJ_IMAGE])
         words = list(self._read_words({bytes(item.handle.raw) for item in texts}))
+        marked_indices = {
+            item.character_index
+            for word in words
+            for item in word
+            if rendering.has_text_mark(item.object_address, item.bounds)
+        }
+        marked_indices.update(self._probe_missing_glyphs(page, all_texts, words))
         for word in words:
-            self.hidden_indices.update(self._find_hidden_part(word, rendering, transcripts))
+            flags = [item.character_index not in marked_indices for item in word]
+            if word[0].object_address in transcripts and any(flags):
+                flags = [self._is_blank_on_scan(word, rendering)] * len(word)
+            self.hidden_indices.update(_select_part(word, flags))
             for bounds in redaction_marks:
                 flags = [contains_center(bounds, item.bounds) for item in word]
                 self.hidden_indices.update(_select_part(word, flags))
@@ -71,30 +81,39 @@ class VisibleText:
         if word:
             yield word
 
-    def _find_hidden_part(
-        self, word: list[_Character], rendering: PageRendering, transcripts: set[bytes]
-    ) -> Iterator[int]:
-        flags = [not rendering.has_text_mark(item.object_address, item.bounds) for item in word]
-        if word[0].object_address in transcripts and any(flags):
-            # OCR locates words, not characters, and its font can have empty glyphs.
-            boxes = [self.text_page.get_charbox(item.character_index, loose=True) for item in word]
-            blank_count = sum(not rendering.has_background_mark(box) for box in boxes)
-            is_hidden = any(item.is_alphanumeric for item in word) and 2 * blank_count > len(word)
-            flags = [is_hidden] * len(word)
-        elif any(flags):
-            flags = [
-                flag and not self._lacks_glyph(item) for item, flag in zip(word, flags, strict=True)
-            ]
-        return _select_part(word, flags)
+    def _is_blank_on_scan(self, word: list[_Character], rendering: PageRendering) -> bool:
+        # OCR locates words, not characters, and its font can have empty glyphs.
+        boxes = [self.text_page.get_charbox(item.character_index, loose=True) for item in word]
+        blank_count = sum(not rendering.has_background_mark(box) for box in boxes)
+        return any(item.is_alphanumeric for item in word) and 2 * blank_count > len(word)
 
-    def _lacks_glyph(self, character: _Character) -> bool:
-        """Return whether a painted character's font is neither embedded nor on this machine."""
-        left, bottom, right, top = character.bounds
-        item = raw.FPDFText_GetTextObject(self.text_page, character.character_index)
-        return (
-            100 * (top - bottom) < right - left
-            and raw.FPDFTextObj_GetTextRenderMode(item) not in UNPAINTED_MODES
-        )
+    def _probe_missing_glyphs(
+        self, page: pypdfium2.PdfPage, all_texts: list[PageObject], words: list[list[_Character]]
+    ) -> list[int]:
+        """Return the indices of the characters that only a missing font keeps from being seen.
+
+        Their objects are rendered again with Latin letters, for which PDFium has its own fonts.
+        """
+        characters = [
+            item._replace(bounds=self.text_page.get_charbox(item.character_index, loose=True))
+            for word in words
+            for item in word
+            if 100 * (item.bounds[3] - item.bounds[1]) < item.bounds[2] - item.bounds[0]
+        ]
+        addresses = {item.object_address for item in characters}
+        probes = [
+            _fill_with_letters(item)
+            for item in all_texts
+            if bytes(item.handle.raw) in addresses and item.is_painted
+        ]
+        if not probes:
+            return []
+        rendering = PageRendering(page, all_texts, probes)
+        return [
+            item.character_index
+            for item in characters
+            if rendering.has_text_mark(item.object_address, item.bounds)
+        ]
 
     def _find_struck_text(self, words: list[list[_Character]], paths: list[Bounds]) -> None:
         lines = [
@@ -125,6 +144,20 @@ class VisibleText:
             flags = [item.character_index in crossed_indices for item in word]
             self.struck_indices.update(_select_part(word, flags))
         self.struck_indices -= self.hidden_indices
+
+
+def _fill_with_letters(item: PageObject) -> PageObject:
+    """Replace an object's text with letters that span it. A loaded text page does not change."""
+    size = max(item.bounds[2] - item.bounds[0], item.bounds[3] - item.bounds[1])
+    for letter_count in (2**exponent for exponent in range(2, 10)):
+        raw.FPDFText_SetText(
+            item.handle, (ctypes.c_ushort * (letter_count + 1))(*b"M" * letter_count)
+        )
+        left, bottom, right, top = bounds = compute_bounds(item.handle)
+        # The bounds of the original text omit a last character that has no glyph.
+        if max(right - left, top - bottom) >= 2 * size:
+            break
+    return PageObject(item.handle, bounds)
 
 
 def _get_bottom(character: _Character) -> float:

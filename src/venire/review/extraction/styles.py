@@ -9,6 +9,12 @@ from venire.review.extraction.elements import Element, get_value
 
 # Every paragraph visits each of its base styles. A longer chain raises DocumentError.
 MAX_STYLE_DEPTH: Final = 64
+# By an element's tag: the path of its style's ID, and that style's type.
+STYLE_REFERENCES: Final = {
+    qn("w:r"): ("w:rPr/w:rStyle", "character"),
+    qn("w:p"): ("w:pPr/w:pStyle", "paragraph"),
+    qn("w:tbl"): ("w:tblPr/w:tblStyle", "table"),
+}
 
 
 class StyleSheet:

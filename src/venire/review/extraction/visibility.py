@@ -1,13 +1,21 @@
 """Word's hidden and struck text, as ECMA-376 part 1, section 17.7.3 resolves run properties."""
 
+import re
 from functools import cache
 from typing import Final
 
 from docx.oxml.ns import qn
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.elements import Element, get_value, is_enabled
-from venire.review.extraction.styles import StyleSheet
+from venire.review.extraction.colors import (
+    SHAPE_TAGS,
+    WHITE,
+    TextColors,
+    has_contrast,
+    read_shape_fill,
+)
+from venire.review.extraction.elements import Element, get_value, is_enabled, parse_integer
+from venire.review.extraction.styles import STYLE_REFERENCES, StyleSheet
 
 _PARAGRAPH, _RUN, _TABLE, _TEXT = map(qn, ("w:p", "w:r", "w:tbl", "w:t"))
 # A line through a run does not strike the drawing or the text box that the run anchors.
@@ -15,21 +23,16 @@ _STRIKABLE_TAGS: Final = (
     _TEXT,
     *map(qn, ("w:sym", "w:noBreakHyphen", "w:footnoteReference", "w:endnoteReference")),
 )
-_SHADED_TAGS: Final = (_RUN, _PARAGRAPH, qn("w:tc"))
-_STYLE_REFERENCES: Final = {
-    _RUN: ("w:rPr/w:rStyle", "character"),
-    _PARAGRAPH: ("w:pPr/w:pStyle", "paragraph"),
-    _TABLE: ("w:tblPr/w:tblStyle", "table"),
-}
-# Word's automatic color turns white on dark shading, but not on a highlight.
-_ILLEGIBLE_HIGHLIGHTS: Final = {("black", "AUTO"), ("black", "000000"), ("white", "FFFFFF")}
+# A narrower shape is a check box, and a lower one is a rule.
+_MIN_COVER_SIZE_POINTS: Final = (20, 6)
+_EMUS_PER_POINT: Final = 12_700
 
 
 class TextVisibility:
     def __init__(self, styles: StyleSheet) -> None:
         # The descriptions of the removed text that needs a notice.
         self.omissions: set[str] = set()
-        self._styles = styles
+        self._colors = TextColors(styles)
         self._hidden = _RunProperty(styles, "w:vanish", is_toggle=True)
         self._strikes = (
             _RunProperty(styles, "w:strike", is_toggle=True),
@@ -40,7 +43,7 @@ class TextVisibility:
         for run in list(root.iter(_RUN)):
             if self._hidden.is_set(run):
                 run.getparent().remove(run)
-            elif (is_struck := self._is_struck(run)) or self._has_background_color(run):
+            elif (is_struck := self._is_struck(run)) or self._colors.is_illegible(run):
                 for child in list(run.iterchildren(*_STRIKABLE_TAGS)):
                     # Such a space still separates two words.
                     if child.tag != _TEXT or (child.text or "").strip():
@@ -53,31 +56,44 @@ class TextVisibility:
     def has_struck_mark(self, paragraph: Element) -> bool:
         return paragraph.tag == _PARAGRAPH and self._is_struck(paragraph.get_or_add_pPr())
 
-    def _has_background_color(self, run: Element) -> bool:
-        """Return whether a run is blacked out, or is white with only the page behind it."""
-        color = (get_value(run, "w:rPr/w:color") or "auto").upper()
-        if (highlight := get_value(run, "w:rPr/w:highlight")) not in (None, "none"):
-            return (highlight, color) in _ILLEGIBLE_HIGHLIGHTS
-        if color == "AUTO":
-            return False
-        # The nearest shading is on top.
-        for owner in (run, *run.iterancestors()):
-            for fill in owner.iterfind(f"./*/{qn('w:shd')}") if owner.tag in _SHADED_TAGS else ():
-                if fill.get(qn("w:fill"), "auto") != "auto":
-                    return bool(fill.get(qn("w:fill")).upper() == color)
-            if owner.tag in (_TABLE, qn("w:txbxContent")) or self._has_shaded_style(owner):
-                return False
-        return color == "FFFFFF" and owner.find(qn("w:background")) is None
-
-    def _has_shaded_style(self, owner: Element) -> bool:
-        if owner.tag not in _STYLE_REFERENCES:
-            return False
-        path, style_type = _STYLE_REFERENCES[owner.tag]
-        chain = self._styles.resolve_chain(get_value(owner, path), style_type)
-        return any(style.find(f".//{qn('w:shd')}") is not None for style in chain.values())
-
     def _is_struck(self, owner: Element) -> bool:
         return any(strike.is_set(owner) for strike in self._strikes)
+
+
+def check_covering_shapes(root: Element) -> None:
+    """Raise DocumentError if a shape may cover text. Only a layout could tell which text."""
+    for shape in root.iter(*SHAPE_TAGS):
+        fill = read_shape_fill(shape)
+        # A text box is white by default.
+        if fill and (has_contrast(fill, WHITE) or not "".join(shape.itertext(_TEXT)).strip()):
+            sizes = zip(_measure_foreground_shape(shape), _MIN_COVER_SIZE_POINTS, strict=True)
+            if all(size >= min_size for size, min_size in sizes):
+                raise DocumentError(
+                    "a filled shape lies in front of the text and may cover some: save it as PDF"
+                )
+
+
+def _measure_foreground_shape(shape: Element) -> list[float]:
+    """Return the width and height in points, or zeros if text is not laid out under `shape`."""
+    if (anchor := next(shape.iterancestors(qn("wp:anchor")), None)) is not None:
+        is_line = any(
+            re.search("^line|Connector", item.get("prst", "")) for item in shape.iter("{*}prstGeom")
+        )
+        is_behind = anchor.get("behindDoc") in ("1", "true")
+        if is_line or is_behind or anchor.find(qn("wp:wrapNone")) is None:
+            return [0, 0]
+        extent = anchor.find(qn("wp:extent"))
+        return [parse_integer(extent.get(name)) / _EMUS_PER_POINT for name in ("cx", "cy")]
+    style = shape.get("style", "")
+    if (
+        "absolute" not in style
+        or "z-index:-" in style
+        or shape.find("{*}wrap[@type]") is not None
+        or next(shape.iterancestors("{*}Fallback"), None) is not None
+    ):
+        return [0, 0]
+    sizes = dict(re.findall(r"(?<![\w-])(width|height):([\d.]+)pt", style))
+    return [float(sizes.get(name, "inf")) for name in ("width", "height")]
 
 
 class _RunProperty:
@@ -100,9 +116,7 @@ class _RunProperty:
         elements = (owner, *(next(owner.iterancestors(tag), None) for tag in (_PARAGRAPH, _TABLE)))
         style_count = sum(
             self._is_set_by_style(get_value(element, path), style_type)
-            for element, (path, style_type) in zip(
-                elements, _STYLE_REFERENCES.values(), strict=True
-            )
+            for element, (path, style_type) in zip(elements, STYLE_REFERENCES.values(), strict=True)
             if element is not None
         )
         return self._is_default or bool(style_count % 2 if self._is_toggle else style_count)

@@ -12,13 +12,13 @@ from docx.oxml.ns import qn
 from docx.oxml.parser import parse_xml
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.elements import Element, get_value, is_enabled, parse_integer
+from venire.review.extraction.elements import VML, Element, get_value, is_enabled, parse_integer
 from venire.review.extraction.numbering import ParagraphNumbering
 from venire.review.extraction.package import open_word_document
 from venire.review.extraction.pagination import is_page_number
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.styles import StyleSheet
-from venire.review.extraction.visibility import TextVisibility
+from venire.review.extraction.visibility import TextVisibility, check_covering_shapes
 from venire.review.limits import check_character_count
 from venire.review.omissions import format_omission_notice
 from venire.review.structure import CELL_SEPARATOR
@@ -26,12 +26,11 @@ from venire.review.structure import CELL_SEPARATOR
 _PARAGRAPH, _RUN, _TEXT, _ROW, _CELL = map(qn, ("w:p", "w:r", "w:t", "w:tr", "w:tc"))
 _TEXT_BOX, _EQUATION, _FORM_FIELD = map(qn, ("w:txbxContent", "m:oMath", "w:ffData"))
 _UNCONVERTED_CONTENT, _DRAWING_PARAGRAPH = map(qn, ("w:altChunk", "a:p"))
-_VML: Final = "{urn:schemas-microsoft-com:vml}"
 _COMPATIBILITY: Final = "{http://schemas.openxmlformats.org/markup-compatibility/2006}"
 _ALTERNATE_CONTENT: Final = f"{_COMPATIBILITY}AlternateContent"
 # WordArt and watermarks.
-_TEXT_PATH: Final = f"{_VML}textpath"
-_IMAGE_TAGS: Final = (qn("pic:pic"), qn("a:blip"), f"{_VML}imagedata")
+_TEXT_PATH: Final = f"{VML}textpath"
+_IMAGE_TAGS: Final = (qn("pic:pic"), qn("a:blip"), f"{VML}imagedata")
 # A run or an equation outside any paragraph is read as a paragraph.
 _BLOCK_TAGS: Final = (_PARAGRAPH, _ROW, _RUN, _TEXT, _EQUATION, _UNCONVERTED_CONTENT)
 # Content that can hold terms and is not read. A notice follows its paragraph.
@@ -117,6 +116,7 @@ def _read_document(document: Document) -> Iterator[str]:
     )
     all_references = _identify_notes(document.element.iter(*_NOTE_RELATIONSHIPS))
     formatting.visibility.remove_hidden_and_struck_text(document.element)
+    check_covering_shapes(document.element)
     yield from _read_blocks(document.element, formatting)
     yield from _read_notes(document, all_references, formatting)
     yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
