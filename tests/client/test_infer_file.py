@@ -89,7 +89,13 @@ def test_empty_record_is_reported_before_any_submission(run_infer, tmp_path, nam
     assert not (tmp_path / "out.jsonl").exists()
 
 
-def test_empty_text_has_no_category(run_infer):
-    result = run_infer("")
+@pytest.mark.parametrize("text", ["", " \n"])
+def test_empty_text_is_not_submitted(run_infer, text):
+    result = run_infer(text)
+    assert (result.exit_code, result.stdout, "TEXT is empty" in result.stderr) == (2, "", True)
+
+
+def test_text_outside_every_category_has_none(run_infer):
+    result = run_infer("The sky is blue.")
     assert json.loads(result.stdout)["output"]["category"] is None
     assert "No category" in result.stderr

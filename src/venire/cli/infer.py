@@ -92,6 +92,8 @@ def command(
 def _infer_text(
     client: "Client", text: str, request_id: str | None, deadline_ms: int | None, model: str | None
 ) -> None:
+    if not text.strip():
+        raise click.UsageError("TEXT is empty.")
     reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms, model=model)
     click.echo(msgspec.json.encode(reply))
     if reply.output is None:
