@@ -123,6 +123,8 @@ def list_redacted_texts(*texts, **options):
         ("It settles claim number HC-2020-000123.", "It settles claim number [ACCOUNT]."),
         ("On 1 May 2030 $175,000 is due.", "On 1 May 2030 $[AMOUNT] is due."),
         ("It binds 华为 and Иван Петров.", "It binds [NAME] and [NAME]."),
+        ("It is signed by Margaret Court.", "It is signed by [NAME]."),
+        ("Pay 1,00,000 under Case C-311/18.", "Pay [AMOUNT] under Case [ACCOUNT]."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
 )
@@ -139,6 +141,8 @@ def test_confidential_value_is_replaced(text, expected):
         "IN NO EVENT SHALL THE COMPANY BE LIABLE FOR CONSEQUENTIAL DAMAGES.",
         "LICENSEE IS FORBIDDEN TO SUBLICENSE. SUPPLIER'S LIABILITY IS UNCAPPED.",
         "PRC Law and the GDPR apply, as do the laws of Peru.",
+        "It is governed by the laws of the Cayman Islands.",
+        "Disputes are governed by the law of the Province of Alberta.",
         "Section 1001, ISO 9001 and 15 U.S.C. 1681 apply to the 401k plan in 2026.",
         "UNEARNED FEES AND IMPUTED INTEREST ARE REFUNDED.",
     ],
@@ -173,6 +177,14 @@ def test_given_name_is_replaced():
 def test_given_name_that_would_remain_is_an_error():
     with pytest.raises(RedactionError, match="name='water' cannot be replaced in clause 2"):
         redact_texts(["Fees apply.", "It funds water."], names=["water"])
+
+
+def test_name_that_occurs_only_in_capitals_is_not_sent():
+    disclaimer = "IN NO EVENT SHALL GENERAL ELECTRIC BE LIABLE."
+    with pytest.raises(RedactionError, match="'GENERAL ELECTRIC' cannot be replaced in clause 1"):
+        redact_texts([disclaimer])
+    texts = list_redacted_texts(disclaimer, "It supplies General Electric.")
+    assert texts == ["IN NO EVENT SHALL [NAME] BE LIABLE.", "It supplies [NAME]."]
 
 
 def test_single_string_is_rejected():

@@ -26,7 +26,7 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
 
     Pass the texts of a document together, because a name that one of them identifies is replaced in
     all. `names` are replaced in addition, in any case, except as ordinary lowercase words.
-    RedactionError is raised if one of them would remain.
+    RedactionError is raised if one of them would remain, or a name that was recognized in capitals.
 
     This needs the extra `review`, and downloads the recognizer's model on its first use.
     """
@@ -49,7 +49,7 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
             Redaction(clause.text, tuple(_resolve_candidates(clause, items, rules)))
             for clause, items in zip(clauses, candidates, strict=True)
         ]
-    for name in names:
+    for name in (*names, *finder.uppercase_names):
         _check_removed(name, redactions)
     return redactions
 
@@ -69,7 +69,7 @@ def _check_removed(name: str, redactions: list[Redaction]) -> None:
                 raise RedactionError(
                     f"{name=} cannot be replaced in clause {number}, because verifiers reject the "
                     "removal of negations, and of ordinary words that case does not mark as a "
-                    "name: edit a copy of the document"
+                    "name: in a copy of the document, write it once with only initial capitals"
                 )
 
 

@@ -44,6 +44,7 @@ _REFERENCE: Final = re.compile(
     r"(?i)\b(?:section|clause|article|paragraph|exhibit|schedule|annex|appendix|attachment|form|rule"
     r"|item|phase|part|table)s?\b(?:[ ,]|and|or|\d\w{0,2}+){1,12}$"
 )
+_LAW_PREFIX: Final = re.compile(r"\blaws? of(?: the(?: \w+ of)?)?$")
 # The first term that is defined after a name, or after its description.
 _DEFINITION: Final = re.compile(
     r"[., ]{0,3}(?:(?:an?|with|having|whose|located) (?:[^()\"\u201c]|\([^()\"\u201c]*\)){0,350})?"
@@ -77,9 +78,9 @@ class _Words:
 
     def names_law(self, indices: range) -> bool:
         """Return whether the words at `indices` stand as in "PRC Law" or "laws of Peru"."""
-        preceding_keys = self.keys[max(indices.start - 2, 0) : indices.start]
+        preceding_text = " ".join(self.keys[max(indices.start - 5, 0) : indices.start])
         next_keys = self.keys[indices.stop : indices.stop + 1]
-        return preceding_keys == ["laws", "of"] or next_keys in (["law"], ["laws"], ["act"])
+        return bool(_LAW_PREFIX.search(preceding_text)) or next_keys in (["law"], ["laws"], ["act"])
 
     def group_indices(self, indices: Iterable[int]) -> Iterator[range]:
         """Yield the longest runs of joined words among the ascending `indices`."""
@@ -102,11 +103,16 @@ class NameFinder:
         # The case-folded words of each name, and by first word the lengths that occur.
         self._names: set[tuple[str, ...]] = set()
         self._lengths: defaultdict[str, set[int]] = defaultdict(set)
+        # The names of several words that were recognized in capitals.
+        self.uppercase_names: list[str] = []
         for name in known_names:
             self._add_name(_Words(name).keys)
         for words, indices, label in _recognize_entities(all_words, self._lowercase_words):
             if self._is_confidential(words, indices, label):
                 self._learn_name(words, indices)
+                parts = words.words[indices.start : indices.stop]
+                if label in ("ORG", "PER") and parts[1:] and all(map(_is_uppercase_noun, parts)):
+                    self.uppercase_names.append(" ".join(parts))
         for words in all_words:
             for indices in _find_companies(words):
                 self._learn_name(words, indices)
@@ -130,6 +136,9 @@ class NameFinder:
 
     def _is_confidential(self, words: _Words, indices: range, label: str) -> bool:
         keys = words.keys[indices.start : indices.stop]
+        # A surname can be a public term, as in "Margaret Court".
+        if label == "PER" and len(keys) > 1 and keys[-1] != "act" and not ROLE.fullmatch(keys[-1]):
+            return True
         if is_public_term(keys) or (words.names_law(indices) and label in ("LOC", "MISC")):
             return False
         if all(words.words[index].islower() for index in indices):
@@ -157,6 +166,12 @@ class NameFinder:
             term = term[1:] if term[:1] == ["the"] else term
             if term and not is_public_term(term) and _is_short_name(term, keys):
                 self._add_name(term)
+
+
+def _is_uppercase_noun(word: str) -> bool:
+    return word.isupper() and not is_in_class(
+        word, "prose_word", "protected_word", "operative_word"
+    )
 
 
 def _is_ending(word: str) -> bool:

@@ -112,7 +112,7 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
         rf"|(?i:(?:(?:\d[\d,.]{{0,12}}(?<!,)|{_NUMBER_WORDS})[ -]){{1,4}}"
         rf"(?:thousand|million|billion|{PATTERNS['scale_word']}))\b)({_NUMBER})\b",
     ),
-    ("amount", r"(?<![\w.,])(\d{1,3}(?:[, ]\d{3}){1,6}(?:\.\d{1,4})?)\b"),
+    ("amount", r"(?<![\w.,])(\d{1,3}(?:,\d\d){0,3}(?:[, ]\d{3}){1,6}(?:\.\d{1,4})?)\b"),
     ("amount", rf"\b(?i:fee|price|sum|amount|salary|rent|deposit)(?: of| is|:) (?=\d)({_NUMBER})"),
     ("account", r"(?<![\w.-])(?!(?:19|20)\d\d[ -]|\d\d?-\d\d?-\d{4})(\d(?:[ -]?\d){6,33})\b"),
 )
@@ -120,7 +120,7 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
 _NUMBER_PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     (
         "account",
-        rf"(?:\b(?i:number|nos?|id|docket|reference)\b|#)(?: is)?[ .:#]{{0,4}}({_IDENTIFIER})",
+        rf"(?:\b(?i:number|nos?|id|docket|case|reference)\b|#)(?: is)?[ .:#]{{0,4}}({_IDENTIFIER})",
     ),
     (
         "amount",
