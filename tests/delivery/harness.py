@@ -136,7 +136,12 @@ class Network:
 
     async def list_caches(self, urls):
         self.sender.set_epoch(self._build_epoch(tuple(urls)))
-        await wait_until(lambda: self.sender.count_usable_caches() == len(urls))
+        await wait_until(lambda: len(self.sender._pool.working_set) == len(urls))
+
+    async def open_streams(self, nodes):
+        self.sender._subscriptions.connect_nodes([self.links[key] for key in list_keys(nodes)])
+        cache_count = self.sender.count_usable_caches()
+        await wait_until(lambda: all(count_open_streams(node) == cache_count for node in nodes))
 
     def build_task(self, *, text_size=4000, request_count=4, **fields):
         defaults = {
@@ -163,6 +168,10 @@ class Network:
     def _build_epoch(self, cache_urls):
         policy = SimpleNamespace(caches=cache_urls, gateways=(SimpleNamespace(name=GATEWAY_NAME),))
         return SimpleNamespace(policy=policy, manifests={self.keys.model_id: self._manifest})
+
+
+def count_open_streams(node):
+    return sum(stream.is_open for session in node._sessions for stream in session.streams.values())
 
 
 def get_cache_url(node):

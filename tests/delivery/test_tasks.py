@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.delivery.harness import get_cache_url, list_keys, wait_until
+from tests.delivery.harness import count_open_streams, get_cache_url, list_keys, wait_until
 from tests.support.fakes import FakeEngine
 from tests.support.ports import allocate_address
-from venire.gateway.delivery import sender
+from venire.gateway.delivery import subscriptions
 from venire.node.execution import run_task
 from venire.protocol import messages
 from venire.protocol.messages import CacheMiss, FetchTask
@@ -22,8 +22,8 @@ from venire.transport.compression import decode_claim_outputs
 TASK_SIZE_BYTES = 16_000
 FAULTS = {
     "stall": lambda response: b"",
-    "truncate": lambda response: response[:-1],
-    "corrupt": lambda response: response[:-1] + bytes([response[-1] ^ 1]),
+    "truncate": lambda response: response[:-3],
+    "corrupt": lambda response: response[:-3] + bytes([response[-3] ^ 1]) + response[-2:],
     "garbage": lambda response: response[5:],
     "oversize": lambda response: (
         b"HTTP/1.1 200 OK\r\nContent-Length: 999999\r\n\r\n" + response * 4
@@ -62,24 +62,30 @@ async def test_gateway_sends_directly_within_its_budget(network):
     assert len(delivery.cached_keys) == 16
 
 
+@pytest.mark.parametrize("has_streams", [False, True])
 @pytest.mark.parametrize("fault", FAULTS)
-async def test_three_bad_caches_cost_no_timeout(network, monkeypatch, fault):
+async def test_three_bad_caches_cost_no_timeout(network, monkeypatch, fault, has_streams):
     monkeypatch.setattr(blobs, "_TIMEOUT_MARGIN_MS", 3_600_000)
     network.start_gateway()
     nodes, caches = await network.add_nodes(8), await network.add_caches(6)
+    await network.open_streams(nodes if has_streams else [])
     for cache in caches[:3]:
         cache.alter_response = FAULTS[fault]
     assert len((await network.run_task(nodes)).cached_keys) == 8
     assert network.message_counts[FetchTask] == 0
 
 
+@pytest.mark.parametrize("has_streams", [False, True])
 @pytest.mark.parametrize("fault", FAULTS)
-async def test_nodes_fall_back_to_the_gateway_if_every_cache_fails(network, monkeypatch, fault):
-    if fault in ("stall", "truncate"):
+async def test_nodes_fall_back_to_the_gateway_if_every_cache_fails(
+    network, monkeypatch, fault, has_streams
+):
+    if has_streams or fault in ("stall", "truncate"):
         monkeypatch.setattr(blobs, "_TIMEOUT_MARGIN_MS", 1)
     network.start_gateway()
-    nodes = await network.add_nodes(16)
-    for cache in await network.add_caches(2):
+    nodes, caches = await network.add_nodes(16), await network.add_caches(2)
+    await network.open_streams(nodes if has_streams else [])
+    for cache in caches:
         cache.alter_response = FAULTS[fault]
     assert len((await network.run_task(nodes)).cached_keys) == 16
     assert network.message_counts[FetchTask] == 16
@@ -138,13 +144,46 @@ async def test_gateway_repeats_a_task_once_and_only_to_its_recipients(network):
     assert (network.relay.sent_bytes - start_bytes) // TASK_SIZE_BYTES == 1
 
 
-async def test_node_connects_to_the_caches_in_use_before_its_first_task(network, monkeypatch):
-    monkeypatch.setattr(sender, "_CONNECT_INTERVAL_S", 0.1)
+async def test_caches_forward_stripes_without_a_request(network, monkeypatch):
+    monkeypatch.setattr(subscriptions, "CONNECT_INTERVAL_S", 0.1)
     network.start_gateway()
-    nodes, _ = await network.add_nodes(8), await network.add_caches(2)
-    assert not nodes[0]._blob_client.idle_connections
-    await network.run_task(nodes[1:])
-    await wait_until(lambda: len(nodes[0]._blob_client.idle_connections) == 2)
+    nodes, _ = await network.add_nodes(8), await network.add_caches(6)
+    await wait_until(lambda: all(count_open_streams(node) == 6 for node in nodes))
+    for _ in range(8):
+        assert (await network.run_task(nodes)).round_trip_count == 1
+    assert not any(node._blob_client.idle_connections for node in nodes)
+    assert network.message_counts == {}
+
+
+async def test_large_stripes_are_sent_only_on_request(network):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(5), await network.add_caches(2)
+    await network.open_streams(nodes)
+    task = network.build_task(text_size=messages.MAX_FORWARDED_SIZE_BYTES // 3)
+    assert (await network.run_task(nodes, task)).round_trip_count == 2
+    assert [count_open_streams(node) for node in nodes] == [2] * 5
+    assert network.message_counts == {}
+
+
+async def test_cache_of_link_version_2_gets_requests_on_an_open_connection(network, monkeypatch):
+    network.start_gateway()
+    nodes = await network.add_nodes(5)
+    monkeypatch.setattr(messages, "LINK_VERSION", 2)
+    await network.add_caches(1)
+    network.sender._subscriptions.connect_nodes(network.links.values())
+    await wait_until(lambda: all(node._blob_client.idle_connections for node in nodes))
+    assert (await network.run_task(nodes)).round_trip_count == 2
+    assert not any(map(count_open_streams, nodes))
+
+
+@pytest.mark.parametrize("data", [b"1\r\nx\r\n" * 5, b"fffff\r\n" + bytes(200_000)], ids=len)
+async def test_node_closes_a_stream_that_sends_unexpected_data(network, data):
+    network.start_gateway()
+    [node], [cache] = await network.add_nodes(1), await network.add_caches(1)
+    await network.open_streams([node])
+    [connection] = cache._cache.streams.values()
+    connection.send_response(data)
+    await wait_until(lambda: count_open_streams(node) == 0)
 
 
 async def test_largest_task_and_a_large_claim_arrive_whole(network):

@@ -92,7 +92,7 @@ def test_failing_cache_excludes_no_node(network):
     def deliver_through_caches(effect):
         if isinstance(effect, SendTask) and effect.task.draw:
             cached_keys = target_keys.intersection(effect.public_keys)
-            network.executor.handle_cached_delivery(effect.task.task_id, cached_keys, 1_000)
+            network.executor.handle_cached_delivery(effect.task.task_id, cached_keys, 1_000, 1)
             # The caches fail, so the nodes fetch the task from the gateway.
             network.delays_ms = dict.fromkeys(target_keys, 800)
             eligible_counts.add(network.count_eligible_nodes())

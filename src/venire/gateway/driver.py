@@ -148,10 +148,7 @@ class Driver:
                     links = filter(None, map(self._registrar.links.get, effect.public_keys))
                     deliver_message(messages.Echo(), links)
                 case effects.PrepareInputs():
-                    # The commit's append, which has only been scheduled, goes first.
-                    self._loop.call_soon(
-                        self.sender.prepare_inputs, effect.task, effect.recipient_count
-                    )
+                    self.sender.prepare_inputs(effect.task, effect.recipient_count)
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():

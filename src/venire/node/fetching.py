@@ -4,14 +4,16 @@ import asyncio
 from collections.abc import Sequence
 from functools import partial
 from hashlib import sha256
+from typing import Final
 
 from venire.errors import VenireError
 from venire.node.session import Session
-from venire.protocol.messages import BlobReference, CacheMiss
-from venire.transport.blob_client import BlobClient, BodyHandler
+from venire.protocol.messages import BlobReference, CacheMiss, ConnectCaches, is_forwarded
+from venire.transport.blob_client import BlobClient, BodyHandler, CacheConnection
+from venire.transport.blob_stream import StripeStream
 from venire.transport.blobs import (
-    CacheUrl,
     compute_fetch_timeout_ms,
+    compute_stream_token,
     decrypt_blob,
     format_blob_path,
     parse_cache_url,
@@ -19,23 +21,38 @@ from venire.transport.blobs import (
 from venire.transport.messaging import PeerError
 from venire.transport.stripes import decode_stripes
 
+# After this many timeouts, congestion is no longer the likely cause of a missing stripe.
+_STALL_TIMEOUT_COUNT: Final = 3
 
-def _resolve_urls(session: Session, cache_indices: Sequence[int]) -> list[CacheUrl]:
+
+def _resolve_urls(session: Session, cache_indices: Sequence[int]) -> list[str]:
     if max(cache_indices, default=-1) >= len(session.cache_urls):
         raise PeerError(f"{cache_indices=} exceed the list of caches")
-    return [parse_cache_url(session.cache_urls[index]) for index in cache_indices]
+    return [session.cache_urls[index] for index in cache_indices]
 
 
-def connect_caches(client: BlobClient, session: Session, cache_indices: Sequence[int]) -> None:
-    for url in _resolve_urls(session, cache_indices):
-        client.open_connection(url)
+def connect_caches(client: BlobClient, session: Session, message: ConnectCaches) -> None:
+    """Replace the session's streams, and open a connection to each other cache."""
+    previous, session.streams = session.streams, {}
+    for url in set(_resolve_urls(session, message.stream_indices)):
+        if url in previous and previous[url].is_open:
+            session.streams[url] = previous.pop(url)
+        else:
+            token = compute_stream_token(message.secret, url)
+            session.streams[url] = StripeStream(client, parse_cache_url(url), token)
+    for stream in previous.values():
+        stream.abort()
+    for url in _resolve_urls(session, message.cache_indices):
+        if url not in session.streams:
+            client.open_connection(parse_cache_url(url))
 
 
 class BlobFetch:
-    """Asks all caches at once, and passes on the plaintext as soon as enough stripes are valid.
+    """Awaits all caches at once, and passes on the plaintext as soon as enough stripes are valid.
 
-    `handle_plaintext` receives None if too many caches fail or time out. The other requests
-    continue until the timeout, which keeps their connections open and finds the stalled caches.
+    A cache without an open stream gets a request. `handle_plaintext` receives None if too many
+    caches fail or time out. The other stripes are awaited in any case, which keeps their
+    connections open and finds the stalled caches.
     """
 
     def __init__(
@@ -51,21 +68,31 @@ class BlobFetch:
         self._handle_plaintext: BodyHandler | None = handle_plaintext
         self._digests = reference.stripe_digests or (reference.digest,) * len(urls)
         self._stripes: dict[int, bytes] = {}
-        self._pending_connections = {
-            index: client.start_request(
-                url,
-                format_blob_path(session.gateway_name, self._digests[index]),
-                partial(self._handle_body, index),
-                max_size_bytes=reference.size_bytes // reference.data_stripe_count,
-            )
-            for index, url in enumerate(urls)
-        }
+        self._pending_connections: dict[int, CacheConnection | StripeStream] = {}
+        uses_streams = reference.stripe_digests and is_forwarded(
+            reference.size_bytes, reference.data_stripe_count
+        )
+        for index, (url, digest) in enumerate(zip(urls, self._digests, strict=True)):
+            handle_body = partial(self._handle_body, index)
+            if uses_streams and (stream := session.streams.get(url)) and stream.is_open:
+                self._pending_connections[index] = stream.expect_stripe(digest, handle_body)
+            else:
+                self._pending_connections[index] = client.start_request(
+                    parse_cache_url(url),
+                    format_blob_path(session.gateway_name, digest),
+                    handle_body,
+                    max_size_bytes=reference.size_bytes // reference.data_stripe_count,
+                )
         timeout_ms = compute_fetch_timeout_ms(reference, session.round_trip_ms)
-        self._timer = asyncio.get_running_loop().call_later(timeout_ms / 1000, self._close)
+        self._timer = asyncio.get_running_loop().call_later(
+            timeout_ms / 1000, self._handle_timeout, timeout_ms
+        )
+        self._has_reported = False
 
     def _handle_body(self, index: int, body: bytes | None) -> None:
         reference, stripes = self._reference, self._stripes
-        del self._pending_connections[index]
+        if self._pending_connections.pop(index, None) is None:
+            return
         if body and sha256(body).digest() == self._digests[index]:
             stripes[index] = body
             if len(stripes) == reference.data_stripe_count:
@@ -78,16 +105,29 @@ class BlobFetch:
         elif len(stripes) + len(self._pending_connections) < reference.data_stripe_count:
             self._pass_result(None)
 
+    def _handle_timeout(self, timeout_ms: float) -> None:
+        """If the blob is incomplete, the uplink or this machine may be slow, not the caches."""
+        self._timer = asyncio.get_running_loop().call_later(
+            (_STALL_TIMEOUT_COUNT - 1) * timeout_ms / 1000, self._close
+        )
+        if len(self._stripes) >= self._reference.data_stripe_count:
+            self._report_misses()
+        self._pass_result(None)
+
     def _close(self) -> None:
         self._timer.cancel()
         for connection in self._pending_connections.values():
             connection.abort()
         self._pending_connections.clear()
+        self._report_misses()
+        self._pass_result(None)
+
+    def _report_misses(self) -> None:
         missed = tuple(index for index in range(len(self._digests)) if index not in self._stripes)
         # A gateway of 0.2.0 sends no stripes, and attributes every report to the first cache.
-        if missed and (self._reference.stripe_digests or missed[0] == 0):
+        if missed and not self._has_reported and (self._reference.stripe_digests or missed[0] == 0):
+            self._has_reported = True
             self._session.send_message(CacheMiss(self._reference.digest, missed))
-        self._pass_result(None)
 
     def _pass_result(self, plaintext: bytes | None) -> None:
         handle_plaintext, self._handle_plaintext = self._handle_plaintext, None

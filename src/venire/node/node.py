@@ -165,10 +165,13 @@ class Node:
             case messages.StoreBlob() if self.config.cache_listen_address:
                 path = format_blob_path(session.gateway_name, message.digest)
                 self._cache.store_blob(path, message.data, ttl_s=message.ttl_ms / 1000)
+            case messages.ForwardBlob():
+                path = format_blob_path(session.gateway_name, message.digest)
+                self._cache.forward_blob(path, message.tokens)
             case messages.Echo():
                 session.send_message(message)
             case messages.ConnectCaches() if not self.report.pause_reason:
-                connect_caches(self._blob_client, session, message.cache_indices)
+                connect_caches(self._blob_client, session, message)
             case messages.CacheList():
                 session.cache_urls = message.urls
             case messages.Revocations():

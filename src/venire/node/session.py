@@ -7,6 +7,7 @@ import msgspec
 from venire.clock import RemoteClock
 from venire.node.limits import UsageMeter
 from venire.protocol.messages import MAX_TASK_SIZE_BYTES, CachedTask, Claim, GatewayMessage, Task
+from venire.transport.blob_stream import StripeStream
 from venire.transport.compression import compress_claim
 from venire.transport.dialing import read_round_trip_ms
 from venire.transport.messaging import MessageConnection
@@ -34,6 +35,7 @@ class Session(MessageConnection[GatewayMessage]):
         # Models that this gateway failed to deliver. Its next Directory clears them.
         self.unavailable_model_ids: set[bytes] = set()
         self.cache_urls: tuple[str, ...] = ()
+        self.streams: dict[str, StripeStream] = {}  # By cache URL.
         self.round_trip_ms = 0.0
         self._handler = handler
         self._gateway_clock = RemoteClock()
@@ -59,6 +61,8 @@ class Session(MessageConnection[GatewayMessage]):
         self._handler.handle_message(self, message)
 
     def handle_close(self) -> None:
+        for stream in self.streams.values():
+            stream.abort()
         self._handler.handle_close(self)
 
     def record_send_time(self, sent_ms: float) -> None:

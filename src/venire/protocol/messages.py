@@ -6,7 +6,8 @@
     gateway: Task           node: Claim as a worker, Vote as a checker, or Decline
     gateway: CachedTask     node: as for a Task, or FetchTask (answered by the Task itself)
     gateway: Echo           node: Echo
-    gateway: CacheList, whenever the policy's caches change; StoreBlob, to a node that is a cache
+    gateway: CacheList, whenever the policy's caches change; ConnectCaches, periodically
+    gateway: StoreBlob and ForwardBlob, to a node that is a cache
     gateway: Revocations, if the node's differ and whenever they change
 
 A receiver ignores trailing fields that it does not know, so a later release can append some.
@@ -29,7 +30,7 @@ from venire.protocol.limits import (
     SEGMENT_COUNT,
 )
 
-# A node states its version in Hello. Version 2 is that of 0.2.0, and version 3 added stripes.
+# A node states its version in Hello. Version 2 is that of 0.2.0, and 3 added stripes and streams.
 LINK_VERSION: Final = 3
 MIN_LINK_VERSION: Final = 2
 STRIPES_LINK_VERSION: Final = 3
@@ -42,8 +43,11 @@ MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + MAX_METADATA_SIZE_BY
 MAX_TASK_DATA_SIZE_BYTES: Final = 16 * 1024 * 1024
 MAX_TASK_SIZE_BYTES: Final = MAX_TASK_DATA_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
 # Per node, for all gateways together. Beyond it, the least recently used connection is closed.
-MAX_CACHE_CONNECTION_COUNT: Final = 96
+MAX_CACHE_CONNECTION_COUNT: Final = 128
+MAX_VERSION_2_CONNECTION_COUNT: Final = 96
 MAX_STRIPE_COUNT: Final = 16
+# A larger stripe is sent only on request, which bounds what a cache can make a node buffer.
+MAX_FORWARDED_SIZE_BYTES: Final = 64 * 1024
 MODEL_CHUNK_SIZE_BYTES: Final = 256 * 1024
 
 KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
@@ -91,6 +95,9 @@ class ConnectCaches(Message, frozen=True):
     """The caches that the next tasks are likely to name. An open connection saves a round trip."""
 
     cache_indices: Annotated[tuple[Uint, ...], Meta(max_length=MAX_CACHE_CONNECTION_COUNT)]
+    # Those of them that forward stripes on a stream, and the secret of the streams' tokens.
+    stream_indices: Annotated[tuple[Uint, ...], Meta(max_length=MAX_CACHE_CONNECTION_COUNT)] = ()
+    secret: bytes = b""
 
 
 class BlobReference(Struct, frozen=True, array_like=True, kw_only=True, gc=False):
@@ -114,10 +121,22 @@ class BlobReference(Struct, frozen=True, array_like=True, kw_only=True, gc=False
             raise ValueError(f"{data_count=} and {digest_count=} do not fit {self.cache_indices}")
 
 
+def is_forwarded(size_bytes: int, data_stripe_count: int) -> bool:
+    """Return whether caches send the stripes of a blob on their streams, without a request."""
+    return size_bytes <= data_stripe_count * MAX_FORWARDED_SIZE_BYTES
+
+
 class StoreBlob(Message, frozen=True):
     digest: Hash
     data: bytes
     ttl_ms: Uint
+
+
+class ForwardBlob(Message, frozen=True):
+    """Makes a cache send a stored blob on each of these streams that is open."""
+
+    digest: Hash
+    tokens: tuple[bytes, ...]
 
 
 class CacheMiss(Message, frozen=True):
@@ -249,6 +268,7 @@ GatewayMessage: TypeAlias = (
     | ConnectCaches
     | Revocations
     | StoreBlob
+    | ForwardBlob
     | Echo
 )
 NodeMessage: TypeAlias = Hello | DeliveryMessage | Ready | Rejoin | Depart | TaskReply

@@ -38,6 +38,11 @@ def is_public_address(host: str) -> bool:
     return address.is_global and not address.is_multicast
 
 
+def encode_request(url: CacheUrl, path: str, headers: str = "") -> bytes:
+    request = f"GET {url.path_prefix}{path} HTTP/1.1\r\nHost: {url.authority}\r\n{headers}\r\n"
+    return request.encode()
+
+
 class CacheConnection(asyncio.Protocol):
     """Carries one request at a time."""
 
@@ -49,7 +54,7 @@ class CacheConnection(asyncio.Protocol):
         self._handle_body: BodyHandler | None = None
         self._chunks: list[bytes] = []
         self._is_complete = False
-        self._connector = asyncio.create_task(self._connect())
+        self._connector = asyncio.create_task(client.connect_cache(self, url))
         self.idle_since_s = 0.0
 
     def start_request(self, request: bytes, max_size_bytes: int, handle_body: BodyHandler) -> None:
@@ -104,22 +109,6 @@ class CacheConnection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         self._is_complete = self._parser.get_status_code() >= 200
 
-    async def _connect(self) -> None:
-        url, results = self._url, []
-        with suppress(OSError, UnicodeError):
-            loop = asyncio.get_running_loop()
-            results = list(await loop.getaddrinfo(url.host, url.port, type=socket.SOCK_STREAM))
-        # Dialing the checked address keeps a second DNS answer from replacing it.
-        for host in (str(result[4][0]) for result in results):
-            if self._client.allows_private_addresses or is_public_address(host):
-                with suppress(OSError):
-                    if url.is_https:
-                        await connect_tls(self, host, url.port, _get_tls_context(), url.host)
-                    else:
-                        await connect_tcp(self, host, url.port)
-                    return
-        self.connection_lost(None)
-
 
 class BlobClient:
     def __init__(
@@ -147,9 +136,25 @@ class BlobClient:
             connection.abort()
             connection = None
         connection = connection or CacheConnection(self, url)
-        request = f"GET {url.path_prefix}{path} HTTP/1.1\r\nHost: {url.authority}\r\n{headers}\r\n"
-        connection.start_request(request.encode(), max_size_bytes, handle_body)
+        connection.start_request(encode_request(url, path, headers), max_size_bytes, handle_body)
         return connection
+
+    async def connect_cache(self, protocol: asyncio.Protocol, url: CacheUrl) -> None:
+        """A failure ends in `protocol.connection_lost`."""
+        results = []
+        with suppress(OSError, UnicodeError):
+            loop = asyncio.get_running_loop()
+            results = list(await loop.getaddrinfo(url.host, url.port, type=socket.SOCK_STREAM))
+        # Dialing the checked address keeps a second DNS answer from replacing it.
+        for host in (str(result[4][0]) for result in results):
+            if self.allows_private_addresses or is_public_address(host):
+                with suppress(OSError):
+                    if url.is_https:
+                        await connect_tls(protocol, host, url.port, _get_tls_context(), url.host)
+                    else:
+                        await connect_tcp(protocol, host, url.port)
+                    return
+        protocol.connection_lost(None)
 
     def open_connection(self, url: CacheUrl) -> None:
         """Open an idle connection to `url`, or refresh one that would soon expire."""

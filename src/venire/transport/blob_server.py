@@ -1,7 +1,7 @@
 """An HTTP server of blobs in memory: a volunteer's cache, or a gateway's origin."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -10,9 +10,10 @@ from typing import Final, cast
 import httptools
 import msgspec
 
+from venire.protocol.messages import MAX_FORWARDED_SIZE_BYTES
 from venire.transport.accepting import BACKLOG_SIZE, open_server_sockets
 from venire.transport.blob_client import MAX_IDLE_TIME_S
-from venire.transport.blobs import DESCRIPTION_PATH, CacheDescription
+from venire.transport.blobs import DESCRIPTION_PATH, STREAM_PATH, CacheDescription
 
 # Beyond these, the oldest blob or the least recently used connection is dropped.
 MAX_STORED_SIZE_BYTES: Final = 256 * 1024 * 1024
@@ -21,6 +22,7 @@ MAX_REQUEST_SIZE_BYTES: Final = 8192
 # A request can overtake the gateway's push of its blob, so a miss is answered only after this.
 MISS_TIMEOUT_S: Final = 1.0
 _SWEEP_INTERVAL_S: Final = 1.0
+_STREAM_HEADER: Final = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
 def encode_response(status: HTTPStatus, body: bytes = b"", *, max_age_s: float = 0) -> bytes:
@@ -49,6 +51,7 @@ class BlobConnection(asyncio.Protocol):
         self._request_size_bytes = 0
         self._is_awaiting_response = False
         self._is_persistent = True
+        self.stream_path: str | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -56,6 +59,8 @@ class BlobConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.activity_times_s.pop(self, None)
+        if self.stream_path and self._server.streams.get(self.stream_path) is self:
+            del self._server.streams[self.stream_path]
 
     def data_received(self, data: bytes) -> None:
         self._request_size_bytes += len(data)
@@ -72,7 +77,7 @@ class BlobConnection(asyncio.Protocol):
 
     def on_message_complete(self) -> None:
         path, self._path, self._request_size_bytes = self._path, b"", 0
-        if self._is_awaiting_response or self.transport.get_write_buffer_size():
+        if self._is_awaiting_response or self.stream_path or self.transport.get_write_buffer_size():
             self.transport.abort()
             return
         self._is_awaiting_response, self._is_persistent = True, self._parser.should_keep_alive()
@@ -109,6 +114,7 @@ class BlobServer:
         self._stored_size_bytes = 0
         self._waiters: dict[str, dict[BlobConnection, asyncio.TimerHandle]] = {}
         self.activity_times_s: dict[BlobConnection, float] = {}  # In order of time.
+        self.streams: dict[str, BlobConnection] = {}  # By path.
 
     async def serve_address(self, address: str) -> None:
         loop = asyncio.get_running_loop()
@@ -140,6 +146,20 @@ class BlobServer:
             timer.cancel()
             self.handle_request(connection, path)
 
+    def forward_blob(self, path: str, tokens: Iterable[bytes]) -> None:
+        if self._is_paused() or (blob := self._blobs.get(path)) is None:
+            return
+        data = blob.response.partition(b"\r\n\r\n")[2]
+        chunk = b"%x\r\n%b\r\n" % (len(data), data)
+        for token in tokens:
+            connection = self.streams.get(STREAM_PATH + token.hex())
+            if (
+                connection
+                and connection.transport.get_write_buffer_size() < MAX_FORWARDED_SIZE_BYTES
+            ):
+                self.mark_active(connection)
+                self._send_blob(connection, chunk)
+
     def mark_active(self, connection: BlobConnection) -> None:
         self.activity_times_s.pop(connection, None)
         self.activity_times_s[connection] = asyncio.get_running_loop().time()
@@ -155,6 +175,9 @@ class BlobServer:
             blob.remaining_request_count -= 1
             if blob.remaining_request_count <= 0:
                 self._remove_blob(path)
+        elif path.startswith(STREAM_PATH):
+            self.streams[path], connection.stream_path = connection, path
+            connection.send_response(_STREAM_HEADER)
         elif path == DESCRIPTION_PATH:
             self.mark_active(connection)
             connection.send_response(self._description)

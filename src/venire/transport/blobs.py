@@ -16,6 +16,8 @@ from venire.protocol.limits import MAX_CACHE_COUNT
 from venire.protocol.messages import BlobReference
 
 DESCRIPTION_PATH: Final = "/v1/cache"
+STREAM_PATH: Final = "/v1/streams/"  # Followed by a token in hexadecimal.
+_TOKEN_SIZE_BYTES: Final = 8
 # TCP sends this much in its first round trip, and doubles that in each further one.
 INITIAL_WINDOW_SIZE_BYTES: Final = 14_000
 # A fetch may take this much longer than its round trips and its queue, plus its size at 10 Mbit/s.
@@ -62,6 +64,11 @@ def parse_cache_url(url: str) -> CacheUrl:
 
 def format_blob_path(gateway_name: str, digest: bytes) -> str:
     return f"/v1/blobs/{gateway_name}/{digest.hex()}"
+
+
+def compute_stream_token(secret: bytes, cache_address: str) -> bytes:
+    """Each cache sees another token, so none can take over a node's stream at another."""
+    return sha256(secret + cache_address.encode()).digest()[:_TOKEN_SIZE_BYTES]
 
 
 def compute_fetch_timeout_ms(reference: BlobReference, round_trip_ms: float) -> float:

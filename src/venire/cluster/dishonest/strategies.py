@@ -172,7 +172,8 @@ class DishonestNode(Node):
         if not self._switch_path.exists() or (behavior == "selective" and peer_port & 2):
             connection.send_response(response)
         elif behavior == "corrupt":
-            connection.send_response(response[:-1] + bytes([response[-1] ^ 1]))
+            # A chunk of a stream ends with two bytes of framing.
+            connection.send_response(response[:-3] + bytes([response[-3] ^ 1]) + response[-2:])
 
     def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
         if self._switch_path.exists():

@@ -29,10 +29,12 @@ logger = logging.getLogger(__name__)
 
 # A cache that does not describe itself within this time is too slow to use.
 _CHECK_INTERVAL_S: Final = 1.0
-# The share of a cache's upload rate that its gateway uses. Requests arrive in bursts.
-_RATE_SHARE: Final = 0.5
+# The share of a cache's upload rate that its gateway uses. Other gateways use a part of that.
+_RATE_SHARE: Final = 0.75
 # The caches that can serve all recipients in this time are equally good.
 _TARGET_TIME_S: Final = 0.15
+# Nodes learn of a change of the working set within this time.
+CONNECT_INTERVAL_S: Final = 8.0
 _MIN_BACKOFF_S: Final = 10.0
 _MAX_BACKOFF_S: Final = 600.0
 
@@ -69,6 +71,8 @@ class CachePool:
         self._has_origin = has_origin
         self._gateway_count = 1
         self._caches: list[Cache] = []  # In order of preference.
+        # The caches to which nodes stay connected, and from when all nodes are.
+        self.working_set: dict[Cache, float] = {}
         self._reported_addresses: frozenset[str] = frozenset()
 
     def set_urls(self, urls: Sequence[str], *, gateway_index: int, gateway_count: int) -> None:
@@ -86,7 +90,7 @@ class CachePool:
             self._caches.append(cache)
         for cache in previous.values():
             cache.excluded_until_s = math.inf
-        self._sort_caches()
+        self._update_working_set()
 
     def get_failed_addresses(self) -> list[str]:
         """Return the caches that are excluded because they failed this gateway's checkers."""
@@ -102,20 +106,10 @@ class CachePool:
         return self._links.get(cache.description.public_key or b"") if cache.description else None
 
     def is_usable(self, cache: Cache) -> bool:
-        if cache.description is None or cache.excluded_until_s > time.monotonic():
-            return False
-        if cache.description.public_key is None:
-            return self._has_origin
-        # A node lists no model while it pauses for its owner's limits.
-        return bool((link := self.get_link(cache)) and link.model_ids)
+        return cache.check_time_s >= cache.excluded_until_s and self._is_reachable(cache)
 
     def list_usable_caches(self) -> list[Cache]:
-        """The order is stable, so that nodes can reuse their connections to the first caches."""
         return list(filter(self.is_usable, self._caches))
-
-    def get_working_set_size(self) -> int:
-        """Return to how many of the first usable caches the nodes stay connected."""
-        return MAX_CACHE_CONNECTION_COUNT // self._gateway_count
 
     def choose_caches(
         self, caches: Sequence[Cache], cache_count: int, *, size_bytes: float, max_time_s: float
@@ -124,11 +118,14 @@ class CachePool:
 
         The choice among equally good ones is random, so overstating a rate gains a cache nothing.
         """
-        now_s, set_size, choices = time.monotonic(), self.get_working_set_size(), []
+        now_s, choices = time.monotonic(), []
         for rank, cache in enumerate(caches):
             time_s = cache.estimate_service_time_s(size_bytes, now_s) + cache.round_trip_ms / 1000
             if time_s <= max_time_s:
-                penalty_s = _TARGET_TIME_S * (rank >= set_size or self._is_suspect(cache))
+                is_suspect = self._is_suspect(cache) or cache.address in self._reported_addresses
+                penalty_s = _TARGET_TIME_S * (is_suspect + (self.working_set.get(cache, 0) > now_s))
+                # Every recipient would open a connection to a cache outside the working set.
+                penalty_s += max_time_s * (cache not in self.working_set)
                 choices.append((max(time_s, _TARGET_TIME_S) + penalty_s, random.random(), rank))
         return [caches[rank] for *_, rank in heapq.nsmallest(cache_count, choices)]
 
@@ -139,9 +136,7 @@ class CachePool:
             return
         backoff_s = 4 * (cache.backoff_s - (now_s - cache.excluded_until_s))
         cache.backoff_s = min(max(backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
-        cache.excluded_until_s, cache.description = now_s + cache.backoff_s, None
-        self._caches.remove(cache)
-        self._caches.append(cache)
+        cache.excluded_until_s = now_s + cache.backoff_s
         fields = {"cache": cache.address, "backoff_s": cache.backoff_s}
         logger.info("excluding a cache that fails its nodes", extra=fields)
 
@@ -157,35 +152,51 @@ class CachePool:
             due_caches.sort(key=lambda cache: cache.check_time_s)
             checks = map(self._check_cache, due_caches[:MAX_CACHE_CONNECTION_COUNT])
             await asyncio.gather(asyncio.sleep(_CHECK_INTERVAL_S), *checks)
-            self._sort_caches()
+            self._update_working_set()
 
     async def _check_cache(self, cache: Cache) -> None:
-        cache.check_time_s = start_s = time.monotonic()
+        start_s = time.monotonic()
         body = await self._client.fetch_body(
             cache.url, DESCRIPTION_PATH, max_size_bytes=0, timeout_s=_CHECK_INTERVAL_S
         )
+        cache.check_time_s = start_s
         try:
             cache.description = msgspec.json.decode(body or b"", type=CacheDescription)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             cache.description = None
             return
-        link = self.get_link(cache)
+        if (link := self.get_link(cache)) is None and cache.description.public_key:
+            cache.description = None  # Its distance is unknown until its node has connected.
+            return
         cache.round_trip_ms = link.round_trip_ms if link else 1000 * (time.monotonic() - start_s)
         share = _RATE_SHARE if cache.is_assigned else _RATE_SHARE / self._gateway_count
         cache.bytes_per_s = share * cache.description.upload_mbit_s * BYTES_PER_MBIT
 
+    def _is_reachable(self, cache: Cache) -> bool:
+        if cache.description and cache.description.public_key is None:
+            return self._has_origin
+        # A node lists no model while it pauses for its owner's limits.
+        return bool((link := self.get_link(cache)) and link.model_ids)
+
     def _is_suspect(self, cache: Cache) -> bool:
         """One failure may be a pause, so only a repeated one outweighs a cache's distance."""
         is_recent = cache.excluded_until_s + _MAX_BACKOFF_S > time.monotonic()
-        is_repeated = is_recent and cache.backoff_s > _MIN_BACKOFF_S
-        return is_repeated or cache.address in self._reported_addresses
+        return is_recent and cache.backoff_s > _MIN_BACKOFF_S
 
-    def _sort_caches(self) -> None:
+    def _update_working_set(self) -> None:
+        """Every node opens a connection to a replacement, so an excluded cache stays at first."""
         # Round trips count in powers of two from 32 ms, so that noise does not change the order.
         self._caches.sort(
             key=lambda cache: (
                 self._is_suspect(cache),
                 int(cache.round_trip_ms / 32).bit_length(),
                 not cache.is_assigned,
+                cache not in self.working_set,
             )
         )
+        connect_time_s = time.monotonic() + CONNECT_INTERVAL_S
+        caches = list(filter(self._is_reachable, self._caches))
+        self.working_set = {
+            cache: self.working_set.get(cache, connect_time_s)
+            for cache in caches[: MAX_CACHE_CONNECTION_COUNT // self._gateway_count]
+        }

@@ -76,7 +76,6 @@ class ModelServer:
             caches = self._publisher.list_holders(publication)
             cache = min(caches, key=lambda cache: cache.idle_time_s)
             if cache.idle_time_s <= now_s + _POLL_INTERVAL_S:
-                cache.reserve_time(publication.size_bytes)
                 reference = self._publisher.build_reference(publication, [cache], [link])
                 deliver_message(ModelChunk(b"", reference), [link])
                 return True
@@ -109,7 +108,7 @@ class ModelServer:
             data := read_model_chunk(self._find_path(query.model_id), query.offset)
         ):
             return None
-        task_caches = set(caches[: self._publisher.pool.get_working_set_size()])
+        task_caches = self._publisher.pool.working_set
         random.shuffle(caches)
         caches.sort(key=lambda cache: (not cache.is_assigned, cache in task_caches))
         publication = self._publications[query] = self._publisher.publish_blob(

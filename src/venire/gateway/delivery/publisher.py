@@ -150,6 +150,7 @@ class Publisher:
         publication.assignments.update(dict.fromkeys(links, requested_caches))
         for cache in requested_caches:
             publication.request_counts[cache] += len(links)
+            cache.reserve_time(len(links) * publication.size_bytes / publication.data_stripe_count)
         idle_time_s = max(cache.idle_time_s for cache in requested_caches)
         return BlobReference(
             key=publication.key,

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
-from venire.gateway.delivery.links import Link, RelayConnection, deliver_frame, deliver_message
+from venire.gateway.delivery.links import Link, RelayConnection, deliver_frame
 from venire.gateway.delivery.models import ModelServer
 from venire.gateway.delivery.publisher import (
     SPARE_CACHE_COUNT,
@@ -19,6 +19,7 @@ from venire.gateway.delivery.publisher import (
     count_data_stripes,
     count_stripes,
 )
+from venire.gateway.delivery.subscriptions import Subscriptions
 from venire.protocol import messages
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
@@ -31,16 +32,13 @@ from venire.transport.rates import BYTES_PER_MBIT, TokenBucket
 
 # A smaller task fits one packet, as its reference would.
 _MIN_BLOB_SIZE_BYTES: Final = 1024
-# Each node is told once per interval which caches to stay connected to. The groups take turns,
-# which spreads their handshakes.
-_CONNECT_INTERVAL_S: Final = 8.0
-_CONNECT_GROUP_COUNT: Final = 64
 
 
 class Delivery(NamedTuple):
     cached_keys: Sequence[bytes]  # The nodes that must fetch the inputs from caches.
     # The most by which caches can delay a node, apart from round trips. The gateway then serves it.
-    fallback_ms: float = 0.0
+    fallback_ms: float
+    round_trip_count: int  # Until such a node's reply: 1, or 2 if it must request the inputs.
 
 
 @dataclass(slots=True)
@@ -68,7 +66,7 @@ class TaskSender:
         self._blobs: dict[Task, _TaskBlob] = {}
         # By task ID: the task that each node may still fetch from the gateway, once.
         self._fallbacks: dict[int, dict[Link, Task]] = {}
-        self._informed_links: set[Link] = set()  # Those that have the list of caches.
+        self._subscriptions = Subscriptions(self._pool)
         self._was_striped = True  # Whether most nodes of the latest committee took stripes.
         self._relays: set[RelayConnection] = set()
         self._counts = {
@@ -89,7 +87,9 @@ class TaskSender:
             self._update_caches()
 
     async def run(self) -> None:
-        await run_together(self._publisher.run(), self._model_server.run(), self._connect_nodes())
+        await run_together(
+            self._publisher.run(), self._model_server.run(), self._subscriptions.run()
+        )
 
     def count_usable_caches(self) -> int:
         return len(self._pool.list_usable_caches())
@@ -109,10 +109,24 @@ class TaskSender:
     def send_task(self, task: Task, public_keys: Iterable[bytes]) -> Delivery:
         """Send `task` to those of `public_keys` that are connected."""
         links = list(filter(None, map(self._links.get, public_keys)))
-        references = self._send_references(task, links) if task.draw else {}
-        self._send_directly(task, [link for link in links if link not in references])
-        timeouts_ms = [compute_fetch_timeout_ms(item, 0) for item in set(references.values())]
-        return Delivery([link.join.public_key for link in references], max(timeouts_ms, default=0))
+        groups: dict[bool, list[Link]] = {True: [], False: []}
+        for link in filter(self._subscriptions.secrets.__contains__, links):
+            groups[link.version >= STRIPES_LINK_VERSION].append(link)
+        if task.draw:
+            self._was_striped = len(groups[True]) >= len(groups[False])
+        cached_links: set[Link] = set()
+        fallback_ms, round_trip_count = 0.0, 1
+        for is_striped, group in groups.items():
+            if group and (item := self._publish_inputs(task, len(group), is_striped=is_striped)):
+                cached_links.update(group)
+                if not (is_striped and self._subscriptions.forward_stripes(item, group)):
+                    round_trip_count = 2
+                for reference, recipients in self._build_references(item, group, is_striped):
+                    self._send_reference(task, reference, recipients)
+                    fallback_ms = max(fallback_ms, compute_fetch_timeout_ms(reference, 0))
+        self._send_directly(task, [link for link in links if link not in cached_links])
+        cached_keys = [link.join.public_key for link in cached_links]
+        return Delivery(cached_keys, fallback_ms, round_trip_count)
 
     def handle_message(self, link: Link, message: messages.NodeMessage | None) -> bool:
         """Observe every event of a link, and return whether it concerns only this sender."""
@@ -131,26 +145,15 @@ class TaskSender:
                     # The time that the caches took must not expire the task at its node.
                     self._send_directly(replace(task, sent_ms=now_ms), [link])
             case messages.FetchModel():
-                self._send_cache_list([link])
+                self._subscriptions.add_link(link)
                 self._model_server.handle_query(link, message)
             case messages.Ready():
-                self._send_cache_list([link])
+                self._subscriptions.add_link(link)
                 self._model_server.handle_ready(link)
             case None:
-                self._informed_links.discard(link)
+                self._subscriptions.secrets.pop(link, None)
                 self._model_server.remove_link(link)
         return isinstance(message, messages.DeliveryMessage)
-
-    async def _connect_nodes(self) -> None:
-        """While caches carry tasks, keep the nodes connected to them, which saves a round trip."""
-        while True:
-            links = list(self._informed_links)
-            for index in range(_CONNECT_GROUP_COUNT):
-                await asyncio.sleep(_CONNECT_INTERVAL_S / _CONNECT_GROUP_COUNT)
-                if self._fallbacks:
-                    caches = self._pool.list_usable_caches()[: self._pool.get_working_set_size()]
-                    message = messages.ConnectCaches(tuple([cache.index for cache in caches]))
-                    deliver_message(message, links[index::_CONNECT_GROUP_COUNT])
 
     def _update_caches(self) -> None:
         policy = self._epoch.policy
@@ -160,20 +163,16 @@ class TaskSender:
         # A stripe on a cache that is no longer listed has no index.
         for blob in self._blobs.values():
             blob.publications.clear()
-        self._informed_links.clear()
-        self._send_cache_list(self._links.values())
-
-    def _send_cache_list(self, links: Iterable[Link]) -> None:
-        links = [link for link in links if link not in self._informed_links]
-        if links and self._epoch.policy.caches:
-            self._informed_links.update(links)
-            deliver_message(messages.CacheList(self._epoch.policy.caches), links)
+        self._subscriptions.set_urls(policy.caches, self._links.values())
 
     def _send_directly(self, task: Task, links: Sequence[Link]) -> None:
         if links:
-            frame = encode_message(compress_task(task))
-            deliver_frame(frame, links, max_reply_size_bytes=self._compute_max_reply_size(task))
+            self._deliver_task(task, compress_task(task), links)
             self._counts["direct_tasks"] += len(links)
+
+    def _deliver_task(self, task: Task, message: messages.Message, links: Sequence[Link]) -> None:
+        max_size_bytes = self._compute_max_reply_size(task)
+        deliver_frame(encode_message(message), links, max_reply_size_bytes=max_size_bytes)
 
     def _compute_max_reply_size(self, task: Task) -> int:
         manifest = self._epoch.manifests.get(task.model_id)
@@ -185,28 +184,14 @@ class TaskSender:
         )
         return min(size_bytes + messages.MAX_METADATA_SIZE_BYTES, messages.MAX_TASK_SIZE_BYTES)
 
-    def _send_references(self, task: Task, links: Sequence[Link]) -> dict[Link, BlobReference]:
-        """Send references to those of `links` that caches can serve, and return them."""
-        groups: dict[bool, list[Link]] = {True: [], False: []}
-        for link in self._informed_links.intersection(links):
-            groups[link.version >= STRIPES_LINK_VERSION].append(link)
-        self._was_striped = len(groups[True]) >= len(groups[False])
-        references: dict[Link, BlobReference] = {}
-        for is_striped, group in groups.items():
-            if group and (item := self._publish_inputs(task, len(group), is_striped=is_striped)):
-                for reference, recipients in self._build_references(item, group, is_striped):
-                    message = messages.CachedTask(
-                        task.task_id, task.sent_ms, task.ttl_ms, task.draw, reference
-                    )
-                    deliver_message(message, recipients)
-                    references.update(dict.fromkeys(recipients, reference))
-        if references and task.task_id not in self._fallbacks:
-            self._fallbacks[task.task_id] = {}
+    def _send_reference(self, task: Task, reference: BlobReference, links: Sequence[Link]) -> None:
+        message = messages.CachedTask(task.task_id, task.sent_ms, task.ttl_ms, task.draw, reference)
+        self._deliver_task(task, message, links)
+        if task.task_id not in self._fallbacks:
             loop = asyncio.get_running_loop()
             loop.call_later(2 * task.ttl_ms / 1000, self._fallbacks.pop, task.task_id)
-        self._fallbacks.get(task.task_id, {}).update(dict.fromkeys(references, task))
-        self._counts["cached_tasks"] += len(references)
-        return references
+        self._fallbacks.setdefault(task.task_id, {}).update(dict.fromkeys(links, task))
+        self._counts["cached_tasks"] += len(links)
 
     def _build_references(
         self, publication: Publication, links: list[Link], is_striped: bool
@@ -253,8 +238,6 @@ class TaskSender:
                 usable_caches, count, size_bytes=load_bytes, max_time_s=ttl_s / 2
             )
             if len(caches) == count:
-                for cache in caches:
-                    cache.reserve_time(load_bytes)
                 publication = blob.publications[is_striped] = self._publisher.publish_blob(
                     blob.data, caches, ttl_s=2 * ttl_s, data_stripe_count=data_count, is_drawn=True
                 )

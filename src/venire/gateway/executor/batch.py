@@ -177,7 +177,7 @@ class Batch:
         claims, tasks = self._pipeline.advance(now_ms)
         if claims is None:
             self._commit = None
-            return [*tasks]
+            return [effect for task in tasks for effect in _send_to_workers(task, epoch)]
         return (
             [] if commit and commit.claims == claims else self._start_commit(claims, epoch, now_ms)
         )
@@ -193,10 +193,12 @@ class Batch:
         return [] if is_awaiting_draw else self.advance(epoch, now_ms)
 
     def handle_cached_delivery(
-        self, task_id: int, nodes: Iterable[NodeRecord], fallback_ms: float
+        self, task_id: int, nodes: Iterable[NodeRecord], fallback_ms: float, round_trip_count: int
     ) -> None:
         if check := self._checks.get(task_id):
-            check.handle_cached_delivery(nodes, fallback_ms)
+            check.handle_cached_delivery(nodes, fallback_ms, round_trip_count)
+        else:
+            self._pipeline.handle_cached_delivery(task_id, nodes, fallback_ms)
 
     def handle_reply(
         self, node: NodeRecord, reply: TaskReply, epoch: Epoch, now_ms: float
@@ -275,6 +277,7 @@ class Batch:
                 cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS,
                 load_ms=self._load_ms,
                 congestion=self._scheduler.get_congestion(),
+                overlap_count=self._scheduler.count_overlapping_batches(),
                 detector=self._detector,
             )
             self._checks[check.task.task_id] = check
@@ -417,22 +420,12 @@ class Batch:
             ((worker.public_key,), execution.compute_message(identity.network_id, None), signature)
             for worker, execution, signature in segments
         ]
-        roster_size = len(epoch.roster)
-        rule = get_quorum_rule(
-            roster_size=roster_size, dishonest_count=compute_dishonest_count(roster_size)
-        )
         return [
             effects.AppendEntry(
                 build_commit(commitment, gateway=identity.name, policy=epoch.policy)
             ),
             # The signatures are verified during the draw, since they are almost always valid.
             effects.RunJob(commit.job_id, find_invalid_statements, (statements,)),
-            *(
-                effects.PrepareInputs(
-                    self._build_check_task(commit, span), rule.compute_quorum_size(0)
-                )
-                for span in self._spans
-            ),
         ]
 
     def _settle(self, commit: _Commit, epoch: Epoch, now_ms: float) -> list[Effect]:
@@ -465,3 +458,16 @@ class Batch:
         )
         commit.settle_time_ms = self._progress_time_ms = now_ms
         return [effects.AppendEntry(entry, payload)]
+
+
+def _send_to_workers(effect: effects.SendTask, epoch: Epoch) -> list[Effect]:
+    """A span's checkers get the same inputs, so the copy in the caches serves its second worker."""
+    task, public_keys, roster_size = effect.task, effect.public_keys, len(epoch.roster)
+    rule = get_quorum_rule(
+        roster_size=roster_size, dishonest_count=compute_dishonest_count(roster_size)
+    )
+    return [
+        effects.SendTask(task, public_keys[:1]),
+        effects.PrepareInputs(task, rule.compute_quorum_size(0)),
+        *(effects.SendTask(task, [public_key]) for public_key in public_keys[1:]),
+    ]

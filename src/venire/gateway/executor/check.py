@@ -43,11 +43,13 @@ class Check:
         cost_ms: float,
         load_ms: float,
         congestion: float,
+        overlap_count: float,
         detector: FailureDetector,
     ) -> None:
         """`congestion` is the queueing delay as a share of its target, up to 1.
 
         Redundant tasks lengthen that queue, so at 1 they cover only the median number of failures.
+        An extension takes a round trip, so it must be rarer the more batches one overlaps.
         """
         assert task.draw is not None
         self.task = task
@@ -58,7 +60,9 @@ class Check:
         self._vote_times = vote_times
         self._cost_ms = cost_ms
         self._load_ms = load_ms
-        self._extension_probability = max(congestion / 2, _MIN_EXTENSION_PROBABILITY)
+        self._extension_probability = (
+            max(congestion / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count
+        )
         self._detector = detector
         self._ranking = eligible.rank_committee(task.draw, task.segment_index)
         self._ranks: dict[NodeRecord, int] = {}
@@ -67,8 +71,9 @@ class Check:
         self.send_times_ms: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
         self._reply_counts: dict[NodeRecord, int] = {}
-        # By each member that fetches from caches: how long its fallback to the gateway may take.
+        # By each member that fetches from caches: the bound on its fallback, and its round trips.
         self._fallback_times_ms: dict[NodeRecord, float] = {}
+        self._round_trip_counts: dict[NodeRecord, int] = {}
         # Signatures, by the output roots of the task's segments.
         self._votes: dict[tuple[bytes, ...], dict[NodeRecord, bytes]] = {self._claimed_roots: {}}
         # The voters that a search for invalid signatures has covered, and that the job covers.
@@ -112,8 +117,14 @@ class Check:
         self._scan_time_ms = 0.0
         return [SendTask(replace(self.task, sent_ms=now_ms), [node.public_key for node in nodes])]
 
-    def handle_cached_delivery(self, nodes: Iterable[NodeRecord], fallback_ms: float) -> None:
-        self._fallback_times_ms.update(dict.fromkeys(nodes, fallback_ms))
+    def handle_cached_delivery(
+        self, nodes: Iterable[NodeRecord], fallback_ms: float, round_trip_count: int
+    ) -> None:
+        for node in nodes:
+            self._round_trip_counts[node] = round_trip_count
+            self._fallback_times_ms[node] = latency.compute_fallback_ms(
+                fallback_ms, self._detector.get_round_trip_ms(node)
+            )
 
     def handle_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> Vote | None:
         """Record `reply`, and return it if it is a well-formed vote of a member with the task."""
@@ -136,7 +147,7 @@ class Check:
             service_time_ms = latency.compute_service_time_ms(
                 now_ms - send_time_ms,
                 round_trip_ms=self._detector.get_round_trip_ms(node),
-                round_trip_count=self._count_round_trips(node),
+                round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
             )
             self._vote_times.add_sample(service_time_ms)
         if was_awaited and roots == self._claimed_roots:
@@ -168,7 +179,7 @@ class Check:
             timeout_ms = latency.compute_timeout_ms(
                 service_ms,
                 round_trip_ms=self._detector.get_round_trip_ms(node),
-                round_trip_count=self._count_round_trips(node),
+                round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
             )
             # A node runs its tasks in turn, so this one may have started at its latest vote.
             start_ms = max(send_time_ms, min(node.vote_time_ms, send_time_ms + timeout_ms))
@@ -207,10 +218,6 @@ class Check:
         for node in nodes:
             self._detector.quarantine_node(node, now_ms)
         self._detector.record_missing_votes(len(nodes))
-
-    def _count_round_trips(self, node: NodeRecord) -> int:
-        """With caches, the reference and the vote take one round trip, and the fetch another."""
-        return 2 if node in self._fallback_times_ms else self._round_trip_count
 
     def _estimate_service_ms(self) -> float:
         max_service_ms = self.task.ttl_ms / 2

@@ -27,7 +27,7 @@ class SendPings:
 
 @dataclass(frozen=True, slots=True)
 class PrepareInputs:
-    """About `recipient_count` checkers will get the inputs of `task` after the next draw."""
+    """About `recipient_count` checkers will get the inputs of `task` after the batch's draw."""
 
     task: Task
     recipient_count: int

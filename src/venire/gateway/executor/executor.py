@@ -93,12 +93,15 @@ class Executor:
         self._pinger.set_gateways(self._identity.name, list(reports))
 
     def handle_cached_delivery(
-        self, task_id: int, public_keys: Iterable[bytes], fallback_ms: float
+        self, task_id: int, public_keys: Iterable[bytes], fallback_ms: float, round_trip_count: int
     ) -> None:
-        """A recipient that the caches fail gets the task from the gateway within `fallback_ms`."""
+        """The recipients reply after `round_trip_count` round trips.
+
+        One that the caches fail asks the gateway within `fallback_ms` and two more round trips.
+        """
         if batch := self._batches.get(task_id >> _BATCH_ID_SHIFT):
             nodes = map(self.detector.get_record, public_keys)
-            batch.handle_cached_delivery(task_id, nodes, fallback_ms)
+            batch.handle_cached_delivery(task_id, nodes, fallback_ms, round_trip_count)
 
     def handle_job_result(self, job_id: int, result: Any, *, now_ms: float) -> list[Effect]:
         if batch := self._batches.get(job_id >> _BATCH_ID_SHIFT):
@@ -148,6 +151,7 @@ class Executor:
                 effects.append(SendPings(public_keys))
         if now_ms >= self._sweep_time_ms:
             self._sweep_time_ms = now_ms + PING_INTERVAL_MS
+            self.scheduler.round_trip_ms = self.detector.round_trip_ms
             self.detector.expire_records(now_ms)
         if self._evictions and now_ms >= self._eviction_time_ms:
             interval_ms = _EVICTION_INTERVAL_MS * len(self._epoch.policy.gateways)

@@ -109,5 +109,10 @@ def compute_timeout_ms(
     return 2 * median_service_ms + TIMEOUT_MARGIN_MS + (round_trip_count + 0.5) * round_trip_ms
 
 
+def compute_fallback_ms(fetch_timeout_ms: float, round_trip_ms: float) -> float:
+    """Return the time after which a node that the caches fail has asked the gateway."""
+    return fetch_timeout_ms + 2 * round_trip_ms
+
+
 def compute_ttl_ms(timeout_ms: float) -> int:
     return max(round(MAX_SLOWDOWN * timeout_ms), MIN_TTL_MS)

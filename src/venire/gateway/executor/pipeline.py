@@ -5,7 +5,7 @@ worker if the second disagrees. Claims are kept per span and input root, so that
 after any prefix.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Final, NamedTuple
@@ -53,6 +53,7 @@ class _Assignment:
     start_time_ms: float
     round_trip_count: int
     timeout_ms: float
+    fallback_ms: float = 0.0  # If the inputs go through caches.
     reply_count: int = 0
 
 
@@ -138,6 +139,14 @@ class Pipeline:
             stage = self._stages[next_index, claim.execution.output_root]
         return claims, []
 
+    def handle_cached_delivery(
+        self, task_id: int, workers: Iterable[NodeRecord], fallback_ms: float
+    ) -> None:
+        for worker in workers:
+            self._assignments[task_id, worker].fallback_ms = latency.compute_fallback_ms(
+                fallback_ms, self._detector.get_round_trip_ms(worker)
+            )
+
     def handle_reply(self, worker: NodeRecord, reply: TaskReply, now_ms: float) -> bool:
         """Return whether `reply` answers a task of this pipeline."""
         assignment = self._assignments.get((reply.task_id, worker))
@@ -176,7 +185,9 @@ class Pipeline:
             if item.start_time_ms + item.timeout_ms <= cutoff_ms:
                 del self._awaited[key]
                 # A worker's timeout comes from other batches, so its lateness earns no penalty.
-                self._detector.record_timeout(item.worker, now_ms, grace_ms=self._load_ms)
+                self._detector.record_timeout(
+                    item.worker, now_ms, grace_ms=self._load_ms + item.fallback_ms
+                )
 
     def _select_claim(self, stage: _Stage, chosen: Sequence[NodeRecord]) -> SpanClaim | None:
         """Return a usable claim of the established execution, or else of the most claimed one."""

@@ -77,6 +77,7 @@ class Scheduler:
         self._gateway_count = gateway_count
         self._random = random
         self._manifests: Mapping[bytes, ModelManifest] = {}
+        self.round_trip_ms = 0.0  # The pool's.
         self.base_times = BaseTimes()
         self._delay_ms = 0.0  # The mean queueing delay of the latest batches.
         self._tenant_sizes_bytes: Counter[bytes] = Counter()
@@ -104,6 +105,13 @@ class Scheduler:
     def get_congestion(self) -> float:
         """Return the queueing delay as a share of its target, up to 1."""
         return min(self._get_delay_ms() / TARGET_DELAY_MS, 1.0)
+
+    def count_overlapping_batches(self) -> float:
+        """Return 1, plus the batches that start during another's round trips to the pool.
+
+        Those are one for the checks, one for an extension, and about one for the near workers.
+        """
+        return 1 + 3 * self.round_trip_ms / self._get_interval_ms()
 
     def is_queue_full(self, key: FlowKey, *, binding_timeout_ms: float | None) -> bool:
         """`binding_timeout_ms` is the time to the deadline of a request that is bound on arrival.
@@ -213,10 +221,18 @@ class Scheduler:
         return (self.background if request.is_bulk or request.is_demoted else self.foreground).queue
 
     def _get_cost_limit_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
-        """Every batch's checks are one burst, so a class that yields sends smaller ones."""
+        """Every batch's checks are one burst, so a class that yields sends smaller ones.
+
+        The batches in transit share the window too. One large batch would idle the links during
+        its round trips, and then queue at them.
+        """
         size_ms = traffic_class.window.size_ms / (1 + self._is_yielding(traffic_class, now_ms))
         min_ms = MIN_BATCH_LIMIT_MS if traffic_class.is_background else _BURST_COST_MS
-        return min(max(size_ms, min_ms), FULL_BATCH_COST_MS)
+        size_ms = max(size_ms, min_ms) / self.count_overlapping_batches()
+        return min(max(size_ms, _BURST_COST_MS), FULL_BATCH_COST_MS)
+
+    def _get_interval_ms(self) -> float:
+        return _BATCH_INTERVAL_MS * math.sqrt(self._gateway_count)
 
     def _is_batch_due(self, traffic_class: TrafficClass, now_ms: float) -> bool:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
@@ -225,9 +241,10 @@ class Scheduler:
         for their answers, so it waits only in proportion to the previous batch.
         """
         if traffic_class.queue.cost_ms >= self._get_cost_limit_ms(traffic_class, now_ms):
-            return True
-        interval_ms = _BATCH_INTERVAL_MS * math.sqrt(self._gateway_count)
-        interval_ms *= max(2 * self.get_congestion(), 1.0)
+            # Full batches are paced over the round trips.
+            share = 1 - 1 / self.count_overlapping_batches()
+            return now_ms - traffic_class.start_time_ms >= share * self._get_interval_ms()
+        interval_ms = self._get_interval_ms() * max(2 * self.get_congestion(), 1.0)
         if not (self.foreground.plans or self.background.plans):
             network_count = (self._last_request_count - 1) * self._gateway_count
             interval_ms *= min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
