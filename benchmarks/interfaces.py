@@ -23,6 +23,7 @@ import uvloop
 from tritonclient import http as triton
 
 from venire.cluster.launcher import LocalCluster
+from venire.protocol.api import MAX_BULK_BODY_SIZE_BYTES
 
 CLAUSE = "Supplier shall maintain general liability insurance during the term. " * 5
 BATCH_SIZE = 128
@@ -35,24 +36,32 @@ class Target(NamedTuple):
     headers: dict[str, str]
     ca_path: str | None
     end_time_s: float
+    text_size_bytes: int
+
+    def limit_batch_size(self, size):
+        return min(size, MAX_BULK_BODY_SIZE_BYTES // (self.text_size_bytes + 100))
 
 
-def create_submission(**fields):
-    return {"request_id": uuid4().hex, "text": CLAUSE + uuid4().hex, **fields}
+def create_submission(target, **fields):
+    text = uuid4().hex + CLAUSE * (target.text_size_bytes // len(CLAUSE) + 1)
+    return {"request_id": uuid4().hex, "text": text[: target.text_size_bytes], **fields}
 
 
 async def send_calls(workload, target, session):
-    counts, polled = Counter(), create_submission()
+    counts, polled = Counter(), create_submission(target)
     if workload == "polls":
         await (await session.post("/v1/requests", json=polled)).read()
     while time.monotonic() < target.end_time_s:
         if workload == "polls":
             call = session.get(f"/v1/requests/{polled['request_id']}")
         elif workload == "requests":
-            call = session.post("/v1/requests", json=create_submission())
+            call = session.post("/v1/requests", json=create_submission(target))
         else:
             size, deadline_ms = (BATCH_SIZE, 600_000) if workload == "bulk" else (1000, 1000)
-            items = [create_submission(deadline_ms=deadline_ms) for _ in range(size)]
+            items = [
+                create_submission(target, deadline_ms=deadline_ms)
+                for _ in range(target.limit_batch_size(size))
+            ]
             call = session.post("/v1/bulk", json={"requests": items})
         body = await (await call).read()
         counts["certified"] += body.count(b'"status":"certified"')
@@ -63,13 +72,14 @@ async def send_calls(workload, target, session):
 
 def send_tensors(target, _):
     context, counts = ssl.create_default_context(cafile=target.ca_path), Counter()
+    size = target.limit_batch_size(BATCH_SIZE)
     options = {"ssl": bool(target.ca_path), "ssl_context_factory": lambda: context}
     with triton.InferenceServerClient(target.url.split("//")[1], **options) as client:
         while time.monotonic() < target.end_time_s:
-            texts = np.array([create_submission()["text"] for _ in range(BATCH_SIZE)], dtype=object)
-            tensor = triton.InferInput("text", [BATCH_SIZE], "BYTES").set_data_from_numpy(texts)
+            texts = np.array([create_submission(target)["text"] for _ in range(size)], object)
+            tensor = triton.InferInput("text", [size], "BYTES").set_data_from_numpy(texts)
             result = client.infer("venire", [tensor], headers=dict(target.headers))
-            counts.update(certified=len(result.as_numpy("reply")), total=BATCH_SIZE)
+            counts.update(certified=len(result.as_numpy("reply")), total=size)
     return counts
 
 
@@ -105,13 +115,14 @@ def read_cpu_times_s(cluster):
     )
 
 
-def measure_workload(cluster, workload, duration_s):
+def measure_workload(cluster, workload, duration_s, text_size_bytes):
     ca_path = json.loads(cluster.config_path.read_text()).get("ca_path")
     ca_path = ca_path and str(cluster.config_path.parent / ca_path)
     headers = {"Authorization": f"Bearer {cluster.api_key}"}
     start_time_s, start_cpu_times_s = time.monotonic(), read_cpu_times_s(cluster)
     targets = [
-        Target(url, headers, ca_path, start_time_s + duration_s) for url in cluster.gateway_urls
+        Target(url, headers, ca_path, start_time_s + duration_s, text_size_bytes)
+        for url in cluster.gateway_urls
     ]
     with ProcessPoolExecutor(len(targets)) as executor:
         counts = sum(executor.map(partial(generate_load, workload), targets), Counter())
@@ -126,10 +137,11 @@ def measure_workload(cluster, workload, duration_s):
 @click.command()
 @click.argument("workloads", nargs=-1, type=click.Choice(list(CONCURRENCIES)))
 @click.option("--duration", "duration_s", default=10.0, show_default=True)
+@click.option("--text-size", "text_size_bytes", default=377, show_default=True)
 @click.option("--gateways", "gateway_count", default=3, show_default=True)
 @click.option("--light-gateways", "light_gateway_count", type=int)
 @click.option("--https/--http", "is_https", default=True)
-def main(workloads, duration_s, is_https, **options):
+def main(workloads, duration_s, text_size_bytes, is_https, **options):
     """Print results per second, and CPU microseconds per result summed over the gateways."""
     options = {name: value for name, value in options.items() if value is not None}
     with TemporaryDirectory() as directory:
@@ -140,7 +152,7 @@ def main(workloads, duration_s, is_https, **options):
             columns = ("certified/s", "429/s", "total/s", "main µs", "frontend µs")
             click.echo(" " * 10 + "".join(f"{column:>12}" for column in columns))
             for workload in workloads or CONCURRENCIES:
-                measure_workload(cluster, workload, duration_s)
+                measure_workload(cluster, workload, duration_s, text_size_bytes)
         finally:
             cluster.down()
 
