@@ -81,3 +81,24 @@ between sending the ClientHello and resuming its task, it closes the socket bene
 which then writes its Finished message. The client now lets such a connection finish and join the
 pool, and the reproduction went from 8 tracebacks to none. Only the 5 s connect timeout and closing
 the session still cancel a connect.
+
+## The Python client at 30,000 requests a minute
+
+The verifying client collapsed over HTTPS. Each call without an idle connection began a handshake on
+the loop, which delayed the replies that would have freed one. To exclude the network, a mock replayed
+4,000 real replies, about 20 to a batch, each after 200 ms. The client had two cores of a loaded machine
+and began with no connection. Two alternated runs:
+
+| Connector | p99, s | p99 of the second half, s | Connections | CPU, s |
+| --- | --- | --- | --- | --- |
+| Before | 15.1, 13.4 | 15.9, 13.5 | 1,642, 2,674 | 20.6, 18.4 |
+| At most 8 handshakes per gateway; other calls take the first free connection | 3.0, 1.6 | 0.33, 0.25 | 377, 273 | 7.1, 5.8 |
+| **That, and handshakes in threads** | 2.2, 1.0 | 1.58, 0.25 | 330, 221 | 7.7, 6.7 |
+
+The bound is nearly all of the gain. Threads shorten the start, and at a load average of 80 they cut
+p50 from 11 to 3.5 s, but there neither variant kept up.
+
+Little margin remains: a call takes the loop 1.2 to 1.6 ms of the 2 that it has. Verifying a batch takes
+10 ms with one worker and committees of 6, and a reply 0.09 ms to decode and verify. pyblst holds the GIL, so
+only a child process could move the pairings to the second core. That was not built. Joining a batch's four
+pairing checks would save about a fifth of their time, by estimate.

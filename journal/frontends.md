@@ -56,6 +56,19 @@ the [shared BIOs](connections.md), so HTTPS connections have their own, fed one 
 links keep the shared ones. A time budget on the loop was the alternative: it needs no BIOs, but limits
 a gateway to three cores of handshakes, about 850 a second.
 
+Four processes opened 10,000 HTTPS connections to three gateways, while another client called `/healthz`
+every 20 ms. Two alternated runs, on 18 cores at a load average of 24 to 40:
+
+| | 0541fcb | Threads |
+| --- | --- | --- |
+| Slowest call on an established connection, ms | 1,375, 575 | 91, 78 |
+| Slowest call on a new connection from another address, ms | 2,535, 676 | 270, 177 |
+| All 10,000 answered, s | 10.6, 12.2 | 17.1, 13.2 |
+
+The total did not improve, because no core was idle. In memory, four threads finish 2.6 times as many
+handshakes as one, and take 25% more CPU time for each. The 10,000 cost about 70 CPU seconds at both
+ends together, which only a cheaper key exchange would lower.
+
 ## Memory of anonymous connections
 
 Idle connections were counted but not weighed, and aiohttp holds up to 360 KB of headers for each. It

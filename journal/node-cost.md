@@ -70,3 +70,11 @@ multiply-accumulates; the kernels release the GIL. Short tasks overtake it on th
 Version 1 declined tasks at the CPU limit, which a gateway cannot tell from withholding. A node now
 withdraws its models, and still answers for 2 s, because a commit may already count on it. A dishonest
 node gains nothing by that: while it lists no model, it is in no eligible set.
+
+## The transport's share
+
+`benchmarks.node --nodes 160 --rate 1000` with VNNI, on a saturated machine: 1,146 µs per task of 20
+requests in a node, and 128 µs in the relay. In `perf`, a node spent 35% in the compiled kernels, 24% in
+the interpreter, 21% in signing, 8% in Linux, 3% in OpenSSL, 3% in Zstandard and 1% in uvloop. A free
+transport would therefore save at most an eighth of a task, most of it system calls and scheduling. No
+change was made. Larger batches are the remedy for the cost per task.
