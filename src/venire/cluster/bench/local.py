@@ -29,6 +29,16 @@ from venire.model.weights import DEFAULT_MODEL_PATH
 _START_DELAY_S: Final = 3.0
 # The start also waits for the connections that they open in advance, at this CPU time each.
 _CONNECTION_CPU_TIME_S: Final = 0.01
+# One load process, which opens up to this many connections, keeps about this many cores busy.
+_CONNECTIONS_PER_PROCESS: Final = 15_000
+_CORES_PER_PROCESS: Final = 6
+
+
+def _estimate_start_delay_s(workload: Workload) -> float:
+    count = sum(workload.count_connections(is_background=value) for value in (False, True))
+    core_count = _CORES_PER_PROCESS * max(count / _CONNECTIONS_PER_PROCESS, 1)
+    core_count = min(core_count, len(os.sched_getaffinity(0)))
+    return _START_DELAY_S + count * _CONNECTION_CPU_TIME_S / core_count
 
 
 def run_benchmark(
@@ -67,11 +77,9 @@ def run_benchmark(
         other_api_key = None
         if workload.is_other_tenant or workload.scenario == "noisy-tenant":
             other_api_key = cluster.tenants.create_api_key("background")
-        counts = (workload.count_connections(is_background=value) for value in (False, True))
-        delay_s = _START_DELAY_S + sum(counts) * _CONNECTION_CPU_TIME_S / len(
-            os.sched_getaffinity(0)
+        schedule = Schedule(
+            start_time_s=time.time() + _estimate_start_delay_s(workload), phases=phases
         )
-        schedule = Schedule(start_time_s=time.time() + delay_s, phases=phases)
         parts = [
             partial(run_load, client, workload, schedule, directory, other_api_key=other_api_key),
             partial(host_run.run, schedule, directory, start_duration_s=start_duration_s),
