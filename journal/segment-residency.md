@@ -34,6 +34,8 @@ The bound is 160 MB, on 60 nodes.
 | --- | --- | --- |
 | The word table (31 MB) mapped with segment 0 | 170 MB | 145 MB |
 | **Its rows read singly, with a checksum each** | 135 MB | 104 MB |
+| The same, with one worker per segment | 142 MB | 120 MB |
+| The same, with only AVX2 | 138 MB | 103 MB |
 
 The wrong guess was that a mapped table costs only the rows that are used. The checksum touches every
 page. A forked node's figure is higher because it has not yet touched the libraries' pages when idle.
@@ -44,8 +46,8 @@ before, and 16.0, 17.2 and 17.6 after. A tile of 6 rows instead of 4 took 16.3, 
 
 ## Cold tasks
 
-The median ratio of a task from the disk to reading plus a resident task was 0.96 to 1.09 in two runs
-of three lengths. Read-ahead overlaps the checksum with the disk. Single pairs ranged up to 4.0, since
+The median ratio of a task from the disk to reading plus a resident task was 0.96 to 1.09 in three runs
+of three lengths, one with only AVX2. Read-ahead overlaps the checksum with the disk. Single pairs ranged up to 4.0, since
 the disk and the cores were shared. This disk reads 2.5 GB/s; a slower one brings the ratio nearer to 1.
 
 ## Costs
