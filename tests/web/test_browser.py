@@ -10,6 +10,8 @@ import msgspec
 import pytest
 
 from tests.protocol.test_vectors import apply_merge_patch, read_vectors
+from tests.review.bundles import build_redaction, certify_document
+from tests.support.network import InMemoryNetwork
 from tests.vectors.generate import VECTOR_DIRECTORY
 from tests.vectors.issuer import MANIFEST, issue_answer
 from tests.web.browsers import EXECUTABLE_NAMES, run_steps
@@ -22,6 +24,7 @@ from tests.web.inputs import (
     write_inputs,
 )
 from venire.protocol.quorum import get_quorum_rule
+from venire.review.document import read_document
 
 MARKUP = '</script><img src="missing.png" onerror="document.body.remove()"> &amp; <b>text</b>'
 MODEL_ID = MANIFEST.compute_model_id().hex()
@@ -35,6 +38,17 @@ def build_issued_inputs(**options):
 def build_vector_inputs(name):
     (case,) = (case for case in read_vectors("v2/cases.jsonl") if case["name"] == name)
     return build_answer_inputs(apply_merge_patch(read_vectors("v2/base.json")[0], case["patch"]))
+
+
+def build_blanked_inputs():
+    network = InMemoryNetwork(node_count=5, rules_version=2)
+    clauses = [build_redaction("LICENSEE IS FORBIDDEN TO SUBLICENSE.", ("FORBIDDEN", "name"))]
+    document = read_document(BUNDLE_DIRECTORY / "contract.txt")
+    bundle = certify_document(network, document, clauses, version=2)
+    return {
+        "genesis": msgspec.json.encode(network.genesis),
+        "evidence": msgspec.json.encode(bundle),
+    }
 
 
 def build_step_inputs():
@@ -55,6 +69,7 @@ def build_step_inputs():
         | {"evidence": '{"request_id": "a", "status": "pending", "text": "Pay."}'},
         "span": build_vector_inputs("span 3"),
         "edited bundle": build_bundle_inputs(jsonpatch.apply_patch(BUNDLE, label_patch)),
+        "blanked clause": build_blanked_inputs(),
         "other document": build_bundle_inputs(BUNDLE) | {"document": "LEASE"},
         "report": build_bundle_inputs(BUNDLE) | {"evidence": MARKUP},
     }
@@ -127,6 +142,10 @@ def test_page_states_each_verdict(observations):
         "bundle": ("valid", "Verified: the review of 4 clauses is unaltered"),
         "edited bundle": edited,
         "chosen again": edited,
+        "blanked clause": (
+            "incomplete",
+            "Verified only in part: the model may not have seen the meaning of 1 clause",
+        ),
         "other document": (
             "incomplete",
             "Not verified yet: box 3 does not hold the reviewed document",

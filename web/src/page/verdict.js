@@ -142,9 +142,12 @@ function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
       renderTechnicalCause(failure),
     );
   }
+  const doubtfulCount = rows.filter((row) => row.isDoubtful).length;
   return renderVerdict(
-    "valid",
-    `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
+    doubtfulCount > 0 ? "incomplete" : "valid",
+    doubtfulCount > 0
+      ? `Verified only in part: the model may not have seen the meaning of ${formatCount(doubtfulCount, "clause")}`
+      : `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
     createParagraph(
       "The account below submitted exactly these clauses, in this order, and the network's " +
         "model gave these results. None has been edited, added, removed or moved since.",
