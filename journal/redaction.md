@@ -68,6 +68,20 @@ model-labelled samples. The word list left no rare capitalized word; the recogni
 which about 115 identify something. Two changes followed that labelling: a year before "$175,000" is no
 longer an amount, and long runs in capitals count as sentences. The party-name and recall scores did not move.
 
+### The recognizer's time
+
+87% of it is in matrix products: the large sample's 14,822 tokens need 2.5 TFLOP, and OpenBLAS reached 50 to
+110 GFLOP/s per core of the loaded machine. Only fewer tokens or integer weights would save much, and both
+change results. Each option below gave the same labels.
+
+| Option | CPU time with AVX-512 | With AVX2 |
+| --- | --- | --- |
+| Weights as the first operand, alone (6,618 tokens, one thread, one run) | 14.4 to 14.7 s | 20.8 to 22.6 s |
+| Batches of 1,024 tokens instead of 256, alone | 14.4 to 14.3 s | 20.8 to 21.9 s |
+| Both | 14.4 to 12.5 s | 20.8 to 21.1 s |
+| **Both, with batches that grow with the document** (all tokens, eight threads, alternated) | 39.5, 40.7, 43.2 to 34.5, 38.0, 38.5 s, for 240 MB more | |
+| The same, and GELU in parts that fit the cache | 41.7, 42.7, 41.8 to 40.3, 35.2, 37.4 s | 58.0 to 57.6 s |
+
 ## Proving the derivation
 
 | Option | Result |
@@ -85,6 +99,11 @@ they would let volunteers follow one party through the shuffled clauses.
 Version 2 took any capital for the mark of a name, so a submitter could blank a sentence in capitals. The
 verifiers now share a vocabulary, and such a sentence's ordinary words can go only if the bundle also
 replaces them where case does mark names. The same vocabulary lets a lowercase brand go.
+
+That rule left "GENERAL ELECTRIC" in the text if it occurred only in such a sentence. Allowing short runs of
+ordinary words would let a submitter remove "MAINTAIN INSURANCE", and on the tuning contracts the default
+redaction would have removed "DISCLAIMER" and "WAIVERS". The review of such a file fails instead, as none of
+the 170 tuning and evaluation contracts does.
 
 Stored bundles could not simply get the new rules: 225 of the 510 that 0.2.0 would write for CUAD break
 them, in 1.8% of all clauses, and some of those remove "BE LIMITED" exactly as a forger would. They verify

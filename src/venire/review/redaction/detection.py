@@ -69,7 +69,7 @@ def _check_removed(name: str, redactions: list[Redaction]) -> None:
                 raise RedactionError(
                     f"{name=} cannot be replaced in clause {number}, because verifiers reject the "
                     "removal of negations, and of ordinary words that case does not mark as a "
-                    "name: in a copy of the document, write it once with only initial capitals"
+                    "name: in a copy of the document, write it with only initial capitals"
                 )
 
 

@@ -30,8 +30,9 @@ _LAYER_COUNT: Final = 12
 _HEAD_COUNT: Final = 12
 _MAX_TOKEN_COUNT: Final = 512
 _NORM_EPSILON: Final = 1e-12
-# Enough rows for an efficient matrix product.
-_BATCH_TOKEN_COUNT: Final = 256
+# A larger batch makes a more efficient matrix product, and more batches keep the threads busy.
+_BATCH_TOKEN_COUNT_RANGE: Final = (256, 1024)
+_BATCH_COUNT: Final = 16
 _THREAD_COUNT: Final = min(8, os.cpu_count() or 1)
 # The limit on the threads of BLAS applies to the whole process.
 _LOCK: Final = threading.Lock()
@@ -60,10 +61,11 @@ def tag_entities(texts: Sequence[str]) -> list[dict[int, str]]:
 
 
 def _split_batches(sequences: list[list[int]]) -> Iterator[list[list[int]]]:
+    token_count = np.clip(sum(map(len, sequences)) // _BATCH_COUNT, *_BATCH_TOKEN_COUNT_RANGE)
     batch = []
     for sequence in sequences:
         batch.append(sequence)
-        if sum(map(len, batch)) >= _BATCH_TOKEN_COUNT:
+        if sum(map(len, batch)) >= token_count:
             yield batch
             batch = []
     if batch:
@@ -103,9 +105,10 @@ class _Tagger:
         return self._normalize_rows(name, state + self._apply_linear(f"{name}.dense", values))
 
     def _apply_linear(self, name: str, values: Tensor) -> Tensor:
-        return np.asarray(
-            values @ self._tensors[f"{name}.weight"].T + self._tensors[f"{name}.bias"]
-        )
+        # OpenBLAS is faster with the weights as its first operand.
+        product: Tensor = (self._tensors[f"{name}.weight"] @ values.T).T
+        product += self._tensors[f"{name}.bias"]
+        return product
 
     def _normalize_rows(self, name: str, values: Tensor) -> Tensor:
         gains, bias = (self._tensors[f"{name}.LayerNorm.{part}"] for part in ("weight", "bias"))
