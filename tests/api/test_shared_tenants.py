@@ -15,6 +15,7 @@ from tests.conftest import create_running_cluster
 from tests.support.commands import invoke_command, list_operator_options
 from tests.support.waiting import wait_until
 from venire.client.endpoint import Endpoint
+from venire.client.errors import GatewayError
 from venire.deploy.network import RemoteNetwork
 from venire.protocol.api import AppliedEntry
 from venire.protocol.errors import VerificationError
@@ -109,6 +110,31 @@ def test_prune_ignores_the_status_of_a_lagging_gateway(cluster, monkeypatch):
     monkeypatch.setattr(RemoteNetwork, "fetch_statuses", add_lagging_status)
     run_admin_command(cluster, "policy", "prune", "--older-than", "0s")
     assert [caller.read_reply("a").status for caller in callers] == [410] * 3
+
+
+def test_one_gateway_cannot_veto_a_revocation(cluster, monkeypatch):
+    async def refuse_first(endpoint, path, value_type, body=None):
+        if (
+            value_type is AppliedEntry
+            and hostile_urls.setdefault("first", endpoint.url) == endpoint.url
+        ):
+            raise GatewayError("refused")
+        return await fetch_value(endpoint, path, value_type, body)
+
+    (callers, api_key), hostile_urls = create_callers(cluster, "vetoed"), {}
+    fetch_value = Endpoint.fetch_value
+    monkeypatch.setattr(Endpoint, "fetch_value", refuse_first)
+    cluster.tenants.revoke_api_key(api_key)
+    assert [caller.read_reply("a").status for caller in callers] == [401] * 3
+
+
+def test_change_stores_no_erasure_time_in_the_future_and_lists_any_retention(cluster):
+    callers, _ = create_callers(cluster, "future")
+    cluster.tenants.update_tenant("future", erased_before_ms=2**52, retention_ms=0)
+    [tenant] = [item for item in cluster.tenants.list_tenants() if item.name == "future"]
+    assert tenant.erased_before_ms <= callers[0].get_status()["time_ms"] + 1
+    result = invoke_command("admin", "key", "list", *list_operator_options(cluster))
+    assert "retention 0:00:00" in result.output
 
 
 def test_command_takes_no_gateways_word_for_the_tenants_or_for_a_change(cluster, monkeypatch):

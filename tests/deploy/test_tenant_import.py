@@ -37,6 +37,6 @@ def test_import_needs_every_gateway_and_erases_no_future_request(tmp_path):
     replies.append(build_reply("b", FileTenant("second", b"\2" * 16, [], erased_before_ms=5)))
     TenantAdministrator(operator, network).import_files()
     assert decrypt_tenants(network.submit_tenants.call_args.args[0].value, keyring) == [
-        Tenant("first", b"\1" * 16, [], erased_before_ms=1_000),
+        Tenant("first", b"\1" * 16, [], erased_before_ms=1_001),
         Tenant("second", b"\2" * 16, [], erased_before_ms=5),
     ]

@@ -5,6 +5,7 @@ import pytest
 from tests.gateway.test_light import alter_rounds, call_gateway, cluster  # noqa: F401
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LOG_NAME
+from venire.gateway.store import lease
 from venire.gateway.store.lease import LEASE_DURATION_S, LEASE_WAIT_S
 
 # ruff: noqa: F811
@@ -100,3 +101,19 @@ def test_light_gateway_loses_the_lease_when_its_sources_repeat_an_old_round(
     cluster.loop.run_until(lambda: len(rounds) > 1, timeout_s=5)
     alter_rounds(monkeypatch, lambda message: rounds[0])
     assert cluster.loop.run_until(lambda: not has_lease(cluster, light), timeout_s=1)
+
+
+def test_lease_expires_while_the_machine_is_suspended(cluster, clients, monkeypatch):
+    machine, read_clock_s = cluster.machines["gateway-0"], lease.time.clock_gettime
+    assert has_lease(cluster, machine)
+    monkeypatch.setattr(
+        lease.time,
+        "clock_gettime",
+        lambda clock_id: (
+            read_clock_s(clock_id) + LEASE_DURATION_S * (clock_id == lease.time.CLOCK_BOOTTIME)
+        ),
+    )
+    assert not has_lease(cluster, machine)
+    assert not machine.process.context.run(
+        cluster.gateways[machine.process].follower.lease.is_valid
+    )

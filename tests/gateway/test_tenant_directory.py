@@ -2,20 +2,30 @@
 
 from contextlib import contextmanager
 from datetime import UTC, datetime
+from unittest.mock import MagicMock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.gateway.test_light import call_gateway
+from tests.gateway.test_light import alter_rounds, call_gateway
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from venire.gateway.keyring import Keyring
-from venire.gateway.store.records import RateRecord
+from venire.gateway.store import eraser
+from venire.gateway.store.records import RateRecord, UsageRecord
 from venire.gateway.tenancy.migration import FileTenant, TenantsRecord, convert_tenants
 from venire.gateway.tenants import ApiKeyRecord, encrypt_tenants, hash_api_key
+from venire.ledger.schema import SharedRecord
 from venire.protocol.authorization import sign_tenants
-from venire.protocol.entries import PutRecord, encode_record
+from venire.protocol.entries import (
+    Accept,
+    Erase,
+    ErasureTarget,
+    PutRecord,
+    encode_record,
+    hash_payload,
+)
 
 KEY_NAMES = ("first", "second", "planted")
 FIRST, SECOND, PLANTED = (
@@ -132,6 +142,76 @@ def test_retirement_restores_a_rate_limit_that_the_gateway_exhausted():
         assert call_gateway(clients, first, "a", "text").get_status() == "OverloadedError"
         retire_second_gateway(cluster)
         assert call_gateway(clients, first, "b", "text").get_status() == "certified"
+
+
+def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
+    def replace_records():
+        rows = cluster.gateways[first.process].follower.get_records()
+        keyring = Keyring(cluster.keys.gateway_secret, bytes)
+        value = msgspec.msgpack.encode(UsageRecord(month, {TENANT.tenant_id: (900, 900)}))
+        version = rows[key].version + 1 if key in rows else 1
+        entry = PutRecord(
+            gateway="gateway-1", key=key, version=version, value=keyring.encrypt_record(value)
+        )
+        append_entry(cluster, entry)
+
+    def build_report():
+        [row] = gateway._usage.build_report(TENANT.tenant_id).usage
+        return row
+
+    with start_network(3) as (cluster, clients):
+        gateway = cluster.gateways[(first := cluster.machines["gateway-0"]).process]
+        store_tenant(cluster)
+        call_gateway(clients, first, "a", "text")
+        ([key], (count, size_bytes)) = (
+            gateway._usage._increments,
+            build_report().by_gateway[first.name],
+        )
+        month = build_report().month
+        replace_records()
+        assert build_report().by_gateway["gateway-1"] == (900, 900)
+        cluster.loop.run_for(11)
+        replace_records()
+        call_gateway(clients, first, "b", "text")
+        cluster.loop.run_for(11)
+        assert build_report().by_gateway[first.name] == (count + 1, size_bytes + 4)
+        assert build_report().request_count < 900
+
+
+def test_record_that_a_source_forged_ends_with_its_retirement(monkeypatch):
+    def forge_record(message):
+        return replace(message, records={key: SharedRecord(1, value, "gateway-1")})
+
+    with start_network(3) as (cluster, clients):
+        keyring, label = Keyring(cluster.keys.gateway_secret, bytes), b"rate/" + TENANT.tenant_id
+        key = keyring.derive_record_key(label)
+        value = keyring.encrypt_record(msgspec.msgpack.encode(RateRecord(2.0**52)))
+        store_tenant(cluster, requests_per_minute=10)
+        alter_rounds(monkeypatch, forge_record)
+        put_record(cluster, "gateway-1", label, RateRecord(0.0))
+        light = cluster.machines["gateway-2"]
+        assert call_gateway(clients, light, "a", "text").get_status() == "OverloadedError"
+        change_policy(cluster, gateways=cluster.keys.genesis.policy.gateways[1:])
+        cluster.loop.run_for(3)
+        assert call_gateway(clients, light, "b", "text").get_status() == "certified"
+
+
+def test_unreadable_payload_is_resealed_at_most_once(monkeypatch):
+    monkeypatch.setattr(eraser, "logger", logger := MagicMock())
+    with start_network(3) as (cluster, _):
+        entry = Accept(
+            gateway="gateway-1",
+            model_id=cluster.keys.model_id,
+            request_keys=(b"\1" * 32, b"\2" * 32),
+            input_commitments=(bytes(32),) * 2,
+            deadlines_ms=(0, 0),
+            payload_hash=hash_payload(b"unreadable"),
+        )
+        cluster.log.append_record(encode_record(entry, b"unreadable"))
+        target = ErasureTarget(cluster.log.records[-1].position, b"\1")
+        append_entry(cluster, Erase(gateway="gateway-1", nonce=bytes(32), targets=(target,)))
+        cluster.loop.run_for(15)
+    assert logger.error.call_count == 2  # Once by each ledger gateway.
 
 
 def test_conversion_merges_copies_and_separates_equal_names():

@@ -173,6 +173,18 @@ def test_shared_record_is_set_only_at_its_next_version_by_a_listed_gateway():
     assert Ledger(log.keys.genesis, log.store).tables.records.rows[bytes(32)].value == PAYLOAD
 
 
+@pytest.mark.parametrize("rules_version", [2, 3])
+def test_only_its_owner_replaces_an_owned_record_from_version_3(rules_version):
+    log, key = create_log(rules_version=rules_version), entries.derive_owner_prefix("gateway-0") * 2
+    verdicts = [
+        log.append_entry(
+            entries.PutRecord(gateway=f"gateway-{index}", key=key, version=version, value=b"")
+        )
+        for index, version in ((1, 1), (0, 2), (0, 3), (1, 4))
+    ]
+    assert verdicts == [True, True, True, rules_version == 2]
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_installed_and_restarted_ledgers_equal_one_that_applied_every_entry(seed):
     with use_fake_curve():

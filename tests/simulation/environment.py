@@ -104,6 +104,8 @@ def simulate_environment(cluster, *, is_real):
 
     clocks = SimpleNamespace(
         monotonic=cluster.loop.time,
+        CLOCK_BOOTTIME=time.CLOCK_BOOTTIME,
+        clock_gettime=lambda clock_id: cluster.loop.time(),
         perf_counter=cluster.loop.time,
         time=lambda: CURRENT_PROCESS.get().read_wall_clock_s(),
         thread_time=lambda: cluster.cpu_time_s,

@@ -131,7 +131,7 @@ class RemoteNetwork:
         return entries[max(entries)] if entries else None
 
     def submit_tenants(self, entry: ChangeTenants) -> int:
-        """Return the signed round that holds `entry`."""
+        """Return the signed round that holds `entry`. One proof outweighs every refusal."""
 
         async def submit_entry(endpoint: Endpoint) -> int:
             body = msgspec.json.encode(entry)
@@ -139,7 +139,7 @@ class RemoteNetwork:
             await self._verify_inclusion(endpoint, entry, applied.round)
             return applied.round
 
-        return self._call_gateways(submit_entry)
+        return self._collect_results(submit_entry)[0]
 
     def wait_out_leases(self, round_number: int) -> None:
         """Return once no gateway serves from a state before the signed round `round_number`.

@@ -139,10 +139,7 @@ class TenantAdministrator:
                 file_tenants += msgspec.msgpack.decode(data, type=TenantsRecord).tenants
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
                 raise DeploymentError(f"{spec.name} sent invalid tenants: {error}") from error
-        tenants, time_ms = convert_tenants(file_tenants), network.fetch_latest_header().time_ms
-        for tenant in tenants:  # A gateway may have set a time that would erase future requests.
-            tenant.erased_before_ms = min(tenant.erased_before_ms, time_ms)
-        self._store_tenants(tenants, None, policy)
+        self._store_tenants(tenants := convert_tenants(file_tenants), None, policy)
         return tenants
 
     def _edit_tenants(self, edit: Callable[[list[Tenant]], Result]) -> tuple[Result, int]:
@@ -159,6 +156,10 @@ class TenantAdministrator:
     def _store_tenants(
         self, tenants: list[Tenant], previous: ChangeTenants | None, policy: Policy
     ) -> int:
+        # A gateway's file or a leaked operator key may have set a time that erases future requests.
+        time_ms = self._network.fetch_latest_header().time_ms
+        for tenant in tenants:
+            tenant.erased_before_ms = min(tenant.erased_before_ms, time_ms + 1)
         entry = sign_tenants(
             encrypt_tenants(tenants, self._load_keyring(policy.secret_generation)),
             previous,

@@ -231,7 +231,7 @@ class Settings(Message, frozen=True):
 
 
 class ExtendLease(Message, frozen=True):
-    """The frontend may accept API keys until `end_ms`, by the monotonic clock."""
+    """The frontend may accept API keys until `end_ms`, by `read_boot_time_ms`."""
 
     end_ms: float
     # Sent first, and again after each change. The frontend acknowledges it with null.

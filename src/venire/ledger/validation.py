@@ -124,6 +124,13 @@ def find_policy_error(ledger: Ledger, policy: Policy) -> str | None:
 def _can_put_record(ledger: Ledger, entry: entries.PutRecord) -> bool:
     records = ledger.tables.records.rows
     stored = records.get(entry.key)
+    if (
+        ledger.header.rules_version >= 3
+        and stored
+        and stored.gateway != entry.gateway
+        and entry.key.startswith(entries.derive_owner_prefix(stored.gateway))
+    ):
+        return False
     other_size_bytes = sum(
         max(len(record.value), limits.MIN_SHARED_RECORD_SIZE_BYTES)
         for record in records.values()

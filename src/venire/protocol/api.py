@@ -84,6 +84,8 @@ class MonthlyUsage(Struct, frozen=True):
     month: str  # YYYY-MM in UTC.
     request_count: int
     text_size_bytes: int
+    # Both totals, by the gateway that counted them, on whose word they rest.
+    by_gateway: dict[str, tuple[int, int]]
 
 
 class UsageReport(Struct, frozen=True):

@@ -186,6 +186,11 @@ class PutRecord(Record, frozen=True, kw_only=True, tag="put_record"):
     value: Annotated[bytes, Meta(max_length=MAX_SHARED_RECORD_SIZE_BYTES)]
 
 
+def derive_owner_prefix(gateway: str) -> bytes:
+    """From version 3, only `gateway` can replace its record under a key with this prefix."""
+    return hash_fields("record-owner", gateway)[:16]
+
+
 class ErasureTarget(Record, frozen=True):
     accept_position: Uint
     # The indices of requests in that `Accept`.

@@ -57,7 +57,7 @@ def print_tenants(tenants: Iterable["Tenant"]) -> None:
         model = f"  model {tenant.default_model}" if tenant.default_model else ""
         retention = (
             f"  retention {timedelta(milliseconds=tenant.retention_ms)}"
-            if tenant.retention_ms
+            if tenant.retention_ms is not None
             else ""
         )
         click.echo(f"{tenant.name}  tenant {tenant.tenant_id.hex()}  {limit}{model}{retention}")

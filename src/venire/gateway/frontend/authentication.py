@@ -7,9 +7,8 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
-from venire.clock import read_clock_ms
 from venire.gateway.frontend.problems import HttpError
-from venire.gateway.store.lease import NO_LEASE_DETAIL
+from venire.gateway.store.lease import NO_LEASE_DETAIL, read_boot_time_ms
 from venire.gateway.tenants import Tenant, hash_api_key
 
 
@@ -29,7 +28,7 @@ class Authenticator:
 
     def identify_caller(self, authorization: str) -> Identity:
         """Accept the key as a Bearer token or as the password of Basic authentication."""
-        if authorization and read_clock_ms() >= self.lease_end_ms:
+        if authorization and read_boot_time_ms() >= self.lease_end_ms:
             return Identity(_ANONYMOUS_TENANT, error=HttpError(503, NO_LEASE_DETAIL))
         scheme, _, credentials = authorization.partition(" ")
         api_key = ""

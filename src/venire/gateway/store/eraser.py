@@ -5,7 +5,7 @@ import logging
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from itertools import islice
+from itertools import filterfalse, islice
 from typing import Final
 
 from venire.gateway.errors import ConflictError, UnavailableError, UnknownRequestError
@@ -74,6 +74,8 @@ class Eraser:
         self._keyring = keyring
         # The round of the latest `ChangeTenants` whose every `erased_before_ms` has been swept.
         self.erased_round = 0
+        # A hostile gateway can append any number, so each is tried only once.
+        self._unreadable_positions: set[int] = set()
 
     async def erase_request(self, request_key: bytes) -> None:
         """Return once a signed round has erased the request, and no gateway can still serve it."""
@@ -185,7 +187,9 @@ class Eraser:
 
     def _list_due_reseals(self, start: int) -> list[int]:
         rows = self._ledger.tables.due_reseals.scan(range(start, self._ledger.position + 1))
-        return [int.from_bytes(key) for key, _ in islice(rows, _RESEALS_PER_STEP)]
+        positions = (int.from_bytes(key) for key, _ in rows)
+        remaining = filterfalse(self._unreadable_positions.__contains__, positions)
+        return list(islice(remaining, _RESEALS_PER_STEP))
 
     def _build_reseals(self, positions: Iterable[int]) -> list[tuple[Reseal, bytes]]:
         ledger, records = self._ledger, []
@@ -196,5 +200,6 @@ class Eraser:
                         build_reseal(ledger, self._keyring, position, gateway=self._follower.name)
                     )
                 except UnreadablePayloadError as error:
+                    self._unreadable_positions.add(position)
                     logger.error("cannot reseal", extra={"position": position, "error": error})
         return records

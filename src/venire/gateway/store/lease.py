@@ -7,11 +7,11 @@ lack an entry that is durable now. Only durations on monotonic clocks are compar
 
 import asyncio
 import math
+import time
 from collections import deque
 from contextlib import suppress
 from typing import Final, NamedTuple
 
-from venire.clock import read_clock_ms
 from venire.gateway.errors import UnavailableError
 from venire.log.interface import LogUnavailableError, OrderedLog
 from venire.protocol.header import Header
@@ -27,6 +27,11 @@ NO_LEASE_DETAIL: Final = (
 _RENEWAL_INTERVAL_S: Final = 0.5
 
 
+def read_boot_time_ms() -> float:
+    """Unlike `time.monotonic`, this clock also advances while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) * 1000
+
+
 class _Renewal(NamedTuple):
     log_position: int
     end_ms: float
@@ -35,7 +40,7 @@ class _Renewal(NamedTuple):
 class Lease:
     def __init__(self, log: OrderedLog) -> None:
         self._log = log
-        # By the monotonic clock, which all processes of a machine share.
+        # By `read_boot_time_ms`, which all processes of a machine share.
         self.end_ms = -math.inf
         self.applied_round = 0
         self._applied_position = 0
@@ -44,7 +49,7 @@ class Lease:
         self._renewals: deque[_Renewal] = deque(maxlen=int(LEASE_DURATION_S / _RENEWAL_INTERVAL_S))
 
     def is_valid(self) -> bool:
-        return read_clock_ms() < self.end_ms
+        return read_boot_time_ms() < self.end_ms
 
     def require_validity(self) -> None:
         if not self.is_valid():
@@ -62,12 +67,12 @@ class Lease:
 
     async def run(self) -> None:
         while True:
-            renewals, start_ms = self._renewals, read_clock_ms()
+            renewals, start_ms = self._renewals, read_boot_time_ms()
             with suppress(LogUnavailableError):
                 end_position = await self._log.get_end_position()
                 renewals.append(_Renewal(end_position, start_ms + 1000 * LEASE_DURATION_S))
                 self._apply_renewals()
-            await asyncio.sleep(_RENEWAL_INTERVAL_S - (read_clock_ms() - start_ms) / 1000)
+            await asyncio.sleep(_RENEWAL_INTERVAL_S - (read_boot_time_ms() - start_ms) / 1000)
 
     def _apply_renewals(self) -> None:
         renewals = self._renewals

@@ -11,7 +11,8 @@ from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.interface import RoundUpdate, Store
 from venire.gateway.tenancy.migration import TenantsRecord
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
-from venire.protocol.entries import PutRecord
+from venire.protocol.encoding import Uint
+from venire.protocol.entries import PutRecord, derive_owner_prefix
 from venire.protocol.messages import Message
 
 _WRITE_TIMEOUT_S: Final = 3.0
@@ -27,7 +28,7 @@ class UsageRecord(Message, frozen=True, tag="usage/1"):
     """By tenant ID: the requests and the bytes of text that one gateway bound in `month`."""
 
     month: str
-    totals: dict[bytes, tuple[int, int]]
+    totals: dict[bytes, tuple[Uint, Uint]]
 
 
 RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord
@@ -47,28 +48,32 @@ class SharedRecords:
     def __init__(self, store: Store, keyring: Keyring) -> None:
         self._store = store
         self._keyring = keyring
-        self._values: dict[bytes, VersionedValue] = {}
+        self._local_values: dict[bytes, VersionedValue] = {}
+        self._decoded_rows: dict[bytes, tuple[SharedRecord, VersionedValue]] = {}
         self._verdicts: dict[PutRecord, asyncio.Future[bool]] = {}
 
     def is_shared(self) -> bool:
         return self._store.get_epoch().policy.rules_version > 1
 
-    def get_value(self, label: bytes) -> VersionedValue:
-        key = self._keyring.derive_record_key(label)
+    def derive_key(self, label: bytes, *, is_owned: bool = False) -> bytes:
+        """Once this gateway has written an owned record, no other one can replace it."""
+        prefix = derive_owner_prefix(self._store.name) if is_owned else b""
+        return prefix + self._keyring.derive_record_key(label)[len(prefix) :]
+
+    def get_value(self, key: bytes) -> VersionedValue:
         if row := self._store.get_records().get(key):
             return self._decode_row(key, row)
-        local_value = None if self.is_shared() else self._values.get(key)
+        local_value = None if self.is_shared() else self._local_values.get(key)
         return local_value or VersionedValue(0, None)
 
     def iterate_values(self) -> Iterator[VersionedValue]:
         rows = self._store.get_records().items()
         return (self._decode_row(key, row) for key, row in rows if key != TENANTS_RECORD_KEY)
 
-    async def put_value(self, label: bytes, value: RecordValue, *, previous_version: int) -> bool:
+    async def put_value(self, key: bytes, value: RecordValue, *, previous_version: int) -> bool:
         """Return False if another write followed `previous_version` first."""
-        key = self._keyring.derive_record_key(label)
         if not self.is_shared():
-            self._values[key] = VersionedValue(0, value, self._store.name)
+            self._local_values[key] = VersionedValue(0, value, self._store.name)
             return True
         data = self._keyring.encrypt_record(msgspec.msgpack.encode(value))
         entry = PutRecord(
@@ -92,11 +97,12 @@ class SharedRecords:
                     verdict.set_result(logged.is_valid)
 
     def _decode_row(self, key: bytes, row: SharedRecord) -> VersionedValue:
-        cached = self._values.get(key)
-        if cached is None or cached.version != row.version:
+        # A light gateway's sources can send different rows of one version.
+        cached = self._decoded_rows.get(key)
+        if cached is None or cached[0] != row:
             try:
                 value = _DECODER.decode(self._keyring.decrypt_record(row.value))
             except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError):
                 return VersionedValue(row.version, None)
-            cached = self._values[key] = VersionedValue(row.version, value, row.gateway)
-        return cached
+            cached = self._decoded_rows[key] = row, VersionedValue(row.version, value, row.gateway)
+        return cached[1]

@@ -75,7 +75,7 @@ class RateLimits:
         count = min(required_count - self._leased_counts[tenant_id, limit], int(bucket.token_count))
         record = RateRecord(bucket.full_time_ms + count * _MINUTE_MS / limit)
         if count > 0 and await self._records.put_value(
-            _format_label(tenant_id), record, previous_version=bucket.version
+            self._derive_key(tenant_id), record, previous_version=bucket.version
         ):
             self._leased_counts[tenant_id, limit] += count
 
@@ -88,7 +88,7 @@ class RateLimits:
         return min_count - self._read_bucket(tenant_id, limit).token_count
 
     def _read_bucket(self, tenant_id: bytes, limit: int) -> _SharedBucket:
-        version, record, gateway = self._records.get_value(_format_label(tenant_id))
+        version, record, gateway = self._records.get_value(self._derive_key(tenant_id))
         if not self._store.get_epoch().policy.has_gateway(gateway):
             record = None  # A retired gateway may have emptied the bucket for years.
         time_ms = self._store.estimate_log_time_ms()
@@ -97,9 +97,8 @@ class RateLimits:
             version, full_time_ms, limit * (1 - (full_time_ms - time_ms) / _MINUTE_MS)
         )
 
-
-def _format_label(tenant_id: bytes) -> bytes:
-    return b"rate/" + tenant_id
+    def _derive_key(self, tenant_id: bytes) -> bytes:
+        return self._records.derive_key(b"rate/" + tenant_id)
 
 
 def _build_error(limit: int, unit: str, *, missing_count: float) -> OverloadedError:

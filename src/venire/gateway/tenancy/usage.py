@@ -5,13 +5,17 @@ from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
-from typing import Final
+from typing import Final, TypeAlias, TypeVar
 
 from venire.gateway.errors import UnavailableError
 from venire.gateway.executor.request import Request
 from venire.gateway.store.records import SharedRecords, UsageRecord
 from venire.gateway.tenancy.directory import TenantDirectory
 from venire.protocol.api import MonthlyUsage, UsageReport
+
+Key = TypeVar("Key")
+# The requests and their bytes of text.
+_Totals: TypeAlias = dict[Key, tuple[int, int]]
 
 _PUBLISH_INTERVAL_S: Final = 10.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
@@ -25,7 +29,7 @@ class UsageMeter:
         self._tenant_directory = tenant_directory
         self._gateway_name = gateway_name
         self._records = records
-        # By label: the increments since the last write, and a write that is not yet confirmed.
+        # By record key: the increments since the last write, and a write that is not yet confirmed.
         self._increments: dict[bytes, UsageRecord] = {}
         self._writes: dict[bytes, tuple[int, UsageRecord]] = {}
         self._lock = asyncio.Lock()
@@ -37,28 +41,42 @@ class UsageMeter:
         for tenant_id, sizes_bytes in sizes.items():
             month = f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m}"
             label = f"usage/{self._gateway_name}/{month}/{tenant_id[0] % _SHARD_COUNT}".encode()
-            increment = self._increments.setdefault(label, UsageRecord(month, {}))
+            key = self._records.derive_key(label, is_owned=True)
+            increment = self._increments.setdefault(key, UsageRecord(month, {}))
             _add_totals(increment.totals, {tenant_id: (len(sizes_bytes), sum(sizes_bytes))})
 
     def build_report(self, tenant_id: bytes | None) -> UsageReport:
         """Report on one tenant, or on all for None."""
         unconfirmed = [
             increment
-            for label, (version, increment) in self._writes.items()
-            if self._records.get_value(label).version == version
+            for key, (version, increment) in self._writes.items()
+            if self._get_own_version(key) == version
         ]
-        months: defaultdict[str, dict[bytes, tuple[int, int]]] = defaultdict(dict)
-        published = (stored.value for stored in self._records.iterate_values())
-        for record in (*published, *unconfirmed, *self._increments.values()):
+        records = [(stored.gateway, stored.value) for stored in self._records.iterate_values()]
+        records += (
+            (self._gateway_name, item) for item in (*unconfirmed, *self._increments.values())
+        )
+        # By tenant ID, month and gateway.
+        totals: defaultdict[bytes, dict[str, _Totals[str]]] = defaultdict(dict)
+        for gateway, record in records:
             if isinstance(record, UsageRecord):
-                _add_totals(months[record.month], record.totals)
+                for counted_id, counts in record.totals.items():
+                    if tenant_id in (None, counted_id):
+                        _add_totals(
+                            totals[counted_id].setdefault(record.month, {}), {gateway: counts}
+                        )
         return UsageReport(
             [
-                MonthlyUsage(tenant.name, tenant.tenant_id.hex(), month, *totals[tenant.tenant_id])
+                MonthlyUsage(
+                    tenant.name,
+                    tenant.tenant_id.hex(),
+                    month,
+                    request_count=sum(count for count, _ in by_gateway.values()),
+                    text_size_bytes=sum(size_bytes for _, size_bytes in by_gateway.values()),
+                    by_gateway=by_gateway,
+                )
                 for tenant in self._tenant_directory.tenants
-                if tenant_id in (None, tenant.tenant_id)
-                for month, totals in sorted(months.items())
-                if tenant.tenant_id in totals
+                for month, by_gateway in sorted(totals[tenant.tenant_id].items())
             ]
         )
 
@@ -72,24 +90,27 @@ class UsageMeter:
             async with self._lock:
                 await asyncio.gather(*map(self._write_record, self._increments | self._writes))
 
-    async def _write_record(self, label: bytes) -> None:
+    def _get_own_version(self, key: bytes) -> int:
+        """Return 0 if another gateway has written `key` before its owner."""
+        stored = self._records.get_value(key)
+        return stored.version if stored.gateway == self._gateway_name else 0
+
+    async def _write_record(self, key: bytes) -> None:
         """An unconfirmed write is repeated unchanged, so that it counts exactly once."""
-        version, stored, _ = self._records.get_value(label)
-        if label not in self._writes:
-            self._writes[label] = version, self._increments.pop(label)
-        previous_version, increment = self._writes[label]
+        (version, stored, _), own_version = self._records.get_value(key), self._get_own_version(key)
+        if key not in self._writes:
+            self._writes[key] = own_version, self._increments.pop(key)
+        previous_version, increment = self._writes[key]
+        totals = dict(stored.totals) if own_version and isinstance(stored, UsageRecord) else {}
+        _add_totals(totals, increment.totals)
         with suppress(UnavailableError):
-            if version == previous_version:
-                totals = dict(stored.totals) if isinstance(stored, UsageRecord) else {}
-                _add_totals(totals, increment.totals)
-                record = UsageRecord(increment.month, totals)
-                await self._records.put_value(label, record, previous_version=version)
-            del self._writes[label]
+            if own_version != previous_version or await self._records.put_value(
+                key, UsageRecord(increment.month, totals), previous_version=version
+            ):
+                del self._writes[key]
 
 
-def _add_totals(
-    totals: dict[bytes, tuple[int, int]], addends: dict[bytes, tuple[int, int]]
-) -> None:
-    for tenant_id, (request_count, size_bytes) in addends.items():
-        total_count, total_size_bytes = totals.get(tenant_id, (0, 0))
-        totals[tenant_id] = total_count + request_count, total_size_bytes + size_bytes
+def _add_totals(totals: _Totals[Key], addends: _Totals[Key]) -> None:
+    for key, (request_count, size_bytes) in addends.items():
+        total_count, total_size_bytes = totals.get(key, (0, 0))
+        totals[key] = total_count + request_count, total_size_bytes + size_bytes
