@@ -26,7 +26,7 @@ class _ForwardedCall(NamedTuple):
 
 class _OperationCaller:
     def __init__(self) -> None:
-        self.results: asyncio.Queue[messages.Result] = asyncio.Queue()
+        self.results: asyncio.Queue[messages.Result] = asyncio.Queue(1)
 
     def send_result(self, result: messages.Result) -> None:
         self.results.put_nowait(result)

@@ -15,11 +15,13 @@ from venire.replica.peers import dial_peer
 from venire.runtime import run_together
 from venire.transport import tls
 from venire.transport.dialing import DialerSet
-from venire.transport.messaging import MessageConnection
+from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.revocation import RevocationSet
 
 # A source that sent a false round, or under which nothing advanced, is chosen last for this long.
 _PENALTY_S: Final = 60.0
+# Holds a new source's replayed rounds twice. A source that sends more unread messages is dropped.
+_MAX_QUEUE_LENGTH: Final = 2 * feed.REPLAYED_ROUND_COUNT
 
 
 class SourceConnection(MessageConnection[feed.LedgerMessage]):
@@ -49,6 +51,8 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         self.silent_interval_count = 0
         if isinstance(message, feed.LedgerHeartbeat):
             self.heartbeat = message
+        elif self._sources.rounds.full() or self._sources.results.full():
+            raise PeerError(f"the source exceeded {_MAX_QUEUE_LENGTH=}")
         elif isinstance(message, feed.FeedRound):
             self.records |= message.records
             if self is self._sources.selected:
@@ -69,8 +73,10 @@ class Sources:
         self.selected: SourceConnection | None = None
         self.latest_round = 0  # A new source continues after it.
         # What the selected source has sent.
-        self.rounds: asyncio.Queue[tuple[SourceConnection, feed.FeedRound]] = asyncio.Queue()
-        self.results: asyncio.Queue[list[messages.Result]] = asyncio.Queue()
+        self.rounds: asyncio.Queue[tuple[SourceConnection, feed.FeedRound]] = asyncio.Queue(
+            _MAX_QUEUE_LENGTH
+        )
+        self.results: asyncio.Queue[list[messages.Result]] = asyncio.Queue(_MAX_QUEUE_LENGTH)
 
     async def run(self) -> None:
         try:
@@ -115,7 +121,8 @@ class Sources:
             if selected:
                 selected.send_message(feed.Subscribe(self.latest_round))
             self.selected = selected
-            self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
+            if self.results.empty():
+                self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
 
     async def _dial_source(self, name: str, address: str) -> None:
         def create_connection() -> SourceConnection:

@@ -23,6 +23,7 @@ from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
+from venire.protocol.limits import MAX_GATEWAY_COUNT
 from venire.replica.config import ReplicaConfig
 from venire.replica.messages import OpenFeed, Proposal, Query, Share, Status
 from venire.replica.peers import InboundPeer
@@ -43,8 +44,9 @@ class Follower(Replica):
         self.is_serving = False
         self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
-        self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue()
+        self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
         self.light_statuses: dict[str, LightHeartbeat] = {}
+        # Its consumer never waits for anything else, so it is emptied in each loop iteration.
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._updated_round = self.signed_header.round
         self._records: deque[LogRecord] = deque()
@@ -170,7 +172,9 @@ class Follower(Replica):
         super()._handle_share(signer_name, share)
 
     def _handle_query(self, peer: InboundPeer, query: Query) -> None:
-        if isinstance(query, OpenFeed):
+        if isinstance(query, OpenFeed) and self.feed_peers.full():
+            peer.abort()
+        elif isinstance(query, OpenFeed):
             self.feed_peers.put_nowait(peer)
         else:
             super()._handle_query(peer, query)
