@@ -103,16 +103,15 @@ def test_queue_serves_a_tenant_by_deadline_with_bulk_last(network):
     assert queue.take_requests(10, [network.keys.model_id]) == [*requests, bulk]
 
 
-def test_overloaded_flow_sheds_whole_calls_but_not_the_started_or_the_newest(network):
-    queue, requests = fill_queue(network, (1_000, 1_000, 2_000, 2_000, 3_000, 3_000, 9_000))
+def test_overloaded_flow_sheds_sooner_but_not_a_started_call_or_long_timeouts(network):
+    def list_excess(now_ms):
+        log_time_ms = network.ledger.time_ms + now_ms
+        return queue.list_excess_requests(duration_ms=200, log_time_ms=log_time_ms, now_ms=now_ms)
+
+    queue, requests = fill_queue(network, (1_000, 1_000, 2_000, 2_000, 2_100))
     queue.take_requests(1, [network.keys.model_id])
-    [flow] = queue.flows.values()
-    # The oldest has 100 ms left of 2,200.
-    log_time_ms = requests[0].deadline_ms - 100
-    excess = flow.list_excess_requests(
-        kept_cost_ms=1, required_ms=500, log_time_ms=log_time_ms, now_ms=2_100
-    )
-    assert set(excess) == set(requests[2:4])
+    assert list_excess(600) == []
+    assert set(list_excess(800)) == set(requests[2:4])
 
 
 def test_missed_short_deadline_does_not_shed_a_burst_with_long_ones(network):

@@ -63,6 +63,7 @@ class Check:
         self._extension_probability = (
             max(congestion / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count
         )
+        self._congestion = congestion
         self._detector = detector
         self._ranking = eligible.rank_committee(task.draw, task.segment_index)
         self._ranks: dict[NodeRecord, int] = {}
@@ -150,6 +151,8 @@ class Check:
                 round_trip_count=self._round_trip_counts.get(node, self._round_trip_count),
             )
             self._vote_times.add_sample(service_time_ms)
+            if not was_awaited:
+                self._detector.record_late_vote()
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)
         # The plan counted on this vote for the leading roots, which it may also have changed.
@@ -227,6 +230,8 @@ class Check:
         factor = max(DISHONEST_DIVISOR * len(self._awaited) / len(self.send_times_ms), 1.0)
         # Extensions that time out in turn are probably queueing.
         factor *= (len(self.send_times_ms) / self._initial_count) ** 2
+        # A queue spreads the reply times. Without one, late nodes could raise the factor at will.
+        factor *= 1 + (self._detector.timeout_factor - 1) * self._congestion
         service_ms = min(factor * median_ms, max(max_service_ms, median_ms))
         return service_ms + latency.MAX_SLOWDOWN * self._cost_ms / 2
 

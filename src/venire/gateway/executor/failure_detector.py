@@ -11,6 +11,7 @@ from enum import Enum
 from functools import lru_cache
 from typing import Final
 
+from venire.gateway.executor.latency import MAX_SLOWDOWN
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_COMMITTEE_SIZE
@@ -125,6 +126,8 @@ class FailureDetector:
         self._readmission_credit = self._readmission_time_ms = 0.0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
         self.failure_rate = 0.0
+        # Rises while over 1 in _VOTES_PER_READMISSION votes arrives late, as in Lifeguard.
+        self.timeout_factor = 1.0
         # The upper quartile over the connected nodes, which the dishonest ones cannot raise.
         self.round_trip_ms = 0.0
         self.set_epoch(epoch, dishonest_count=len(epoch.roster))
@@ -260,6 +263,11 @@ class FailureDetector:
             record.penalty = max(record.penalty - 1 / VOTES_PER_PENALTY, 0.0)
         self._readmission_credit += 1 / _VOTES_PER_READMISSION
         self.failure_rate -= self.failure_rate / MAX_COMMITTEE_SIZE
+        if self.timeout_factor > 1:
+            self.timeout_factor -= 1 / VOTES_PER_PENALTY / _VOTES_PER_READMISSION
+
+    def record_late_vote(self) -> None:
+        self.timeout_factor = min(self.timeout_factor + 1 / VOTES_PER_PENALTY, MAX_SLOWDOWN)
 
     def record_missing_votes(self, vote_count: int) -> None:
         self.failure_rate += (1 - self.failure_rate) * vote_count / MAX_COMMITTEE_SIZE

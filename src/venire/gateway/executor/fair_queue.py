@@ -5,6 +5,7 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from venire.gateway.executor.latency import MAX_SLOWDOWN, MIN_TTL_MS
 from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 
 
@@ -25,41 +26,43 @@ class Flow:
     entries: list[tuple[int, bytes, Request]] = field(default_factory=list)
     cost_ms: float = 0.0
     served_deadline_ms: int = 0
-    # The longest timeout of a request that has waited too long since the flow was last empty.
-    missed_timeout_ms: float = 0.0
-
-    def list_excess_requests(
-        self, *, kept_cost_ms: float, required_ms: float, log_time_ms: float, now_ms: float
-    ) -> list[Request]:
-        """A request has waited too long if less than half its time and `required_ms` remains.
-
-        Each next one would too. As in CoDel, the flow then keeps only its newest calls, and the
-        one that has started, until it is empty. Requests with longer timeouts stay.
-        """
-        deadline_ms, _, oldest = self.entries[0]
-        waited_ms = now_ms - oldest.arrival_time_ms
-        timeout_ms = waited_ms + deadline_ms - log_time_ms
-        if waited_ms > max(UNBOUND_TIME_SHARE * timeout_ms - required_ms, timeout_ms / 2):
-            self.missed_timeout_ms = max(self.missed_timeout_ms, timeout_ms)
-        if not self.missed_timeout_ms:
-            return []
-        index = bisect_left(self.entries, (log_time_ms + self.missed_timeout_ms + 1,))
-        min_deadline_ms = log_time_ms + min(required_ms, self.missed_timeout_ms / 2)
-        while index and self.entries[index - 1][0] > min_deadline_ms:
-            deadline_ms, _, request = self.entries[index - 1]
-            if kept_cost_ms <= 0 and deadline_ms < self.entries[index][0]:
-                break
-            index, kept_cost_ms = index - 1, kept_cost_ms - request.cost_ms
-        entries = self.entries[:index]
-        return [item for deadline_ms, _, item in entries if deadline_ms != self.served_deadline_ms]
 
 
 class FairQueue:
     def __init__(self) -> None:
         self.flows: dict[FlowKey, Flow] = {}  # None is empty.
         self.cost_ms = 0.0
+        # By flow: the longest timeout that it has missed, and when its overload ends.
+        self._overloads: dict[FlowKey, tuple[float, float]] = {}
         # By each tenant that has a flow: the cost served so far. The least is served next.
         self._virtual_times_ms: dict[bytes, float] = {}
+
+    def is_overloaded(self, key: FlowKey) -> bool:
+        return key in self._overloads
+
+    def list_excess_requests(
+        self, *, duration_ms: float, log_time_ms: float, now_ms: float
+    ) -> list[Request]:
+        """Return the requests that have waited too long. `duration_ms` is that of a batch.
+
+        A request may wait until a batch could no longer finish it. Each next one would wait as
+        long, so as in CoDel the limit then falls, until a whole MIN_TTL_MS passes within it.
+        Requests with longer timeouts stay, and so does the rest of a call that has started.
+        """
+        excess: list[Request] = []
+        for key, flow in self.flows.items():
+            missed_timeout_ms, _ = self._overloads.get(key, (0.0, 0.0))
+            for deadline_ms, _, request in flow.entries:
+                waited_ms = now_ms - request.arrival_time_ms
+                timeout_ms = waited_ms + deadline_ms - log_time_ms
+                if waited_ms > max(UNBOUND_TIME_SHARE * timeout_ms - duration_ms, timeout_ms / 2):
+                    missed_timeout_ms = max(missed_timeout_ms, timeout_ms)
+                elif timeout_ms > 2 * missed_timeout_ms or waited_ms < timeout_ms / MAX_SLOWDOWN:
+                    break
+                self._overloads[key] = missed_timeout_ms, now_ms + MIN_TTL_MS
+                excess += [request] * (deadline_ms != flow.served_deadline_ms)
+        self._overloads = {key: item for key, item in self._overloads.items() if item[1] > now_ms}
+        return excess
 
     def push_request(self, request: Request) -> None:
         key = get_flow_key(request)
@@ -96,14 +99,24 @@ class FairQueue:
         keys.sort(key=lambda key: (times_ms[key.tenant_id], key.is_bulk))
         requests: list[Request] = []
         for key in keys:
-            flow = self.flows[key]
-            while flow.entries and key.model_id == keys[0].model_id:
-                request = flow.entries[0][-1]
-                cost_limit_ms -= request.cost_ms
-                if requests and cost_limit_ms < 0:
-                    return requests
-                times_ms[key.tenant_id] += request.cost_ms
-                flow.served_deadline_ms = request.deadline_ms
-                self.discard_request(request)
-                requests.append(request)
+            if key.model_id == keys[0].model_id:
+                taken = self.take_flow_requests(key, cost_limit_ms, min_count=not requests)
+                cost_limit_ms -= sum([request.cost_ms for request in taken])
+                requests += taken
+        return requests
+
+    def take_flow_requests(
+        self, key: FlowKey, cost_limit_ms: float, *, min_count: int = 0
+    ) -> list[Request]:
+        """Remove a flow's earliest requests, up to `cost_limit_ms`."""
+        requests: list[Request] = []
+        while flow := self.flows.get(key):
+            request = flow.entries[0][-1]
+            cost_limit_ms -= request.cost_ms
+            if cost_limit_ms < 0 and len(requests) >= min_count:
+                break
+            self._virtual_times_ms[key.tenant_id] += request.cost_ms
+            flow.served_deadline_ms = request.deadline_ms
+            self.discard_request(request)
+            requests.append(request)
         return requests

@@ -126,7 +126,7 @@ class Scheduler:
             return False
         window_count = max(binding_timeout_ms / MIN_TTL_MS, 1.0)
         max_cost_ms = window_count * self.background.window.size_ms
-        return flow.missed_timeout_ms > 0 or flow.cost_ms > max_cost_ms
+        return self.background.queue.is_overloaded(key) or flow.cost_ms > max_cost_ms
 
     def add_request(self, request: Request, now_ms: float) -> None:
         """Queue `request` in place of any other with its key."""
@@ -150,16 +150,13 @@ class Scheduler:
 
     def list_excess_requests(self, *, log_time_ms: float, now_ms: float) -> list[Request]:
         """Return the queued requests to shed."""
-        excess: list[Request] = []
-        for traffic_class in (self.foreground, self.background):
-            for flow in traffic_class.queue.flows.values():
-                excess += flow.list_excess_requests(
-                    kept_cost_ms=self._get_cost_limit_ms(traffic_class, now_ms),
-                    required_ms=traffic_class.duration.median_ms,
-                    log_time_ms=log_time_ms,
-                    now_ms=now_ms,
-                )
-        return excess
+        return [
+            request
+            for item in (self.foreground, self.background)
+            for request in item.queue.list_excess_requests(
+                duration_ms=item.duration.median_ms, log_time_ms=log_time_ms, now_ms=now_ms
+            )
+        ]
 
     def plan_batch(self, usable_model_ids: set[bytes], now_ms: float) -> BatchPlan | None:
         """Take the requests of a batch that should start now."""
@@ -187,6 +184,10 @@ class Scheduler:
         window.adjust_size(plan.cost_ms, self._get_delay_ms() / target_ms)
         window.running_cost_ms -= plan.cost_ms
         traffic_class.plans.remove(plan)
+        if not (
+            traffic_class.is_background or self.background.plans or self.background.queue.flows
+        ):
+            self.background.window.restart()
         if traffic_class.is_background:
             # A window below the cost of a batch makes batches rarer. The jitter desynchronizes
             # the gateways, which all see the same delay.
@@ -275,6 +276,12 @@ class Scheduler:
     def _start_batch(
         self, traffic_class: TrafficClass, requests: list[Request], now_ms: float
     ) -> BatchPlan:
+        if not traffic_class.is_background:
+            # A backlog yields to its own tenant's new requests, so it also shares their batches.
+            for key in dict.fromkeys(map(get_flow_key, requests)):
+                free_ms = FULL_BATCH_COST_MS - sum([request.cost_ms for request in requests])
+                limit_ms = min(free_ms, TASK_OVERHEAD_MS)
+                requests += self.background.queue.take_flow_requests(key, limit_ms)
         cost_ms = sum([request.cost_ms for request in requests]) + TASK_OVERHEAD_MS
         traffic_class.plans.append(plan := BatchPlan(requests, traffic_class, cost_ms, now_ms))
         traffic_class.window.running_cost_ms += cost_ms

@@ -18,6 +18,8 @@ TARGET_DELAY_MS: Final = 500.0
 _NETWORK_BATCH_COUNT: Final = 3
 # In a smaller batch, the overhead would be over a fifth of the cost.
 MIN_BATCH_LIMIT_MS: Final = FULL_BATCH_COST_MS / 4
+# An overload of other gateways keeps the window small too, so a base time rises only slowly.
+_BASE_TIME_WEIGHT: Final = 1 / 16
 
 Stage: TypeAlias = Literal["claim", "draw", "vote", "settle"]
 
@@ -41,7 +43,7 @@ class BaseTimes:
     def raise_times(self) -> None:
         """The delay persists at the smallest window, so the pool or the log may now be slower."""
         for key, (min_ratio, ratio) in self._ratios.items():
-            self._ratios[key] = (min_ratio + ratio) / 2, ratio
+            self._ratios[key] = min_ratio + (ratio - min_ratio) * _BASE_TIME_WEIGHT, ratio
 
 
 class Window:
@@ -55,6 +57,10 @@ class Window:
     def set_gateway_count(self, gateway_count: int) -> None:
         self._initial_size_ms = _NETWORK_BATCH_COUNT * FULL_BATCH_COST_MS / gateway_count
         self._min_size_ms = MIN_BATCH_LIMIT_MS / gateway_count
+
+    def restart(self) -> None:
+        """Begin with the smallest efficient batches, as a class must that competes with others."""
+        self.size_ms = _NETWORK_BATCH_COUNT * self._min_size_ms
 
     def is_minimal(self) -> bool:
         return self.size_ms <= 2 * self._min_size_ms
