@@ -38,10 +38,11 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
     policy, path = _fetch_rotatable_policy(administrator), operator.gateway_secret_path
     generations = [*read_secrets(path), secrets.token_bytes(SECRET_SIZE_BYTES)]
     generation = len(generations) - 1
-    if generation <= policy.secret_generation:
-        raise DeploymentError(
-            f"{path} lacks generation {policy.secret_generation}; copy it from a gateway first"
-        )
+    names = {spec.name for spec in policy.gateways}
+    # A gateway keeps a generation that a copy of the directory delivered, even if it is not active.
+    counts = [status.secret_count for status in network.fetch_statuses() if status.name in names]
+    if generation < max([policy.secret_generation + 1, *counts]):
+        raise DeploymentError(f"{path} lacks generation {generation}; copy it from a gateway first")
     revoked_numbers = network.fetch_revoked_serial_numbers(operator.ca_path)
     certificates = (
         operator.read_latest_certificate(role="gateway", name=spec.name) for spec in policy.gateways
@@ -51,7 +52,6 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
     sealed_secrets = seal_secrets(generations, recipients)
     policy = administrator.change_policy(policy, sealed_secrets=sealed_secrets)
     network.fetch_durable_policy()
-    names = {spec.name for spec in policy.gateways}
     statuses = [status for status in network.fetch_statuses() if status.name in names]
     for status in statuses:
         is_current = all(status.time_ms >= other.time_ms - _MAX_LAG_MS for other in statuses)
