@@ -26,7 +26,7 @@ def test_shedding_binds_nothing_and_spares_known_ids_other_tenants_and_bulk_work
             assert_problem(caller.submit_text("new", is_async=True), 429, "queue is full")
             response = sender.submit_text(request_id, is_async=True, **options)
             assert response.status == expected_status
+            assert expected_status != 200 or response.body == certified_body
     for request_id in (shed_id, "new"):
         assert_problem(caller.read_reply(request_id), 404)
-    assert caller.submit_text("certified").body == certified_body
     assert caller.get_status()["response_counts"]["429"] == 6

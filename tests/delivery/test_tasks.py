@@ -260,4 +260,6 @@ async def test_shipped_nginx_configuration_pulls_each_blob_once(network, tmp_pat
     assert network.message_counts[FetchTask] == 0
     origin_bytes = network.sender.get_counts()["sent_bytes"] - network.relay.sent_bytes
     assert origin_bytes // TASK_SIZE_BYTES == 1
-    assert not any(task.inputs[0][:16] in path.read_bytes() for path in tmp_path.glob("cache/*"))
+    assert {task.inputs[0][:16] in path.read_bytes() for path in tmp_path.glob("cache/*")} == {
+        False
+    }

@@ -23,10 +23,20 @@ def network(create_timed_network):
         {"requests_per_second": 4_000},
         {"requests_per_second": 4_000, "deadline_ms": 1_500},
         {"requests_per_second": 4_000, "is_waiting": False},
+        {"requests_per_second": 4_000, "is_waiting": False, "deadline_ms": 1_500},
+        {"requests_per_second": 200, "is_waiting": False, "text": "x" * 65_536},
         {"requests_per_second": 700, "deadline_ms": 600_000, "is_bulk": True},
         {"requests_per_second": 200, "text": "x" * 65_536},
     ],
-    ids=["short_texts", "short_deadlines", "acknowledged", "bulk", "long_texts"],
+    ids=[
+        "short_texts",
+        "short_deadlines",
+        "acknowledged",
+        "acknowledged_short_deadlines",
+        "acknowledged_long_texts",
+        "bulk",
+        "long_texts",
+    ],
 )
 def test_noisy_tenant_is_shed_and_takes_nothing_from_a_quiet_one(network, fields):
     quiet, noisy = Load(requests_per_second=5), Load(tenant_id=OTHER_TENANT_ID, **fields)

@@ -6,8 +6,10 @@ import pytest
 
 from tests.simulation.clients import TENANT
 from venire.gateway.errors import OverloadedError
+from venire.gateway.executor import scheduler
 from venire.gateway.executor.scheduler import Scheduler
 from venire.protocol.api import Submission
+from venire.protocol.entries import Accept, decode_record
 from venire.protocol.messages import Task
 
 
@@ -82,3 +84,52 @@ def test_requests_without_a_quorum_are_refused_rather_than_shed(cluster, clients
     call = start_call(cluster, request_count)
     assert cluster.loop.run_until(call.done, timeout_s=12)
     assert [reply.status for reply in call.result()] == ["refused"] * request_count
+
+
+@pytest.mark.parametrize("texts", [["text"] * 3, ["first", "second", "third"]])
+def test_waiting_calls_with_one_id_at_every_gateway_get_one_outcome(cluster, clients, texts):
+    operations = [
+        clients.start_operation(gateway, "id", text)
+        for gateway, text in zip(cluster.list_machines("gateway"), texts, strict=True)
+    ]
+    clients.wait_for_results(operations)
+    conflict_count = len(set(texts)) - 1
+    expected_statuses = ["ConflictError"] * conflict_count + ["certified"] * (3 - conflict_count)
+    assert sorted(item.get_status() for item in operations) == expected_statuses
+    replies = [item.reply for item in operations if item.reply]
+    assert replies == [replies[0]] * len(replies)
+
+
+def test_waiting_request_with_an_unattainable_deadline_is_refused(cluster, clients):
+    operation = clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=1)
+    cluster.loop.intercept_messages(Task, lambda *_: [])
+    clients.wait_for_results([operation])
+    assert operation.get_status() == "refused"
+
+
+def test_settlement_that_precedes_its_binding_in_the_log_is_repeated(cluster, clients, monkeypatch):
+    def delay_accept(data):
+        is_accept = isinstance(decode_record(data)[0], Accept)
+        cluster.loop.call_later(0.05 * is_accept, append_record, data)
+
+    append_record = cluster.log.append_record
+    monkeypatch.setattr(cluster.log, "append_record", delay_accept)
+    operation = clients.start_operation(cluster.machines["gateway-0"], "id", "text")
+    cluster.loop.run_for(5)
+    assert operation.get_status() == "certified"
+    assert read_status(cluster, clients, "id") == "certified"
+
+
+def test_bulk_work_beyond_the_memory_limit_is_shed_unbound(cluster, clients, monkeypatch):
+    monkeypatch.setattr(scheduler, "_MAX_SIZE_BYTES", 1 << 20)
+    cluster.loop.intercept_messages(Task, lambda *_: [])
+    gateway, statuses = cluster.machines["gateway-0"], []
+    for index in range(10):
+        operation = clients.start_operation(
+            gateway, str(index), "a" * 60_000, deadline_ms=600_000, wait_ms=0
+        )
+        clients.wait_for_results([operation])
+        statuses.append(operation.get_status())
+    # One tenant gets half of the limit.
+    assert statuses == ["pending"] * 9 + ["OverloadedError"]
+    assert read_status(cluster, clients, "9") == "UnknownRequestError"

@@ -1,4 +1,4 @@
-"""Of 3 ledger and 9 light gateways, a minority of each kind fails. Then every source does."""
+"""Of 3 ledger and 9 light gateways, every source fails. Then a minority of each kind does."""
 
 import time
 from typing import Final
@@ -16,12 +16,12 @@ def run_scenario(trial: Trial) -> None:
     injector, light_count = trial.injector, count_light_gateways(len(trial.gateways))
     sources, light_names = trial.gateways[:-light_count], trial.gateways[-light_count:]
     faults = {"killed": injector.kill_processes, "paused": injector.pause_processes}
+    with injector.kill_processes(*sources):
+        observe_outage(trial, "every ledger gateway killed", light_names)
+    trial.wait_for_recovery()
     for source, (label, inject_fault) in zip(sources, faults.items(), strict=False):
         start_s = trial.clock.measure_offset() - 1
         with inject_fault(source, *trial.random.sample(light_names, light_count // 2)):
             time.sleep(_FAULT_DURATION_S)
         trial.add_expectation("service", f"a minority of each kind {label}", start_s)
         trial.wait_for_recovery()
-    with injector.kill_processes(*sources):
-        observe_outage(trial, "every ledger gateway killed", light_names)
-    trial.wait_for_recovery()
