@@ -263,3 +263,15 @@ async def test_shipped_nginx_configuration_pulls_each_blob_once(network, tmp_pat
     assert {task.inputs[0][:16] in path.read_bytes() for path in tmp_path.glob("cache/*")} == {
         False
     }
+
+
+async def test_distance_of_a_cache_is_that_of_its_link_even_if_that_opens_late(network):
+    network.start_gateway()
+    [node] = await network.add_nodes(1, is_cache=True)
+    link = network.links.pop(*list_keys([node]))
+    link.round_trip_ms, pool = 123, network.sender._pool
+    listing = asyncio.create_task(network.list_caches([get_cache_url(node)]))
+    await wait_until(lambda: any(cache.check_time_s > 0 for cache in pool._caches))
+    network.links[link.join.public_key] = link
+    await listing
+    assert [cache.round_trip_ms for cache in pool.working_set] == [123]
