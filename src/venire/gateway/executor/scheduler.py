@@ -212,7 +212,9 @@ class Scheduler:
     def _is_window_open(self, traffic_class: TrafficClass, now_ms: float) -> bool:
         """The size adapts only as batches end, so twice the target delay closes it at once."""
         if not traffic_class.plans:
-            return now_ms >= traffic_class.resume_time_ms
+            # The foreground's batches measure the delay for a class that yields to them.
+            is_blocked = self._is_yielding(traffic_class, now_ms) and self.get_congestion() >= 1
+            return now_ms >= traffic_class.resume_time_ms and not is_blocked
         window, target_ms = traffic_class.window, self._get_target_ms(traffic_class, now_ms)
         cost_ms = min(traffic_class.queue.cost_ms, self._get_cost_limit_ms(traffic_class, now_ms))
         is_fitting = window.running_cost_ms + cost_ms / 2 < window.size_ms
@@ -257,15 +259,19 @@ class Scheduler:
         return max([self._delay_ms, *(plan.delay_ms for plan in plans)])
 
     def _charge_bucket(self, request: Request, now_ms: float) -> bool:
-        """Return whether the tenant exceeds its rate, or has more than a batch queued."""
+        """Return whether the tenant exceeds its rate, has over a batch queued, or is being shed."""
         level_ms, time_ms = self._buckets.get(request.tenant_id, (0.0, now_ms))
         level_ms -= min((now_ms - time_ms) * _MAX_FOREGROUND_RATE / self._gateway_count, level_ms)
         self._buckets[request.tenant_id] = (
             min(level_ms + request.cost_ms, 2 * _BURST_COST_MS),
             now_ms,
         )
-        queued_ms = self.foreground.queue.flows[get_flow_key(request)].cost_ms - request.cost_ms
-        return level_ms > _BURST_COST_MS or queued_ms > FULL_BATCH_COST_MS
+        key = get_flow_key(request)
+        return (
+            level_ms > _BURST_COST_MS
+            or self.foreground.queue.flows[key].cost_ms - request.cost_ms > FULL_BATCH_COST_MS
+            or self.background.queue.is_overloaded(key)
+        )
 
     def _demote_flow(self, key: FlowKey) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
