@@ -89,3 +89,13 @@ def test_wrong_or_missing_probe_is_detected(kind, path, expected_status, wrong_s
     assert is_met(kind, probes=probes)
     assert not is_met(kind, probes=[*probes, Probe(2.0, 2.1, "gateway-0", path, wrong_status)])
     assert not is_met(kind, probes=probes, subjects=("gateway-0", "gateway-1"))
+
+
+@pytest.mark.parametrize(("slow_count", "expected"), [(1, True), (2, False)])
+def test_isolation_bounds_the_90th_percentile(slow_count, expected):
+    operations = [
+        Operation(-1.0, -0.9, "warm-up", True),
+        *[Operation(6.0, 6.1, "fast", True)] * (10 - slow_count),
+        *[Operation(6.0, 9.0, "slow", True)] * slow_count,
+    ]
+    assert is_met("isolation", operations=operations) == expected

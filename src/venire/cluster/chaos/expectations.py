@@ -61,17 +61,21 @@ def check_service(observed: Observations, window: Expectation) -> Verdict:
 
 
 def check_delay(
-    observed: Observations, window: Expectation, *, baseline_end_s: float = math.inf
+    observed: Observations,
+    window: Expectation,
+    *,
+    baseline_end_s: float = math.inf,
+    quantile: float = 1.0,
 ) -> Verdict:
-    """The delay is the highest latency in `window` minus the median before `baseline_end_s`."""
+    """The delay is a quantile of the latencies in `window` minus the baseline's median."""
     service = check_service(observed, window)
     if not service.is_met:
         return service
     median_s = statistics.median(
         item.end_s - item.start_s for item in observed.operations if item.start_s < baseline_end_s
     )
-    latency_s = max(item.end_s - item.start_s for item in observed.select_operations(window))
-    delay_s = latency_s - median_s
+    latencies_s = sorted(item.end_s - item.start_s for item in observed.select_operations(window))
+    delay_s = latencies_s[math.ceil(quantile * len(latencies_s)) - 1] - median_s
     return Verdict(delay_s <= MAX_DELAY_S, f"{service.measurement}, delay {delay_s:.2f} s")
 
 
@@ -131,6 +135,8 @@ EXPECTATION_CHECKERS: Final[
     "delay": check_delay,
     # An overload raises the median of the whole run.
     "overload delay": partial(check_delay, baseline_end_s=WARM_UP_S),
+    # An overload is unmeasured in its first 2 s of 20, so this bounds the 90th percentile.
+    "isolation": partial(check_delay, baseline_end_s=WARM_UP_S, quantile=0.9),
     "resumption": check_resumption,
     "refusal": check_refusal,
     "takeover": check_takeover,

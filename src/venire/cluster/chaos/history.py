@@ -26,6 +26,7 @@ WARM_UP_S: Final = 5.0
 ExpectationKind: TypeAlias = Literal[
     "delay",
     "overload delay",
+    "isolation",
     "resumption",
     "service",
     "refusal",

@@ -9,6 +9,7 @@ from typing import Final
 
 from venire.gateway.executor.fair_queue import FairQueue, FlowKey, get_flow_key
 from venire.gateway.executor.latency import (
+    MAX_SLOWDOWN,
     MIN_TTL_MS,
     DurationEstimate,
     LatencyEstimates,
@@ -259,19 +260,18 @@ class Scheduler:
         return max([self._delay_ms, *(plan.delay_ms for plan in plans)])
 
     def _charge_bucket(self, request: Request, now_ms: float) -> bool:
-        """Return whether the tenant exceeds its rate, has over a batch queued, or is being shed."""
-        level_ms, time_ms = self._buckets.get(request.tenant_id, (0.0, now_ms))
-        level_ms -= min((now_ms - time_ms) * _MAX_FOREGROUND_RATE / self._gateway_count, level_ms)
-        self._buckets[request.tenant_id] = (
-            min(level_ms + request.cost_ms, 2 * _BURST_COST_MS),
-            now_ms,
-        )
-        key = get_flow_key(request)
-        return (
-            level_ms > _BURST_COST_MS
-            or self.foreground.queue.flows[key].cost_ms - request.cost_ms > FULL_BATCH_COST_MS
-            or self.background.queue.is_overloaded(key)
-        )
+        """Return whether the tenant exceeds its rate, or has more than a batch queued."""
+        key, rate = get_flow_key(request), _MAX_FOREGROUND_RATE / self._gateway_count
+        if self.background.queue.is_overloaded(key) and any(
+            tenant_id != key.tenant_id and now_ms - time_ms < MIN_TTL_MS
+            for tenant_id, time_ms in self._foreground_times_ms.items()
+        ):
+            rate /= MAX_SLOWDOWN  # The full rate may be more than the network can serve.
+        level_ms, time_ms = self._buckets.get(key.tenant_id, (0.0, now_ms))
+        level_ms -= min((now_ms - time_ms) * rate, level_ms)
+        self._buckets[key.tenant_id] = min(level_ms + request.cost_ms, 2 * _BURST_COST_MS), now_ms
+        queued_ms = self.foreground.queue.flows[key].cost_ms - request.cost_ms
+        return level_ms > _BURST_COST_MS or queued_ms > FULL_BATCH_COST_MS
 
     def _demote_flow(self, key: FlowKey) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
