@@ -1,12 +1,23 @@
 """Real clusters on loopback."""
 
+import contextlib
+
 import pytest
 
+from venire.cluster import ports
 from venire.cluster.launcher import LocalCluster
 from venire.runtime import tune_garbage_collector
 
 # `make chaos` names this directory explicitly.
 collect_ignore = ["faults"]
+# The ports of the network in fixtures/v2, which its genesis fixes.
+VERSION_2_FIRST_PORT = 28928
+
+
+def pytest_configure(config):
+    """Keep new clusters out of that block, by binding its last port, which no process needs."""
+    with contextlib.suppress(OSError):  # Another test process has bound it.
+        config.add_cleanup(ports.bind_port(VERSION_2_FIRST_PORT + ports.BLOCK_SIZE - 1).close)
 
 
 def pytest_collection_modifyitems(items):
