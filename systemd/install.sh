@@ -11,3 +11,6 @@ id venire >/dev/null 2>&1 ||
     useradd --system --create-home --home-dir /var/lib/venire --shell /bin/bash venire
 cp systemd/venire@.service /etc/systemd/system/
 systemctl daemon-reload
+# A gateway's connections are idle between tasks. See journal/caches.md.
+echo 'net.ipv4.tcp_slow_start_after_idle = 0' >/etc/sysctl.d/60-venire.conf
+systemctl restart systemd-sysctl
