@@ -52,7 +52,7 @@ class StubNode:
         if isinstance(message, messages.Challenge):
             challenge = message.compute_message(self._network_id, GATEWAY_NAME)
             signature = bls.sign_message(self._keys.secret_key, challenge)
-            session.send_message(messages.Hello(self._keys.join, signature))
+            session.send_message(messages.Hello(self._keys.join, signature, messages.LINK_VERSION))
         else:
             delay_us = 1000 * random.randrange(VOTE_SPREAD_MS)
             # The task ID is the send time. The reported latency excludes this delay.

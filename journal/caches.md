@@ -98,6 +98,7 @@ was the largest part, then new connections, and only then the timeout before the
 | **Any 3 of 6 stripes** | 100% | 957 | 2,354 | 292 ms; 323 with one new connection |
 | 3 of 6, with those spare checkers | 69% | 7,247 | | |
 
+With streams and every later fix, racing 3 certified 36%, against 100% for 3 of 6.
 Racing two costs the bytes of 3 of 6, but fails for 4% of blobs at the turn instead of 1.7%, and one
 cache needs three times as long for its checkers. 5 of 8 equalled 3 of 6 on the final design (p99
 1,379 and 1,388 ms). Racing is `experiments/scale_out/racing_caches.py`.
@@ -146,6 +147,7 @@ Each row adds to the one before. Changes that share a row were not measured alon
 ## Open
 
 - p99 on an unlimited uplink is above the required 830 ms, and 1,500-byte packets miss the peak.
+- Without caches on 400 Mbit/s, goodput is about 70% of what the link can carry, not 90%.
 - The final runs share the uplink between the sites. With a fixed third per site, the near one would
   be about two thirds full by calculation; the final code has not run that way.
 - A cache that is always late but within the timeout is never excluded.
