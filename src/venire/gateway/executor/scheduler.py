@@ -21,7 +21,6 @@ from venire.gateway.executor.request import (
     estimate_cost_ms,
 )
 from venire.gateway.executor.window import (
-    MIN_BATCH_LIMIT_MS,
     TARGET_DELAY_MS,
     BaseTimes,
     Window,
@@ -34,8 +33,8 @@ _BATCH_INTERVAL_MS: Final = 60
 # The cost per millisecond that a tenant may send to the foregrounds of all gateways. That is twice
 # the user's peak of 30,000 clauses a minute. More would dominate the other tenants' latency.
 _MAX_FOREGROUND_RATE: Final = 0.044
-# What such a tenant sends to one of three gateways between two batches.
-_BURST_COST_MS: Final = 2 * TASK_OVERHEAD_MS
+# No limit makes a batch smaller, since the overhead is then a third of the cost.
+_MIN_BATCH_COST_MS: Final = 2 * TASK_OVERHEAD_MS
 # The background's targets. Alone, only its throughput matters. While the foreground has traffic,
 # the delay is a part of that traffic's latency.
 _BACKGROUND_DELAY_MS: Final = TARGET_DELAY_MS * 2
@@ -139,7 +138,7 @@ class Scheduler:
             self._count_size(request, 1)
             self._get_queue(request).push_request(request)
             if not request.is_bulk and self._charge_bucket(request, now_ms):
-                self._demote_flow(get_flow_key(request))
+                self._demote_flow(get_flow_key(request), now_ms)
 
     def remove_requests(self, request_keys: Iterable[bytes]) -> None:
         """Most of `request_keys` may be other gateways'."""
@@ -202,8 +201,12 @@ class Scheduler:
                 self._get_queue(request).push_request(request)
 
     def _is_yielding(self, traffic_class: TrafficClass, now_ms: float) -> bool:
-        foreground_time_ms = max(self._foreground_times_ms.values(), default=-math.inf)
-        return traffic_class.is_background and now_ms - foreground_time_ms < MIN_TTL_MS
+        """Return whether a tenant that is not demoted has a recent or running foreground batch."""
+        times_ms = self._foreground_times_ms
+        return traffic_class.is_background and (
+            now_ms - max(times_ms.values(), default=-math.inf) < MIN_TTL_MS
+            or any(plan.requests[0].tenant_id in times_ms for plan in self.foreground.plans)
+        )
 
     def _get_target_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
         if self._is_yielding(traffic_class, now_ms):
@@ -214,12 +217,19 @@ class Scheduler:
         """The size adapts only as batches end, so twice the target delay closes it at once."""
         if not traffic_class.plans:
             # The foreground's batches measure the delay for a class that yields to them.
-            is_blocked = self._is_yielding(traffic_class, now_ms) and self.get_congestion() >= 1
-            return now_ms >= traffic_class.resume_time_ms and not is_blocked
+            if self._is_yielding(traffic_class, now_ms) and self.get_congestion() >= 1:
+                self._defer_background(now_ms)
+                return False
+            return now_ms >= traffic_class.resume_time_ms
         window, target_ms = traffic_class.window, self._get_target_ms(traffic_class, now_ms)
         cost_ms = min(traffic_class.queue.cost_ms, self._get_cost_limit_ms(traffic_class, now_ms))
         is_fitting = window.running_cost_ms + cost_ms / 2 < window.size_ms
         return is_fitting and self._get_delay_ms() < 2 * target_ms
+
+    def _defer_background(self, now_ms: float) -> None:
+        """A backlog begins, and a delay ends, at all gateways at once. They start in turn."""
+        wait_ms = self._random.random() * (self._gateway_count - 1) * self._get_interval_ms()
+        self.background.resume_time_ms = now_ms + wait_ms
 
     def _get_queue(self, request: Request) -> FairQueue:
         return (self.background if request.is_bulk or request.is_demoted else self.foreground).queue
@@ -231,9 +241,14 @@ class Scheduler:
         its round trips, and then queue at them.
         """
         size_ms = traffic_class.window.size_ms / (1 + self._is_yielding(traffic_class, now_ms))
-        min_ms = MIN_BATCH_LIMIT_MS if traffic_class.is_background else _BURST_COST_MS
+        min_ms = self._get_burst_ms() * (1 + traffic_class.is_background)
         size_ms = max(size_ms, min_ms) / self.count_overlapping_batches()
-        return min(max(size_ms, _BURST_COST_MS), FULL_BATCH_COST_MS)
+        return min(max(size_ms, _MIN_BATCH_COST_MS), FULL_BATCH_COST_MS)
+
+    def _get_burst_ms(self) -> float:
+        """Return the cost by which a tenant may exceed its rate: what arrives between batches."""
+        burst_ms = _MAX_FOREGROUND_RATE / self._gateway_count * self._get_interval_ms()
+        return min(burst_ms, _MIN_BATCH_COST_MS)
 
     def _get_interval_ms(self) -> float:
         return _BATCH_INTERVAL_MS * math.sqrt(self._gateway_count)
@@ -262,6 +277,7 @@ class Scheduler:
     def _charge_bucket(self, request: Request, now_ms: float) -> bool:
         """Return whether the tenant exceeds its rate, or has more than a batch queued."""
         key, rate = get_flow_key(request), _MAX_FOREGROUND_RATE / self._gateway_count
+        burst_ms = self._get_burst_ms()
         if self.background.queue.is_overloaded(key) and any(
             tenant_id != key.tenant_id and now_ms - time_ms < MIN_TTL_MS
             for tenant_id, time_ms in self._foreground_times_ms.items()
@@ -269,12 +285,16 @@ class Scheduler:
             rate /= MAX_SLOWDOWN  # The full rate may be more than the network can serve.
         level_ms, time_ms = self._buckets.get(key.tenant_id, (0.0, now_ms))
         level_ms -= min((now_ms - time_ms) * rate, level_ms)
-        self._buckets[key.tenant_id] = min(level_ms + request.cost_ms, 2 * _BURST_COST_MS), now_ms
+        self._buckets[key.tenant_id] = min(level_ms + request.cost_ms, 2 * burst_ms), now_ms
         queued_ms = self.foreground.queue.flows[key].cost_ms - request.cost_ms
-        return level_ms > _BURST_COST_MS or queued_ms > FULL_BATCH_COST_MS
+        return level_ms > burst_ms or queued_ms > FULL_BATCH_COST_MS
 
-    def _demote_flow(self, key: FlowKey) -> None:
+    def _demote_flow(self, key: FlowKey, now_ms: float) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
+        background = self.background
+        is_idle = not background.queue.flows and background.resume_time_ms < now_ms
+        if is_idle and self._is_yielding(background, now_ms):
+            self._defer_background(now_ms)
         for request in self.foreground.queue.take_flow(key):
             request.is_demoted = True
             self.background.queue.push_request(request)

@@ -16,8 +16,8 @@ from venire.gateway.executor.request import FULL_BATCH_COST_MS
 TARGET_DELAY_MS: Final = 500.0
 # With this many full batches in the network, one each executes, is checked and waits for the log.
 _NETWORK_BATCH_COUNT: Final = 3
-# In a smaller batch, the overhead would be over a fifth of the cost.
-MIN_BATCH_LIMIT_MS: Final = FULL_BATCH_COST_MS / 4
+# One batch for all gateways. In a smaller one, the overhead would be over a fifth of the cost.
+_MIN_NETWORK_SIZE_MS: Final = FULL_BATCH_COST_MS / 4
 # An overload of other gateways keeps the window small too, so a base time rises only slowly.
 _BASE_TIME_WEIGHT: Final = 1 / 16
 
@@ -56,7 +56,7 @@ class Window:
 
     def set_gateway_count(self, gateway_count: int) -> None:
         self._initial_size_ms = _NETWORK_BATCH_COUNT * FULL_BATCH_COST_MS / gateway_count
-        self._min_size_ms = MIN_BATCH_LIMIT_MS / gateway_count
+        self._min_size_ms = _MIN_NETWORK_SIZE_MS / gateway_count
 
     def restart(self) -> None:
         """Begin with the smallest efficient batches, as a class must that competes with others."""
