@@ -161,6 +161,17 @@ def test_gaps_between_slow_batches_cause_few_hedges():
 def test_stalled_call_is_hedged_although_its_gateway_answers_others():
     policy = HedgePolicy(["gateway"])
     for _ in range(200):
-        policy.record_latency(0.1)
+        policy.record_latency(0.1, 0.0)
     policy.record_response("gateway", 10.4)
     assert policy.compute_hedge_time_s("gateway", start_time_s=10, send_time_s=10) == 10.5
+
+
+@pytest.mark.parametrize(("latency_s", "expected_count"), [(0.1, 100), (5.0, 32), (None, 32)])
+def test_hedges_exceed_the_budget_only_while_another_gateway_answers_promptly(
+    latency_s, expected_count
+):
+    policy = HedgePolicy(["silent", "other"])
+    policy.record_response("other", 100.0)
+    if latency_s is not None:
+        policy.record_latency(latency_s, 100.0)
+    assert sum(policy.claim_attempt(["silent"], 100.1) for _ in range(100)) == expected_count

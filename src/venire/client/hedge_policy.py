@@ -1,5 +1,6 @@
 """Decides when a call also goes to another gateway. The caller supplies a monotonic clock."""
 
+import math
 from collections.abc import Collection, Iterable
 from typing import Final, Generic, TypeVar
 
@@ -7,8 +8,8 @@ from venire.transport.rates import TokenBucket
 
 Gateway = TypeVar("Gateway")
 
-# Another gateway is called after this much silence. By then a live gateway has bound the
-# request, so the hedge causes no second execution.
+# Another gateway is called after this much silence. By then a live gateway that is not
+# overloaded has answered, so the hedge causes no second execution.
 SILENCE_TIMEOUT_S: Final = 0.5
 # A gateway that answers other calls may have a stalled frontend. A call waits at most this long.
 HEDGE_DELAY_S: Final = 1.5
@@ -37,13 +38,16 @@ class HedgePolicy(Generic[Gateway]):
         self._hedge_delay_s = hedge_delay_s
         self._response_times_s = dict.fromkeys(gateways, 0.0)
         self._lateness_s = self._mean_latency_s = 0.0
+        self._prompt_answer_time_s = -math.inf
         self._budget = TokenBucket(tokens_per_second=_HEDGES_PER_SECOND, capacity=_HEDGE_BURST_SIZE)
 
     def record_response(self, gateway: Gateway, now_s: float) -> None:
         """Call for an answer, and for HTTP 429: a gateway that sheds load is not silent."""
         self._response_times_s[gateway] = now_s
 
-    def record_latency(self, latency_s: float) -> None:
+    def record_latency(self, latency_s: float, now_s: float) -> None:
+        if latency_s < max(self._hedge_delay_s, self._lateness_s):
+            self._prompt_answer_time_s = now_s
         self._mean_latency_s += _LATENCY_GAIN * (latency_s - self._mean_latency_s)
         lateness_s = max(_LATENESS_FACTOR * latency_s, _MIN_LATENESS_S)
         self._lateness_s = min(lateness_s, self._lateness_s or _MAX_LATENESS_S)
@@ -68,14 +72,14 @@ class HedgePolicy(Generic[Gateway]):
         """Return whether a call with attempts in progress at `awaited` may start another one.
 
         A retry needs no budget, nor does a first hedge whose gateway is silent while another
-        one answers.
+        one answers promptly. An overloaded gateway is silent too, but then so are the others, or
+        they reject or answer late.
         """
-        answering = {
-            gateway
-            for gateway, response_time_s in self._response_times_s.items()
-            if now_s - response_time_s < self._silence_timeout_s
-        }
-        if not awaited or (len(awaited) == 1 and answering and answering.isdisjoint(awaited)):
+        cutoff_s = now_s - self._silence_timeout_s
+        is_silent = all(self._response_times_s[gateway] <= cutoff_s for gateway in awaited)
+        if not awaited or (
+            len(awaited) == 1 and is_silent and self._prompt_answer_time_s > cutoff_s
+        ):
             return True
         return self._budget.take_token(now_s)
 

@@ -52,8 +52,9 @@ class HedgedCall(Generic[Result]):
                     if isinstance(error := task.exception(), UnavailableError | VerificationError):
                         self._handle_failure(endpoint, error)
                     else:
-                        self._policy.record_response(endpoint, self._loop.time())
-                        self._policy.record_latency(self._loop.time() - start_time_s)
+                        now_s = self._loop.time()
+                        self._policy.record_response(endpoint, now_s)
+                        self._policy.record_latency(now_s - start_time_s, now_s)
                         while self._attempts:
                             self._pool.drain_attempt(self._attempts.popitem()[0])
                         return task.result()

@@ -181,7 +181,7 @@ class LoadGenerator:
         if status in (200, 429):
             self._hedge_policy.record_response(gateway_index, now_s)
         if status == 200:
-            self._hedge_policy.record_latency(now_s - self._offsets_s[index])
+            self._hedge_policy.record_latency(now_s - self._offsets_s[index], now_s)
             self._bodies[index] = body
             self._finish_request(index, Outcome.CERTIFIED)
         elif status in (CONNECTION_ERROR, 202) or status >= 500:
@@ -191,7 +191,8 @@ class LoadGenerator:
                 self._start_attempt(index)
             else:
                 heappush(self._retry_timers, (now_s + _BACKOFF_S, index, attempt_count))
-        elif not self._get_open_exchanges(index):
+        elif gateway_index == self._attempts[index][0][0] or not self._get_open_exchanges(index):
+            # The first attempt's verdict ends the hedges, whose deadlines started later.
             self._finish_request(index, Outcome.REJECTED if status == 429 else Outcome.ERROR)
 
     def _handle_timers(self, now_s: float) -> None:
