@@ -278,16 +278,19 @@ class Scheduler:
         """Return whether the tenant exceeds its rate, or has more than a batch queued."""
         key, rate = get_flow_key(request), _MAX_FOREGROUND_RATE / self._gateway_count
         burst_ms = self._get_burst_ms()
-        if self.background.queue.is_overloaded(key) and any(
-            tenant_id != key.tenant_id and now_ms - time_ms < MIN_TTL_MS
-            for tenant_id, time_ms in self._foreground_times_ms.items()
-        ):
+        if self.background.queue.is_overloaded(key) and self._has_other_tenant(key, now_ms):
             rate /= MAX_SLOWDOWN  # The full rate may be more than the network can serve.
         level_ms, time_ms = self._buckets.get(key.tenant_id, (0.0, now_ms))
         level_ms -= min((now_ms - time_ms) * rate, level_ms)
         self._buckets[key.tenant_id] = min(level_ms + request.cost_ms, 2 * burst_ms), now_ms
         queued_ms = self.foreground.queue.flows[key].cost_ms - request.cost_ms
         return level_ms > burst_ms or queued_ms > FULL_BATCH_COST_MS
+
+    def _has_other_tenant(self, key: FlowKey, now_ms: float) -> bool:
+        return any(
+            tenant_id != key.tenant_id and now_ms - time_ms < MIN_TTL_MS
+            for tenant_id, time_ms in self._foreground_times_ms.items()
+        )
 
     def _demote_flow(self, key: FlowKey, now_ms: float) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
@@ -305,6 +308,8 @@ class Scheduler:
         if not traffic_class.is_background:
             # A backlog yields to its own tenant's new requests, so it also shares their batches.
             for key in dict.fromkeys(map(get_flow_key, requests)):
+                if self.get_congestion() >= 1 and self._has_other_tenant(key, now_ms):
+                    continue
                 free_ms = FULL_BATCH_COST_MS - sum([request.cost_ms for request in requests])
                 limit_ms = min(free_ms, TASK_OVERHEAD_MS)
                 requests += self.background.queue.take_flow_requests(key, limit_ms)
