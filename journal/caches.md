@@ -148,7 +148,7 @@ Each row adds to the one before. Changes that share a row were not measured alon
 
 - p99 on an unlimited uplink is above the required 830 ms, and 1,500-byte packets miss the peak.
 - Without caches on 400 Mbit/s, goodput is about 70% of what the link can carry, not 90%.
-- The final runs share the uplink between the sites. With a fixed third per site, the near one would
-  be about two thirds full by calculation; the final code has not run that way.
+- With the later scheduler, on other machines, 400 Mbit/s had a p99 of 1,522 to 1,805 ms instead of 1,263
+  to 1,305, and 1,550 ms with a fixed third per site. The required p99 is 1,500 ms. The cause is not isolated.
 - A cache that is always late but within the timeout is never excluded.
 - Caches are chosen near the gateway, and the working sets hold 128 at most.
