@@ -275,6 +275,9 @@ class Administrator:
                 f"policy {in_force.sequence} is in force instead of the submitted one; "
                 "check `venire admin policy show`"
             )
+        if changes.keys() & {"models", "model_settings"}:
+            # A gateway's frontends, which resolve model names, adopt a policy after the gateway.
+            self.network.wait_out_leases(self.network.fetch_latest_header().round)
         return in_force
 
 
