@@ -5,7 +5,8 @@ import gc
 import importlib
 import ssl
 from contextlib import suppress
-from typing import Final
+from functools import cache
+from typing import Final, cast
 
 import msgspec
 import uvloop
@@ -18,13 +19,20 @@ from venire.files import read_json
 from venire.model.weights import InvalidModelError
 from venire.node.config import Identity, NodeConfig
 from venire.node.engines import load_shipped_engine, preload_model
+from venire.node.execution import run_task, sign_result
 from venire.node.main import run_node
 from venire.node.node import Node
+from venire.node.session import Session
 from venire.node.status import StatusReport
 from venire.protocol import ed25519
+from venire.protocol.committee import Draw
+from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.invitation import Invitation
+from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.messages import CompressedTask, Task
 from venire.runtime import tune_garbage_collector
 from venire.transport.authority import create_authority
+from venire.transport.compression import compress_task, decompress_task
 from venire.transport.tls import create_anonymous_client_context
 
 # Its multiples spread the slow nodes evenly, whatever period other properties of nodes have.
@@ -41,6 +49,7 @@ def prepare_parent(layout: Layout, *, is_dishonest: bool) -> None:
         with suppress(InvalidModelError):
             preload_model(path)
     _initialize_libraries()
+    copy_task_pages()
     gc.collect()
     tune_garbage_collector()
 
@@ -54,6 +63,32 @@ def _initialize_libraries() -> None:
     uvloop.run(asyncio.sleep(0))
     for record_type in (ClusterSettings, Identity, Invitation, StatusReport):
         msgspec.json.Decoder(record_type)
+
+
+@cache
+def _encode_sample_task() -> bytes:
+    task = Task(
+        task_id=0,
+        sent_ms=0.0,
+        ttl_ms=0,
+        model_id=load_shipped_engine()[0],
+        segment_index=0,
+        segment_count=SEGMENT_COUNT,
+        draw=Draw(ZERO_HASH, bytes(48)),
+        keyed_salts=(2 * ZERO_HASH,),
+        inputs=(b"sample",),
+    )
+    return msgspec.msgpack.encode(compress_task(task))
+
+
+def copy_task_pages() -> None:
+    """Run a sample task, so that no real one waits for copy-on-write faults: journal/node-cost.md.
+
+    A node that is not a fork has no such faults.
+    """
+    task = decompress_task(cast(CompressedTask, Session.decoder.decode(_encode_sample_task())))
+    result = run_task(load_shipped_engine()[1], task)
+    msgspec.msgpack.encode(sign_result(task, result, network_id=ZERO_HASH, secret_key=1))
 
 
 def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
@@ -80,4 +115,5 @@ def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
         node = SlowNode(config)
     else:
         node = Node(config)
+    copy_task_pages()
     run_node(node, name=spec.name)
