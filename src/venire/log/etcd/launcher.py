@@ -6,6 +6,9 @@ import logging
 import os
 import signal
 import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
 
 from venire.files import write_file_atomically
 from venire.log.config import LogMemberConfig
@@ -23,6 +26,9 @@ from venire.service import run_service
 from venire.transport.revocation import RevocationSet
 
 logger = logging.getLogger(__name__)
+
+# Go's runtime polls every 20 µs after each wake-up. The slack delays timers, but no input or fsync.
+_TIMER_SLACK_NS: Final = 500_000
 
 
 def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
@@ -64,6 +70,8 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
         # libuv's exit handler would join the parent's worker threads, and crash.
         os._exit(0)
     os.set_inheritable(write_descriptor, True)
+    with suppress(OSError):  # Only Linux has this file.
+        Path("/proc/self/timerslack_ns").write_text(str(_TIMER_SLACK_NS))
     os.execve(etcd.path, build_command(etcd.path, config), build_environment())
 
 
