@@ -29,10 +29,10 @@ from venire.protocol.committee import Draw
 from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.invitation import Invitation
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.messages import CompressedTask, Task
+from venire.protocol.messages import Claim, CompressedTask, Task
 from venire.runtime import tune_garbage_collector
 from venire.transport.authority import create_authority
-from venire.transport.compression import compress_task, decompress_task
+from venire.transport.compression import compress_claim, compress_task, decompress_task
 from venire.transport.tls import create_anonymous_client_context
 
 # Its multiples spread the slow nodes evenly, whatever period other properties of nodes have.
@@ -66,7 +66,7 @@ def _initialize_libraries() -> None:
 
 
 @cache
-def _encode_sample_task() -> bytes:
+def _encode_sample_task(draw: Draw | None) -> bytes:
     task = Task(
         task_id=0,
         sent_ms=0.0,
@@ -74,7 +74,7 @@ def _encode_sample_task() -> bytes:
         model_id=load_shipped_engine()[0],
         segment_index=0,
         segment_count=SEGMENT_COUNT,
-        draw=Draw(ZERO_HASH, bytes(48)),
+        draw=draw,
         keyed_salts=(2 * ZERO_HASH,),
         inputs=(b"sample",),
     )
@@ -82,13 +82,16 @@ def _encode_sample_task() -> bytes:
 
 
 def copy_task_pages() -> None:
-    """Run a sample task, so that no real one waits for copy-on-write faults: journal/node-cost.md.
+    """Run sample tasks, so that no real one waits for copy-on-write faults: journal/node-cost.md.
 
     A node that is not a fork has no such faults.
     """
-    task = decompress_task(cast(CompressedTask, Session.decoder.decode(_encode_sample_task())))
-    result = run_task(load_shipped_engine()[1], task)
-    msgspec.msgpack.encode(sign_result(task, result, network_id=ZERO_HASH, secret_key=1))
+    for draw in (None, Draw(ZERO_HASH, bytes(48))):
+        message = Session.decoder.decode(_encode_sample_task(draw))
+        task = decompress_task(cast(CompressedTask, message))
+        result = run_task(load_shipped_engine()[1], task)
+        reply = sign_result(task, result, network_id=ZERO_HASH, secret_key=1)
+        msgspec.msgpack.encode(compress_claim(reply) if isinstance(reply, Claim) else reply)
 
 
 def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
