@@ -126,10 +126,17 @@ The goal was 60% recall at 85% precision on whole contracts. It was missed. Thes
 | Teacher: a perceptron on MiniLM-L6 embeddings | 21 / 37 | 58.1 / 55.3 | 34.7 / 33.5 | 57.4 / 52.0 |
 | The two, with their scores added | 21 / 37 | 70.9 / 67.8 | 46.1 / 44.7 | 77.2 / 74.4 |
 | Trained on the mean of the labels and the teacher | 21 / 37 | 69.9 / 66.6 | 47.8 / 45.8 | 77.2 / 72.7 |
+| Second attempt, on another CPU: trained on all 37 categories | 21 / 37 | 69.5 / 66.2 | 48.4 / 46.0 | 77.3 / 72.2 |
+| Teacher: MiniLM-L6, fine-tuned | 21 / 37 | 69.9 / 66.4 | 51.4 / 49.9 | 77.2 / 73.8 |
+| The two, with their scores added | 21 / 37 | 72.9 / 69.6 | 57.5 / 55.6 | 83.4 / 81.0 |
+| Trained on the mean of the labels and this teacher | 21 / 37 | 69.3 / 65.9 | 48.3 / 45.8 | 77.1 / 72.9 |
 
-Distillation gained nothing beyond noise. A fine-tuned MiniLM would be a better teacher, but two runs
-were stopped, because each needed over an hour on the loaded machine. In the feasibility study, its sum
-with the shipped model had 82% precision at 60% recall, which also misses the goal.
+Distillation gained nothing beyond noise. The wrong guess after the first attempt was that its teacher
+was too weak. The fine-tuned one (2,524 steps of 32 clauses, at most 128 tokens) has 12 points more
+average precision, and its student none. The sum is just as good with that student (57.5), so the student
+learned nothing of what the teacher adds. The likely cause is that the teacher scored only its own
+training clauses, where it mostly repeats the labels. Scoring unlabeled contracts was not tried, and the
+sum itself misses the goal.
 
 The 16 further categories cost the first 21 little. At a confidence of 0.8, 17 of 19 reported renewal
 terms and 6 of 6 uncapped liabilities are right, but eight categories are never reported. "Nothing in

@@ -37,7 +37,8 @@ and multiplies its weights by that.
 A few hidden units reach values in the hundreds on rare tokens. Smoothing enlarged their weights until
 the other weights of each column had few levels left. More bits for the residual changed nothing.
 
-DistilBERT's logit difference has a mean error of 0.11, which flips 7 labels of 1,000. Alone, the word
+DistilBERT's logit difference has a mean error of 0.11, which flips 7 labels of 1,000, or 9 after a later import on another CPU.
+Alone, the word
 embeddings cause a deviation of 0.02, the segment boundaries 0.05, attention 0.06 and the feed-forward
 blocks 0.11, of which 0.075 is the rounding of their hidden values. Two remedies failed:
 
@@ -77,5 +78,34 @@ at these rates the operator spends more than it would alone.
 | 1 | 1,200 | 95.2% | 1.1 s | infinite | 64% | 187 ms | 6.9 MB |
 | 6 | 1,200 | 92.5% | 1.3 s | infinite | 81% | 151 ms | 25 kB |
 
-The rest got 429 although six or more cores were idle. Admission has changed since, and these runs have
-not been repeated.
+The rest got 429 although six or more cores were idle.
+
+### With the rebuilt scheduler
+
+Single phases of 20 s at 292de10, under `withhold`, on 32 Zen 5 cores with VNNI. Training and other
+benchmarks used 3 to 5 cores, and their samples are excluded. The kernel's share is the approximate
+range over 5 s windows. The dishonest nodes turn in a run's first phase. Every request was certified.
+
+| Run | Span | Offered a minute | Batch size | p50 ms | p99 ms | Kernel | Node, operator CPU ms per answer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 600 | 1.0 | 88 | 473 | 10-18% | 662, 288 |
+| 1 | 1 | 1,500 | 1.0 | 111 | 391 | 18-22% | 467, 221 |
+| 1 | 1 | 2,400 | 1.3 | 195 | 514 | 23-26% | 396, 166 |
+| 2 | 1 | 3,000 | 2.7 | 636 | 4,570 | 24-34% | 322, 90 |
+| 2 | 1 | 3,600 | 2.8 | 695 | 2,522 | 27-36% | 282, 86 |
+| 3 | 6 | 3,600 | 1.5 | 140 | 490 | 34-43% | 236, 91 |
+| 3 | 6 | 4,800 | 2.3 | 237 | 691 | 46-50% | 212, 64 |
+| 4, patched | 1 | 3,600 | 6.1 | 467 | 3,067 | 30-43% | 304, 63 |
+| 4, patched | 1 | 5,400 | 14.9 | 802 | 1,350 | 49-52% | 219, 37 |
+
+Nothing is shed any more, but the kernel's share misses 60%. This CPU runs the model in 3.3 ms instead
+of 21, so a segment of one clause takes 0.55 ms of a task's 2.1 ms. At 2,400 a minute the interpreter
+has 29% of the samples, BLS 15%, Linux 14% and OpenSSL 4%.
+
+Batches stay under three requests even at saturation. The likely cause is that the smallest batch and
+a tenant's burst are 1.4 ms of estimated cost, and one clause is about 1 ms. Run 4 tested this with
+`experiments/archive/large_encoder_batches.patch`, which raises the batch interval, the smallest and the
+full batch and the foreground's rate together; their separate effects were not measured. It sustains
+over twice the rate within 2 s, and still misses 60%. It was rejected, because its interval would also
+delay the shipped model. Two ideas were not tried: a batch size and interval per model, and running a
+short task on the event loop if its segment is resident.
