@@ -134,3 +134,20 @@ def test_error_in_a_single_signature_does_not_cancel_one_in_the_statements():
         statement, single = sign_statement(2, b"a", offset), sign_statement(3, b"b", -offset)
         assert bls.verify_statements([statement, single])
         assert bls.verify_statements_and_signature([statement], single) == (offset == 0)
+
+
+@pytest.mark.parametrize("invalid_indices", [(), (0,), (7,), (2, 3), (2, 5, 6), range(8)])
+def test_search_finds_exactly_the_invalid_signers(invalid_indices):
+    # The first two keys, and their valid signatures, sum to infinity.
+    secret_keys = [1, bls.GROUP_ORDER - 1, *range(2, 8)]
+    keys = list(map(bls.derive_public_key, secret_keys))
+    signatures = [
+        bls.uncompress_signature(
+            bls.sign_message(key, bytes([index]) if index in invalid_indices else MESSAGE)
+        )
+        for index, key in enumerate(secret_keys)
+    ]
+    if 5 in invalid_indices:
+        signatures[5] = b"\xff" * 96
+    found_keys = bls.find_invalid_signers(MESSAGE, zip(keys, signatures, strict=True))
+    assert sorted(map(keys.index, found_keys)) == list(invalid_indices)

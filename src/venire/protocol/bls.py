@@ -8,7 +8,7 @@ import secrets
 from collections.abc import Iterable, Sequence
 from functools import lru_cache, reduce
 from operator import add, mul
-from typing import Annotated, Final, TypeAlias
+from typing import Annotated, Any, Final, TypeAlias
 
 from msgspec import Meta
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
@@ -95,6 +95,42 @@ def find_invalid_statements(statements: Sequence[Statement]) -> list[int]:
     if verify_statements(statements):
         return []
     return [index for index, item in enumerate(statements) if not verify_statements([item])]
+
+
+def find_invalid_signers(message: bytes, votes: Iterable[tuple[bytes, bytes]]) -> list[bytes]:
+    """Return the keys in `votes` whose uncompressed signatures are invalid, unless errors cancel.
+
+    The search bisects. A half's pairings are the whole's divided by the other half's.
+    """
+    point = BlstP1Element.hash_to_group(message, SIGNATURE_DOMAIN)
+    invalid_keys: list[bytes] = []
+    signatures: dict[bytes, BlstP1Element] = {}
+    for public_key, signature in votes:
+        try:
+            signatures[public_key] = _decode_signature(aggregate_signatures([signature]))
+        except InvalidPointError:
+            invalid_keys.append(public_key)
+
+    def compute_loops(keys: list[bytes]) -> tuple[Any, Any]:
+        return (
+            miller_loop(sum(map(signatures.__getitem__, keys), _G1_INFINITY), _GENERATOR),
+            miller_loop(point, sum(map(_decode_key, keys), _G2_INFINITY)),
+        )
+
+    def bisect_keys(keys: list[bytes], actual: Any, expected: Any) -> None:
+        if final_verify(actual, expected):
+            return
+        if len(keys) == 1:
+            invalid_keys.extend(keys)
+            return
+        left, right = keys[: len(keys) // 2], keys[len(keys) // 2 :]
+        left_actual, left_expected = compute_loops(left)
+        bisect_keys(left, left_actual, left_expected)
+        bisect_keys(right, actual * left_expected, expected * left_actual)
+
+    if signatures:
+        bisect_keys(list(signatures), *compute_loops(list(signatures)))
+    return invalid_keys
 
 
 def _verify_pairings(

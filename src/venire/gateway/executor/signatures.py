@@ -29,8 +29,8 @@ def aggregate_votes(message: bytes, quorum: Votes, unverified: Votes) -> bytes |
     """
     return (
         _aggregate_if_valid(message, quorum)
-        or (_find_invalid_signers(message, unverified) if unverified else [])
-        or _find_invalid_signers(message, quorum)
+        or bls.find_invalid_signers(message, unverified)
+        or bls.find_invalid_signers(message, quorum)
     )
 
 
@@ -41,18 +41,3 @@ def _aggregate_if_valid(message: bytes, votes: Votes) -> bytes | None:
     except InvalidPointError:
         return None
     return aggregate if bls.verify_statements([(public_keys, message, aggregate)]) else None
-
-
-def _find_invalid_signers(message: bytes, votes: Votes) -> list[bytes]:
-    """Bisect `votes`, whose aggregate is invalid."""
-    if len(votes) == 1:
-        # Two keys that sum to infinity spoil an aggregate of valid votes, so elimination alone
-        # proves nothing.
-        return [] if _aggregate_if_valid(message, votes) else [votes[0][0]]
-    left, right = votes[: len(votes) // 2], votes[len(votes) // 2 :]
-    if _aggregate_if_valid(message, left):
-        return _find_invalid_signers(message, right)
-    invalid_keys = [left[0][0]] if len(left) == 1 else _find_invalid_signers(message, left)
-    if len(right) > 1 and _aggregate_if_valid(message, right):
-        return invalid_keys
-    return invalid_keys + _find_invalid_signers(message, right)
