@@ -178,7 +178,7 @@ class ModeledNetwork:
         """The operator's processes use the same machine, spread over the next 100 ms."""
         self.counts.update(batches=1, requests=report.request_count, asked=sum(report.asked_counts))
         self.counts.update(report.stage_durations_ms)
-        cost_ms = 120 + 1.2 * report.request_count
+        cost_ms = 170 + 1.8 * report.request_count
         self.counts["cpu_ms"] += cost_ms
         for _ in range(
             round(cost_ms / 3) if self._machine and not self._options.separate_operator else 0
@@ -220,7 +220,7 @@ class ModeledNetwork:
         now_ms, reply = self.clock.now_ms, _build_reply(task)
         input_size = sum(map(len, task.inputs))
         size_bytes = 200 + _COMPRESSION_RATIO * input_size + 64 * len(task.inputs)
-        cost_ms = 0.45 + task.segment_count * (0.2 + 0.034 * len(task.inputs)) + input_size / 200e3
+        cost_ms = 0.7 + task.segment_count * (0.2 + 0.034 * len(task.inputs)) + input_size / 200e3
         for node in map(self._nodes.get, public_keys):
             # A relay spends as long on a message as on 20 kB of it.
             sent_ms = self._relays[executor].send_bytes(size_bytes + 20_000, now_ms)

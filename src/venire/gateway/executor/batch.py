@@ -89,9 +89,9 @@ class Batch:
         self._worker_pools = worker_pools
         self._spans = epoch.policy.list_committee_segments(self.model_id)
         manifest, span = epoch.manifests[self.model_id], len(self._spans[0])
-        self._task_cost_ms = (plan.cost_ms - TASK_OVERHEAD_MS) * span
+        self._task_cost_ms = sum([request.cost_ms for request in requests]) * span
         self._load_ms = latency.estimate_load_ms(manifest, span)
-        self._estimates = plan.traffic_class.estimates[self.model_id]
+        self._estimates = scheduler.estimates[self.model_id]
         self._request_keys = tuple([request.key for request in requests])
         self._input_commitments = tuple([request.input_commitment for request in requests])
         self._template = Task(
@@ -104,7 +104,7 @@ class Batch:
             keyed_salts=tuple([request.key + request.salt for request in requests]),
             inputs=tuple([request.text for request in requests]),
             segment_count=span,
-            is_background=plan.traffic_class.is_background,
+            is_background=plan.is_background,
         )
         input_tree = build_input_tree(
             request_keys=self._request_keys, input_commitments=self._input_commitments
@@ -232,6 +232,8 @@ class Batch:
     ) -> list[Effect]:
         commit = self._commit
         if check := self._checks.get(job_id):
+            if isinstance(result, list):  # Also for an abandoned commit, to spare another search.
+                check.reject_voters(list(map(self._detector.get_record, result)), now_ms)
             if not (commit and self._is_undecided(commit, check)):
                 return []
             self._progress_time_ms = now_ms
@@ -348,12 +350,11 @@ class Batch:
         return not self.is_closed and commit.settle_time_ms is None and check in commit.checks
 
     def _record_time(self, stage: Stage, duration_ms: float) -> None:
-        is_task = stage in ("claim", "vote")
         self.plan.delay_ms += self._scheduler.base_times.measure_delay_ms(
             stage,
             self.model_id,
             duration_ms=duration_ms,
-            cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS if is_task else 1.0,
+            cost_ms=self._task_cost_ms + TASK_OVERHEAD_MS,
         )
 
     def _record_vote_time(self, commit: _Commit, now_ms: float) -> None:

@@ -61,7 +61,7 @@ class Check:
         self._cost_ms = cost_ms
         self._load_ms = load_ms
         self._extension_probability = (
-            max(congestion / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count
+            max(congestion**2 / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count
         )
         self._congestion = congestion
         self._detector = detector
@@ -204,20 +204,19 @@ class Check:
         return self._examine_votes((*vote.inner_roots, vote.output_root), now_ms)
 
     def handle_verdict(self, result: bytes | list[bytes], now_ms: float) -> list[Effect]:
-        """Take the verified aggregate, or else the keys whose signatures are invalid."""
+        """Take the verified aggregate, or else the keys of the voters that were rejected."""
         if isinstance(result, bytes):
             self.aggregate = result
             # The quorum is verified, so the others are wrong, and need not wait for an eviction.
             for roots, votes in self._votes.items():
                 if roots != self._claimed_roots:
-                    self._reject_voters(votes, now_ms)
+                    self.reject_voters(votes, now_ms)
             return []
         self._quorum_signers, self._needs_members = None, True
         self._searched.update(self._job_voters)
-        self._reject_voters(list(map(self._detector.get_record, result)), now_ms)
         return self._examine_votes(self._claimed_roots, now_ms) or self.extend_committee(now_ms)
 
-    def _reject_voters(self, nodes: Collection[NodeRecord], now_ms: float) -> None:
+    def reject_voters(self, nodes: Collection[NodeRecord], now_ms: float) -> None:
         for node in nodes:
             self._detector.quarantine_node(node, now_ms)
         self._detector.record_missing_votes(len(nodes))

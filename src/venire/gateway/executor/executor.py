@@ -72,8 +72,7 @@ class Executor:
 
     def is_stalled(self, *, now_ms: float) -> bool:
         """Return whether batches have run for far longer than usual without any settlement."""
-        classes = (self.scheduler.foreground, self.scheduler.background)
-        duration_ms = max(item.duration.median_ms for item in classes)
+        duration_ms = self.scheduler.duration.median_ms
         return self._has_work() and now_ms - self._progress_time_ms > compute_ttl_ms(duration_ms)
 
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> list[Effect]:
@@ -196,9 +195,8 @@ class Executor:
     def _has_work(self) -> bool:
         """Return whether a batch is running, or waits to be repeated."""
         scheduler = self.scheduler
-        is_running = scheduler.foreground.plans or scheduler.background.plans
         is_retrying = scheduler.requests and self._retry_time_ms > self._progress_time_ms
-        return bool(is_running or is_retrying)
+        return bool(scheduler.plans or is_retrying)
 
     def _find_batch(self, entry: Entry) -> Batch | None:
         if not isinstance(entry, Commit | Settle) or not self._timed_batches:

@@ -40,6 +40,9 @@ class FairQueue:
     def is_overloaded(self, key: FlowKey) -> bool:
         return key in self._overloads
 
+    def has_model(self, model_ids: Container[bytes]) -> bool:
+        return any(key.model_id in model_ids for key in self.flows)
+
     def list_excess_requests(
         self, *, duration_ms: float, log_time_ms: float, now_ms: float
     ) -> list[Request]:
@@ -92,31 +95,22 @@ class FairQueue:
             del self._virtual_times_ms[key.tenant_id]
         return [request for _, _, request in flow.entries]
 
-    def take_requests(self, cost_limit_ms: float, model_ids: Container[bytes]) -> list[Request]:
-        """Remove a request for one of `model_ids`, and more of its model up to `cost_limit_ms`."""
+    def take_requests(
+        self, cost_limit_ms: float, model_ids: Container[bytes], *, min_count: int = 1
+    ) -> list[Request]:
+        """Remove `min_count` requests for one of `model_ids`, and more up to `cost_limit_ms`."""
         times_ms = self._virtual_times_ms
         keys = [key for key in self.flows if key.model_id in model_ids]
         keys.sort(key=lambda key: (times_ms[key.tenant_id], key.is_bulk))
         requests: list[Request] = []
         for key in keys:
-            if key.model_id == keys[0].model_id:
-                taken = self.take_flow_requests(key, cost_limit_ms, min_count=not requests)
-                cost_limit_ms -= sum([request.cost_ms for request in taken])
-                requests += taken
-        return requests
-
-    def take_flow_requests(
-        self, key: FlowKey, cost_limit_ms: float, *, min_count: int = 0
-    ) -> list[Request]:
-        """Remove a flow's earliest requests, up to `cost_limit_ms`."""
-        requests: list[Request] = []
-        while flow := self.flows.get(key):
-            request = flow.entries[0][-1]
-            cost_limit_ms -= request.cost_ms
-            if cost_limit_ms < 0 and len(requests) >= min_count:
-                break
-            self._virtual_times_ms[key.tenant_id] += request.cost_ms
-            flow.served_deadline_ms = request.deadline_ms
-            self.discard_request(request)
-            requests.append(request)
+            while key.model_id == keys[0].model_id and (flow := self.flows.get(key)):
+                request = flow.entries[0][-1]
+                if request.cost_ms > cost_limit_ms and len(requests) >= min_count:
+                    break
+                cost_limit_ms -= request.cost_ms
+                times_ms[key.tenant_id] += request.cost_ms
+                flow.served_deadline_ms = request.deadline_ms
+                self.discard_request(request)
+                requests.append(request)
         return requests

@@ -21,6 +21,7 @@ from venire.gateway.executor.request import (
     estimate_cost_ms,
 )
 from venire.gateway.executor.window import (
+    PIPELINE_DEPTH,
     TARGET_DELAY_MS,
     BaseTimes,
     Window,
@@ -33,12 +34,9 @@ _BATCH_INTERVAL_MS: Final = 60
 # The cost per millisecond that a tenant may send to the foregrounds of all gateways. That is twice
 # the user's peak of 30,000 clauses a minute. More would dominate the other tenants' latency.
 _MAX_FOREGROUND_RATE: Final = 0.044
-# No limit makes a batch smaller, since the overhead is then a third of the cost.
-_MIN_BATCH_COST_MS: Final = 2 * TASK_OVERHEAD_MS
-# The background's targets. Alone, only its throughput matters. While the foreground has traffic,
-# the delay is a part of that traffic's latency.
-_BACKGROUND_DELAY_MS: Final = TARGET_DELAY_MS * 2
-_YIELD_DELAY_MS: Final = TARGET_DELAY_MS / 3
+# A batch's cost besides its requests: its tasks' overhead, and as much again at the operator.
+# No limit makes a batch's requests cost less than this.
+_BATCH_OVERHEAD_MS: Final = 2 * TASK_OVERHEAD_MS
 # A tenant may hold as many bytes as remain free, so that one alone takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
 # The memory of a request besides its text, here and in each replica's ledger.
@@ -46,34 +44,36 @@ _REQUEST_SIZE_BYTES: Final = 2048
 
 
 class TrafficClass:
-    """A fair queue, and the window and the estimates of its batches."""
+    """A fair queue, and the window that limits and paces its requests."""
 
-    def __init__(self, gateway_count: int, *, is_background: bool) -> None:
-        self.is_background = is_background
+    def __init__(self, gateway_count: int) -> None:
         self.queue = FairQueue()
         self.window = Window(gateway_count)
-        self.estimates: dict[bytes, LatencyEstimates] = defaultdict(LatencyEstimates)  # By model.
-        self.duration = DurationEstimate()
-        self.plans: list[BatchPlan] = []  # Of the running batches.
-        self.start_time_ms = self.resume_time_ms = -math.inf
+        self.is_yielding = False
 
 
 @dataclass(slots=True, eq=False)
 class BatchPlan:
     requests: list[Request]
-    traffic_class: TrafficClass
-    cost_ms: float  # With a task's overhead.
+    costs_ms: dict[TrafficClass, float]  # That of the first class includes the overhead.
+    is_background: bool
     start_time_ms: float
     delay_ms: float = 0.0  # How long its stages have queued so far.
 
 
 class Scheduler:
-    """The background holds bulk requests and backlogs, so that no other request waits for them."""
+    """The background holds bulk requests and backlogs, so that no other request waits for them.
+
+    Both classes share each batch, whose overhead is then paid once.
+    """
 
     def __init__(self, gateway_count: int, random: Random) -> None:
         self.requests: dict[bytes, Request] = {}  # Queued or running, by key.
-        self.foreground = TrafficClass(gateway_count, is_background=False)
-        self.background = TrafficClass(gateway_count, is_background=True)
+        self.foreground = TrafficClass(gateway_count)
+        self.background = TrafficClass(gateway_count)
+        self.plans: list[BatchPlan] = []  # Of the running batches.
+        self.estimates: dict[bytes, LatencyEstimates] = defaultdict(LatencyEstimates)  # By model.
+        self.duration = DurationEstimate()
         self._gateway_count = gateway_count
         self._random = random
         self._manifests: Mapping[bytes, ModelManifest] = {}
@@ -87,6 +87,9 @@ class Scheduler:
         # By tenant: a leaky bucket of its interactive requests' cost, and when it was updated.
         self._buckets: dict[bytes, tuple[float, float]] = {}
         self._last_request_count = 0
+        self._start_time_ms = -math.inf
+        # When the background was last served or began to yield, and a factor on its next wait.
+        self._background_time_ms, self._jitter = -math.inf, 1.0
 
     def set_policy(self, manifests: Mapping[bytes, ModelManifest], gateway_count: int) -> None:
         """Drop the requests of retired models, which the ledger refuses at their deadlines."""
@@ -117,15 +120,15 @@ class Scheduler:
         """`binding_timeout_ms` is the time to the deadline of a request that is bound on arrival.
 
         Such a request cannot be shed later, so it needs a backlog that is not overloaded, and that
-        drains in time even if each window of it takes a task's whole time to live.
+        drains in time even if each batch of it takes a task's whole time to live.
         """
         if self._tenant_sizes_bytes[key.tenant_id] + self._size_bytes >= _MAX_SIZE_BYTES:
             return True
         flow = self.background.queue.flows.get(key)
         if binding_timeout_ms is None or flow is None:
             return False
-        window_count = max(binding_timeout_ms / MIN_TTL_MS, 1.0)
-        max_cost_ms = window_count * self.background.window.size_ms
+        batch_count = max(binding_timeout_ms / MIN_TTL_MS, 1.0)
+        max_cost_ms = batch_count * self._get_cost_limit_ms(self.background)
         return self.background.queue.is_overloaded(key) or flow.cost_ms > max_cost_ms
 
     def add_request(self, request: Request, now_ms: float) -> None:
@@ -154,130 +157,135 @@ class Scheduler:
             request
             for item in (self.foreground, self.background)
             for request in item.queue.list_excess_requests(
-                duration_ms=item.duration.median_ms, log_time_ms=log_time_ms, now_ms=now_ms
+                duration_ms=self.duration.median_ms, log_time_ms=log_time_ms, now_ms=now_ms
             )
         ]
 
     def plan_batch(self, usable_model_ids: set[bytes], now_ms: float) -> BatchPlan | None:
         """Take the requests of a batch that should start now."""
-        for traffic_class in (self.foreground, self.background):
-            if not (
-                traffic_class.queue.flows
-                and self._is_window_open(traffic_class, now_ms)
-                and self._is_batch_due(traffic_class, now_ms)
-            ):
-                continue
-            cost_limit_ms = self._get_cost_limit_ms(traffic_class, now_ms)
-            if requests := traffic_class.queue.take_requests(cost_limit_ms, usable_model_ids):
-                return self._start_batch(traffic_class, requests, now_ms)
-        return None
+        self._update_yielding(now_ms)
+        limits_ms = {
+            item: self._get_cost_limit_ms(item)
+            for item in (self.foreground, self.background)
+            if item.queue.has_model(usable_model_ids) and self._is_window_open(item)
+        }
+        if not (limits_ms and self._is_batch_due(limits_ms, now_ms)):
+            return None
+        plan = BatchPlan([], {}, self.foreground not in limits_ms, now_ms)
+        free_ms = FULL_BATCH_COST_MS
+        for item, limit_ms in limits_ms.items():
+            is_first = not plan.requests
+            model_ids = usable_model_ids if is_first else {plan.requests[0].model_id}
+            max_ms = min(max(limit_ms, _BATCH_OVERHEAD_MS * is_first), free_ms)
+            if requests := item.queue.take_requests(max_ms, model_ids, min_count=is_first):
+                cost_ms = sum([request.cost_ms for request in requests])
+                free_ms -= cost_ms
+                plan.requests += requests
+                plan.costs_ms[item] = cost_ms + _BATCH_OVERHEAD_MS * is_first
+        self._start_batch(plan, now_ms)
+        return plan
 
     def finish_batch(self, plan: BatchPlan, now_ms: float) -> None:
-        """Adjust the window, and queue anew the requests that have no outcome."""
-        traffic_class, window = plan.traffic_class, plan.traffic_class.window
-        delay_ms, duration_ms = plan.delay_ms, now_ms - plan.start_time_ms
-        target_ms = self._get_target_ms(traffic_class, now_ms)
-        self._delay_ms = (self._delay_ms + delay_ms) / 2
-        if window.is_minimal() and delay_ms > TARGET_DELAY_MS:
+        """Adjust the windows, and queue anew the requests that have no outcome."""
+        self._delay_ms = (self._delay_ms + plan.delay_ms) / 2
+        is_minimal = all(item.window.is_minimal() for item in plan.costs_ms)
+        if is_minimal and plan.delay_ms > TARGET_DELAY_MS:
             self.base_times.raise_times()
-        # A batch does not queue behind itself, but the other class's batches do.
-        window.adjust_size(plan.cost_ms, self._get_delay_ms() / target_ms)
-        window.running_cost_ms -= plan.cost_ms
-        traffic_class.plans.remove(plan)
-        if not (
-            traffic_class.is_background or self.background.plans or self.background.queue.flows
-        ):
+        for item, cost_ms in plan.costs_ms.items():
+            item.window.adjust_size(cost_ms, self._get_load(item))
+            item.window.running_cost_ms -= cost_ms
+        if self._is_background_idle():
             self.background.window.restart()
-        if traffic_class.is_background:
-            # A window below the cost of a batch makes batches rarer. The jitter desynchronizes
-            # the gateways, which all see the same delay.
-            pause_ms = (plan.cost_ms / window.size_ms - 1) * duration_ms
-            pause_ms = min(pause_ms, MIN_TTL_MS) * (1 / 2 + self._random.random())
-            traffic_class.resume_time_ms = now_ms + pause_ms
+        self.plans.remove(plan)
         if not all(request.is_active for request in plan.requests):
-            traffic_class.duration.add_sample(cost_ms=plan.cost_ms, duration_ms=duration_ms)
+            self.duration.add_sample(
+                cost_ms=sum(plan.costs_ms.values()), duration_ms=now_ms - plan.start_time_ms
+            )
         for request in plan.requests:
             if request.is_active:
                 self._get_queue(request).push_request(request)
 
-    def _is_yielding(self, traffic_class: TrafficClass, now_ms: float) -> bool:
-        """Return whether a tenant that is not demoted has a recent or running foreground batch."""
+    def _is_running(self, traffic_class: TrafficClass) -> bool:
+        return any(traffic_class in plan.costs_ms for plan in self.plans)
+
+    def _is_background_idle(self) -> bool:
+        return not (self.background.queue.flows or self._is_running(self.background))
+
+    def _update_yielding(self, now_ms: float) -> None:
+        """The background yields if a tenant that is not demoted has a recent or running batch."""
         times_ms = self._foreground_times_ms
-        return traffic_class.is_background and (
-            now_ms - max(times_ms.values(), default=-math.inf) < MIN_TTL_MS
-            or any(plan.requests[0].tenant_id in times_ms for plan in self.foreground.plans)
+        is_recent = now_ms - max(times_ms.values(), default=-math.inf) < MIN_TTL_MS
+        self.background.is_yielding = is_recent or any(
+            not plan.is_background and plan.requests[0].tenant_id in times_ms for plan in self.plans
         )
+        if self.background.is_yielding and not self.background.queue.flows:
+            self._restart_background_wait(now_ms)
 
-    def _get_target_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
-        if self._is_yielding(traffic_class, now_ms):
-            return _YIELD_DELAY_MS
-        return _BACKGROUND_DELAY_MS if traffic_class.is_background else TARGET_DELAY_MS
+    def _get_load(self, traffic_class: TrafficClass) -> float:
+        """Return the queueing delay as a share of the class's target.
 
-    def _is_window_open(self, traffic_class: TrafficClass, now_ms: float) -> bool:
+        A class that yields may add about as much delay as the other's requests have anyway.
+        """
+        if traffic_class.is_yielding:
+            return self._get_delay_ms() / (self._get_interval_ms() + self.round_trip_ms)
+        return self._get_delay_ms() / TARGET_DELAY_MS
+
+    def _is_window_open(self, traffic_class: TrafficClass) -> bool:
         """The size adapts only as batches end, so twice the target delay closes it at once."""
-        if not traffic_class.plans:
-            # The foreground's batches measure the delay for a class that yields to them.
-            if self._is_yielding(traffic_class, now_ms) and self.get_congestion() >= 1:
-                self._defer_background(now_ms)
-                return False
-            return now_ms >= traffic_class.resume_time_ms
-        window, target_ms = traffic_class.window, self._get_target_ms(traffic_class, now_ms)
-        cost_ms = min(traffic_class.queue.cost_ms, self._get_cost_limit_ms(traffic_class, now_ms))
-        is_fitting = window.running_cost_ms + cost_ms / 2 < window.size_ms
-        return is_fitting and self._get_delay_ms() < 2 * target_ms
+        if self._is_running(traffic_class):
+            window = traffic_class.window
+            is_fitting = window.running_cost_ms < window.size_ms
+            return is_fitting and self._get_load(traffic_class) < 2
+        # The foreground's batches measure the delay for a class that yields to them.
+        return not (traffic_class.is_yielding and self.get_congestion() >= 1)
 
-    def _defer_background(self, now_ms: float) -> None:
-        """A backlog begins, and a delay ends, at all gateways at once. They start in turn."""
-        wait_ms = self._random.random() * (self._gateway_count - 1) * self._get_interval_ms()
-        self.background.resume_time_ms = now_ms + wait_ms
-
-    def _get_queue(self, request: Request) -> FairQueue:
-        return (self.background if request.is_bulk or request.is_demoted else self.foreground).queue
-
-    def _get_cost_limit_ms(self, traffic_class: TrafficClass, now_ms: float) -> float:
-        """Every batch's checks are one burst, so a class that yields sends smaller ones.
+    def _get_cost_limit_ms(self, traffic_class: TrafficClass) -> float:
+        """A batch's checks are one burst, so a class that yields spreads its window evenly.
 
         The batches in transit share the window too. One large batch would idle the links during
         its round trips, and then queue at them.
         """
-        size_ms = traffic_class.window.size_ms / (1 + self._is_yielding(traffic_class, now_ms))
-        min_ms = self._get_burst_ms() * (1 + traffic_class.is_background)
-        size_ms = max(size_ms, min_ms) / self.count_overlapping_batches()
-        return min(max(size_ms, _MIN_BATCH_COST_MS), FULL_BATCH_COST_MS)
+        batch_count = PIPELINE_DEPTH if traffic_class.is_yielding else 1
+        return traffic_class.window.size_ms / max(batch_count, self.count_overlapping_batches())
 
-    def _get_burst_ms(self) -> float:
-        """Return the cost by which a tenant may exceed its rate: what arrives between batches."""
-        burst_ms = _MAX_FOREGROUND_RATE / self._gateway_count * self._get_interval_ms()
-        return min(burst_ms, _MIN_BATCH_COST_MS)
+    def _restart_background_wait(self, now_ms: float) -> None:
+        """A backlog begins at all gateways at once, so the jitter desynchronizes them."""
+        self._background_time_ms, self._jitter = now_ms, 2 * self._random.random()
+
+    def _get_queue(self, request: Request) -> FairQueue:
+        return (self.background if request.is_bulk or request.is_demoted else self.foreground).queue
 
     def _get_interval_ms(self) -> float:
         return _BATCH_INTERVAL_MS * math.sqrt(self._gateway_count)
 
-    def _is_batch_due(self, traffic_class: TrafficClass, now_ms: float) -> bool:
+    def _is_batch_due(self, limits_ms: Mapping[TrafficClass, float], now_ms: float) -> bool:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
 
         It waits longer while work queues. On an idle gateway, the few callers may all be waiting
         for their answers, so it waits only in proportion to the previous batch.
         """
-        if traffic_class.queue.cost_ms >= self._get_cost_limit_ms(traffic_class, now_ms):
-            # Full batches are paced over the round trips.
-            share = 1 - 1 / self.count_overlapping_batches()
-            return now_ms - traffic_class.start_time_ms >= share * self._get_interval_ms()
-        interval_ms = self._get_interval_ms() * max(2 * self.get_congestion(), 1.0)
-        if not (self.foreground.plans or self.background.plans):
+        cost_ms = sum([min(item.queue.cost_ms, limit_ms) for item, limit_ms in limits_ms.items()])
+        if cost_ms >= FULL_BATCH_COST_MS:
+            return True
+        interval_ms = self._get_interval_ms() * (1 + self.get_congestion())
+        if self.foreground not in limits_ms:
+            # A small window makes the background's own batches rarer instead of smaller.
+            wait_ms = interval_ms * (2 * _BATCH_OVERHEAD_MS / limits_ms[self.background] - 1)
+            if now_ms - self._background_time_ms < min(wait_ms, MIN_TTL_MS) * self._jitter:
+                return False
+        if not self.plans:
             network_count = (self._last_request_count - 1) * self._gateway_count
             interval_ms *= min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
-        return now_ms - traffic_class.start_time_ms >= interval_ms
+        return now_ms - self._start_time_ms >= interval_ms
 
     def _get_delay_ms(self) -> float:
         """A rise shows in the running batches before any of them ends."""
-        plans = self.foreground.plans + self.background.plans
-        return max([self._delay_ms, *(plan.delay_ms for plan in plans)])
+        return max([self._delay_ms, *(plan.delay_ms for plan in self.plans)])
 
     def _charge_bucket(self, request: Request, now_ms: float) -> bool:
         """Return whether the tenant exceeds its rate, or has more than a batch queued."""
         key, rate = get_flow_key(request), _MAX_FOREGROUND_RATE / self._gateway_count
-        burst_ms = self._get_burst_ms()
+        burst_ms = min(rate * self._get_interval_ms(), _BATCH_OVERHEAD_MS)
         if self.background.queue.is_overloaded(key) and self._has_other_tenant(key, now_ms):
             rate /= MAX_SLOWDOWN  # The full rate may be more than the network can serve.
         level_ms, time_ms = self._buckets.get(key.tenant_id, (0.0, now_ms))
@@ -294,32 +302,24 @@ class Scheduler:
 
     def _demote_flow(self, key: FlowKey, now_ms: float) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
-        background = self.background
-        is_idle = not background.queue.flows and background.resume_time_ms < now_ms
-        if is_idle and self._is_yielding(background, now_ms):
-            self._defer_background(now_ms)
+        self._update_yielding(now_ms)
+        if self._is_background_idle() and not self.background.is_yielding:
+            # The foreground's only traffic keeps the window that it has tested.
+            self.background.window.size_ms = self.foreground.window.size_ms
         for request in self.foreground.queue.take_flow(key):
             request.is_demoted = True
             self.background.queue.push_request(request)
 
-    def _start_batch(
-        self, traffic_class: TrafficClass, requests: list[Request], now_ms: float
-    ) -> BatchPlan:
-        if not traffic_class.is_background:
-            # A backlog yields to its own tenant's new requests, so it also shares their batches.
-            for key in dict.fromkeys(map(get_flow_key, requests)):
-                if self.get_congestion() >= 1 and self._has_other_tenant(key, now_ms):
-                    continue
-                free_ms = FULL_BATCH_COST_MS - sum([request.cost_ms for request in requests])
-                limit_ms = min(free_ms, TASK_OVERHEAD_MS)
-                requests += self.background.queue.take_flow_requests(key, limit_ms)
-        cost_ms = sum([request.cost_ms for request in requests]) + TASK_OVERHEAD_MS
-        traffic_class.plans.append(plan := BatchPlan(requests, traffic_class, cost_ms, now_ms))
-        traffic_class.window.running_cost_ms += cost_ms
-        traffic_class.start_time_ms, self._last_request_count = now_ms, len(requests)
-        if not traffic_class.is_background:
-            self._foreground_times_ms.update({request.tenant_id: now_ms for request in requests})
-        return plan
+    def _start_batch(self, plan: BatchPlan, now_ms: float) -> None:
+        self.plans.append(plan)
+        for item, cost_ms in plan.costs_ms.items():
+            item.window.running_cost_ms += cost_ms
+        self._start_time_ms, self._last_request_count = now_ms, len(plan.requests)
+        if self.background in plan.costs_ms:
+            self._restart_background_wait(now_ms)
+        for request in plan.requests:
+            if self._get_queue(request) is self.foreground.queue:
+                self._foreground_times_ms[request.tenant_id] = now_ms
 
     def _count_size(self, request: Request, sign: int) -> None:
         size_bytes = sign * (len(request.text) + _REQUEST_SIZE_BYTES)

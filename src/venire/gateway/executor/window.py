@@ -14,8 +14,8 @@ from venire.gateway.executor.request import FULL_BATCH_COST_MS
 
 # How long a batch may queue in all its stages: half of the 1 s that defines a sustained rate.
 TARGET_DELAY_MS: Final = 500.0
-# With this many full batches in the network, one each executes, is checked and waits for the log.
-_NETWORK_BATCH_COUNT: Final = 3
+# Of this many batches, one each executes, is checked and waits for the log.
+PIPELINE_DEPTH: Final = 3
 # One batch for all gateways. In a smaller one, the overhead would be over a fifth of the cost.
 _MIN_NETWORK_SIZE_MS: Final = FULL_BATCH_COST_MS / 4
 # An overload of other gateways keeps the window small too, so a base time rises only slowly.
@@ -25,20 +25,27 @@ Stage: TypeAlias = Literal["claim", "draw", "vote", "settle"]
 
 
 class BaseTimes:
-    """The duration of each stage without queueing: the lowest seen, in proportion to the cost."""
+    """The duration of each stage without queueing: the lowest seen."""
 
     def __init__(self) -> None:
-        # By stage and model ID: the lowest and the latest ratio of duration to cost.
+        # By stage and model ID: the lowest and the latest duration, for a claim per unit of cost.
         self._ratios: dict[tuple[Stage, bytes], tuple[float, float]] = {}
 
     def measure_delay_ms(
         self, stage: Stage, model_id: bytes, *, duration_ms: float, cost_ms: float
     ) -> float:
-        """Record a sample, and return its queueing delay."""
-        ratio = duration_ms / cost_ms
+        """Record a sample, and return its queueing delay. `cost_ms` is that of one task.
+
+        Only a claim shows how long a lone task takes. Checks also queue behind each other.
+        """
+        if stage == "vote":
+            claim_ratio = max(self._ratios["claim", model_id][0], MAX_SLOWDOWN)
+            duration_ms = max(duration_ms - claim_ratio * cost_ms, 0.0)
+        scale = cost_ms if stage == "claim" else 1.0
+        ratio = duration_ms / scale
         min_ratio = min(self._ratios.get((stage, model_id), (math.inf,))[0], ratio)
         self._ratios[stage, model_id] = min_ratio, ratio
-        return cost_ms * max(ratio - max(min_ratio, MAX_SLOWDOWN), 0.0)
+        return scale * max(ratio - max(min_ratio, MAX_SLOWDOWN), 0.0)
 
     def raise_times(self) -> None:
         """The delay persists at the smallest window, so the pool or the log may now be slower."""
@@ -55,12 +62,12 @@ class Window:
         self.running_cost_ms = 0.0
 
     def set_gateway_count(self, gateway_count: int) -> None:
-        self._initial_size_ms = _NETWORK_BATCH_COUNT * FULL_BATCH_COST_MS / gateway_count
+        self._initial_size_ms = PIPELINE_DEPTH * FULL_BATCH_COST_MS / gateway_count
         self._min_size_ms = _MIN_NETWORK_SIZE_MS / gateway_count
 
     def restart(self) -> None:
         """Begin with the smallest efficient batches, as a class must that competes with others."""
-        self.size_ms = _NETWORK_BATCH_COUNT * self._min_size_ms
+        self.size_ms = PIPELINE_DEPTH * self._min_size_ms
 
     def is_minimal(self) -> bool:
         return self.size_ms <= 2 * self._min_size_ms
@@ -68,13 +75,14 @@ class Window:
     def adjust_size(self, batch_cost_ms: float, load: float) -> None:
         """Take a running batch that ends, and the queueing delay as a share of its target.
 
-        Over one window of batches, the size is divided by `load`, and at most doubles. As in
-        FAST TCP, a constant increase makes the windows of all gateways converge.
+        Over one window of batches, the size is divided by the root of `load`, and at most doubles.
+        The delay lags by over a window, so a higher gain oscillates. As in FAST TCP, a constant
+        increase makes the windows of all gateways converge.
         """
         share = batch_cost_ms / self.running_cost_ms
         size_ms = self.size_ms if load <= 1 else min(self.size_ms, self.running_cost_ms)
-        size_ms /= min(max(load, 1 / 2), MAX_SLOWDOWN) ** share
-        size_ms += share * self._min_size_ms / 2
+        size_ms /= min(max(load, 1 / MAX_SLOWDOWN), MAX_SLOWDOWN**2) ** (share / 2)
+        size_ms += share * self._min_size_ms / MAX_SLOWDOWN
         # A size that is not used is not tested either.
         max_size_ms = max(self._initial_size_ms, 2 * self.running_cost_ms)
         self.size_ms = min(max(size_ms, self._min_size_ms), max_size_ms)
