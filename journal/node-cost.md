@@ -78,3 +78,25 @@ requests in a node, and 128 µs in the relay. In `perf`, a node spent 35% in the
 the interpreter, 21% in signing, 8% in Linux, 3% in OpenSSL, 3% in Zstandard and 1% in uvloop. A free
 transport would therefore save at most an eighth of a task, most of it system calls and scheduling. No
 change was made. Larger batches are the remedy for the cost per task.
+
+## A forked node's first task
+
+A lone request on 4,000 nodes spent 17 to 22 ms in its check. A trace of context switches showed tasks
+of 2 ms, and `perf` a third of the nodes' time in allocating pages. The local launcher forks its nodes,
+and on an idle network many tasks are a node's first, which copies every page that it writes.
+
+| 210 nodes, one request per task, side by side; two runs | First task, µs | Its page faults | Third task, µs |
+| --- | --- | --- | --- |
+| Before | 2,258; 2,004 | 125; 123 | 652; 589 |
+| **The fork runs sample tasks before it joins** | 875; 886 | 15; 19 | 609; 600 |
+
+| `venire bench --scenario idle`, one run each | p50, ms | Execute | Check | PSS per node, MiB |
+| --- | --- | --- | --- | --- |
+| Before, with a profiler attached for part of the run | 54.1 | 9.1 | 16.6 | 8.6 |
+| A checker's sample task | 47.7 | 8.9 | 12.3 | 8.7 |
+| Also a worker's | 48.8 | 8.3 | 13.6 | 8.7 |
+
+Other jobs used about three cores in the last two runs, and the worker's task gains no more than their
+noise. This removes an artifact of the launcher: a volunteer's node is no fork, and gains nothing. In the
+trace, the last third of a check ran on at most 9 of the 32 cores, probably because Linux had queued
+several nodes on each of them.

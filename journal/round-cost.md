@@ -1,7 +1,7 @@
 # The cost of a round, a catch-up, an audit and a large store
 
-Every run here had 18 cores of a Zen 5 that other jobs kept at a load average of 7 to 110. CPU times
-are up to 1.5 times those of a quiet machine, and wall times are upper bounds.
+Except in the last section, every run had 18 cores of a Zen 5 that other jobs kept at a load average of
+7 to 110. CPU times are up to 1.5 times those of a quiet machine, and wall times are upper bounds.
 
 ## A round
 
@@ -29,7 +29,7 @@ function had more than 7% of its own.
 | Members ask for the signers' progress only above a quarter of a gateway's window | Not measured alone | | | Kept |
 | Signers poll five times a second, and nothing waits in steps of 20 ms for a replica to fall behind | Cores of the eight loops at 4 batches a second, one run | 0.80 | 0.67 | Kept |
 | Three clock readings a second instead of five | Cores of the log and the signers' loops, one run | 1.07 | 0.95 | Kept, as 3.3 |
-| Instead, a timer slack of 0.5 ms for etcd, whose Go runtime spends 17% in `nanosleep` | Cores of etcd, one run | 0.37 | 0.29 | Left out: its delay could not be measured |
+| Instead, a timer slack of 0.5 ms for etcd, whose Go runtime spends 17% in `nanosleep` | Cores of etcd, one run | 0.37 | 0.29 | Kept [later](#the-whole-network-on-a-quiet-host) |
 
 | All four together | Before | After |
 | --- | --- | --- |
@@ -103,3 +103,72 @@ I expected the 25 MB of filters to miss the cache, but a cache that holds them g
 probes three more levels in memory that the CPU has not cached. Filters outside the cache would make
 memory grow, and a lookup on another thread would put a race into the check that P2 rests on. The
 difference is 0.15 CPU ms per answer over eight replicas, about 1% of the network's, so it stays.
+
+## The whole network on a quiet host
+
+`venire bench` at 30,000 a minute under `withhold` had cost 38 CPU ms per answer, 18.4 of them the
+operator's. The same code (6adc4da) on a quiet 32-core Zen 5 took 24.5 and 11.55. A third of the earlier
+figure was thus the host, and only runs that alternate or run side by side can be compared.
+
+| At 28.5 batches of 17.7 a second | CPU ms per batch | Cores at 2 requests a second | Largest share in `perf` |
+| --- | --- | --- | --- |
+| Signers' verifiers | 50 | 0.12 | blst 88% |
+| Gateways' loops | 38 | 0.27 | Interpreter 65% |
+| Signers' loops | 31 | 0.29 | Interpreter 52% |
+| Relays | 25 | 0.18 | Linux 40% |
+| Gateways' verifiers | 22 | 0.06 | blst 76% |
+| etcd | 18 | 0.33 | Linux 58% |
+| Frontends | 12 | 0.03 | Interpreter 66% |
+| Log servers | 9 | 0.14 | Interpreter 61% |
+| Nodes | 231 | 0.78 | Interpreter 27%, kernels 25%, signing 22% |
+
+Warm, a Miller loop takes 241 µs, a final exponentiation 328, a hash to the curve 50, decoding a
+signature 55 and adding a key 1.7. A `Settle` therefore needs 6.3 ms in each signer, and the roofline of
+a batch is about 55 ms on this host, against the operator's 205. About one core, or 35 ms per batch, is
+spent without any request, on polls, heartbeats, clock readings and pings. Their intervals set the
+failover times, so they stay.
+
+| Option, each alone | Measure | Before | After | |
+| --- | --- | --- | --- | --- |
+| A timer slack of 1 ms for etcd | Its cores at 14 batches a second, side by side | 0.29 | 0.24 | |
+| | The 10th percentile of a draw in those runs, on saturated cores, ms | 14.3 | 12.9 | |
+| A slack of 0.5 ms | Its cores with 4,000 idle nodes | 0.31 | 0.24 | Kept |
+| | Mean draw and settlement in those runs, ms | 9.6, 12.3 | 9.4, 11.9 | |
+| `GOMAXPROCS=1` instead | Its cores, side by side | 0.29 | 0.25 | Rejected: the draw's 10th percentile was 15.9 |
+| `GOGC=400`, with the slack | The same | 0.24 | 0.24 | Rejected |
+| Select a committee's keys from the eligible bitmap, without listing the set | µs for six committees on 4,000 nodes | 280, 291 | 199, 316 | Rejected: no gain at this size |
+| | The same on 100,000 nodes | 1,902, 5,288 | 471, 791 | |
+| Debian's Python, built with profile-guided optimization, instead of a plain pyenv build | Cores of `benchmarks.rounds`; one run each, under different loads | 3.77 | 3.58 | Within the noise |
+| blst's shared Miller loop, through `ctypes` | µs for 7 pairs | 7 x 338 | 1,655 | Not built |
+
+pyblst does not expose that loop. The `ckzg` wheel exports it, but not as part of its interface, and
+every certificate would depend on that. It would save about 6 ms per batch.
+
+Not built: signers could send a round's shares at once only to the gateway that waits for it, and the
+other gateways would recover rounds in groups. That is an estimated 7 ms per batch, but a `Settle` or a
+`Sync` names no gateway, and reads through another gateway would wait for a poll.
+
+A signer with three verifiers caught up in 7.1, 8.3 and 7.6 s on 10 cores. Its loop used 4.7 to 5.2 CPU
+s and its verifiers 12.6 to 13.7, and no symbol but the interpreter's loop had 4% of the profile. Both
+must shrink for 5 s. I first measured 15 to 20 s and looked for a stall, but the local launcher had
+configured one verifier on so few cores. An audit of a million answers took 50 s with 10 processes:
+436 CPU s, 35 of them in the replay.
+
+### Committee spans
+
+Each figure is one 15 s phase at ae36a8d, with 4,000 nodes under `withhold`. Other jobs used up to 4
+cores, and 9 during span 6 at 110,000 a minute. Every request was certified.
+
+| Span | Per minute | p50, ms | p99, ms | CPU ms per answer | The operator's | Egress per answer, kB | Tasks per batch |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 30,000 | 106 | 214 | 26.7 | 12.7 | 246 | 238 |
+| 2 | 30,000 | 105 | 204 | 21.9 | 11.1 | 109 | 125 |
+| 3 | 30,000 | 101 | 186 | 18.7 | 9.5 | 62 | About 85 |
+| 6 | 30,000 | 98 | 204 | 18.2 | 9.5 | 12 | 45 |
+| 1 | 110,000 | 281 | 491 | 12.6 | 4.6 | 236 | 232 |
+| 2 | 110,000 | 172 | 302 | 11.1 | 4.1 | 101 | 118 |
+| 3 | 110,000 | 134 | 262 | 9.4 | 3.4 | 56 | About 80 |
+| 6 | 110,000 | 236 | 439 | 9.6 | 3.6 | 10 | 41 |
+
+The tasks per batch bound the nodes that see a request. Span 3 ran on an otherwise idle machine, which
+is probably why span 6 shows no further gain in CPU time.
