@@ -42,12 +42,12 @@ def test_pause_of_most_nodes_costs_only_its_duration(paused_count):
         assert cluster.list_eligible_counts() == [20] * 3
 
 
-def test_surge_that_misses_its_deadlines_gets_429_and_can_retry_its_ids():
+def test_burst_that_misses_its_deadlines_gets_429_and_can_retry_its_ids():
     with LoadedCluster(node_count=10) as cluster:
         gateway, clients = cluster.machines["gateway-0"], cluster.clients
         with cluster.starve_nodes(task_time_s=0.1):
             operations = [
-                clients.start_operation(gateway, f"surge-{index}", "text", deadline_ms=1_000)
+                clients.start_operation(gateway, f"burst-{index}", "text", deadline_ms=1_000)
                 for index in range(300)
             ]
             cluster.loop.run_for(15)
@@ -108,7 +108,7 @@ def test_stall_timeout_follows_the_batch_duration(
     assert network.executor.is_stalled(now_ms=stall_time_ms + 200)
 
 
-def test_idle_lane_runs_a_request_with_less_time_than_the_last_batch_took(create_network):
+def test_idle_gateway_runs_a_request_with_less_time_than_the_last_batch_took(create_network):
     network = create_network()
     settle_with_delays(network, claim_delay_ms=400, vote_delay_ms=400)
     network.behaviors.clear()

@@ -122,7 +122,7 @@ class ChunkSubmitter:
             while time.monotonic() < end_time_s:
                 line_count = self._line_count
                 await asyncio.wait([task], timeout=_SILENCE_TIMEOUT_S)
-                # Silence alone is normal: a chunk can wait in the bulk lane for many seconds.
+                # Silence alone is normal: a chunk can wait in the background for many seconds.
                 is_live = (
                     task.done()
                     or self._line_count > line_count

@@ -194,7 +194,7 @@ class Scheduler:
         for item, cost_ms in plan.costs_ms.items():
             item.window.adjust_size(cost_ms, self._get_load(item))
             item.window.running_cost_ms -= cost_ms
-        if self._is_background_idle():
+        if not (self.background.queue.flows or self._is_running(self.background)):
             self.background.window.restart()
         self.plans.remove(plan)
         if not all(request.is_active for request in plan.requests):
@@ -207,9 +207,6 @@ class Scheduler:
 
     def _is_running(self, traffic_class: TrafficClass) -> bool:
         return any(traffic_class in plan.costs_ms for plan in self.plans)
-
-    def _is_background_idle(self) -> bool:
-        return not (self.background.queue.flows or self._is_running(self.background))
 
     def _update_yielding(self, now_ms: float) -> None:
         """The background yields if a tenant that is not demoted has a recent or running batch."""
@@ -302,10 +299,6 @@ class Scheduler:
 
     def _demote_flow(self, key: FlowKey, now_ms: float) -> None:
         self._foreground_times_ms.pop(key.tenant_id, None)
-        self._update_yielding(now_ms)
-        if self._is_background_idle() and not self.background.is_yielding:
-            # The foreground's only traffic keeps the window that it has tested.
-            self.background.window.size_ms = self.foreground.window.size_ms
         for request in self.foreground.queue.take_flow(key):
             request.is_demoted = True
             self.background.queue.push_request(request)
