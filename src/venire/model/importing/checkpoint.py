@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import safetensors
 
+from venire.model.hub import limit_hub_timeout
 from venire.model.importing.options import CheckpointError as CheckpointError
 from venire.model.importing.options import (
     UnsupportedModelError,
@@ -144,6 +145,7 @@ def locate_checkpoint(source: str) -> Path:
         return Path(source)
 
     def download_files(*patterns: str) -> Path:
+        limit_hub_timeout()
         try:
             return Path(huggingface_hub.snapshot_download(source, allow_patterns=list(patterns)))
         # The errors of the library and of its HTTP client have no common base class.

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 from tokenizers import BertWordPieceTokenizer
 
+from venire.model.hub import limit_hub_timeout
 from venire.review.errors import RecognizerError
 
 Tensor: TypeAlias = NDArray[np.float32]
@@ -127,6 +128,7 @@ def _attend_tokens(parts: Tensor) -> Tensor:
 
 @cache
 def _load_model() -> tuple[BertWordPieceTokenizer, _Tagger]:
+    limit_hub_timeout()
     try:
         vocabulary_path, weights_path = (
             huggingface_hub.hf_hub_download(MODEL_NAME, name, revision=MODEL_REVISION)
