@@ -1,12 +1,16 @@
 """Overload and fairness. The times are virtual, so they do not depend on the machine."""
 
+from random import Random
+
 import pytest
 
 from tests.executor.timed_network import Load
 from tests.simulation.checks import list_reachable_objects
+from tests.support.fakes import FAKE_MANIFEST
 from venire.gateway.executor.effects import BatchReport
 from venire.gateway.executor.fair_queue import FairQueue
 from venire.gateway.executor.request import Request
+from venire.gateway.executor.scheduler import Scheduler
 
 OTHER_TENANT_ID = bytes(16)
 
@@ -94,6 +98,26 @@ def test_burst_that_fits_its_deadline_is_not_rejected(network):
     network.run_until_idle()
     assert (len(burst.latencies_ms), burst.rejected_count) == (2_000, 0)
     assert max(later.latencies_ms) < 1_500 < max(burst.latencies_ms)
+
+
+def test_bulk_work_of_another_model_is_served_beside_steady_traffic(network):
+    def add_request(request_id, model_id, now_ms, **fields):
+        request = network.create_request("text", request_id, **fields)
+        request.model_id = model_id
+        scheduler.add_request(request, now_ms)
+
+    scheduler, model_ids = Scheduler(3, Random(0)), {b"steady", b"bulk"}
+    scheduler.set_policy(dict.fromkeys(model_ids, FAKE_MANIFEST), 3)
+    for now_ms in range(0, 3_000, 5):
+        add_request(f"steady-{now_ms}", b"steady", now_ms)
+        for index in range(200 * (now_ms == 500)):
+            add_request(f"bulk-{index}", b"bulk", now_ms, is_bulk=True)
+        while scheduler.plan_batch(model_ids, now_ms):
+            pass
+        for plan in [plan for plan in scheduler.plans if now_ms - plan.start_time_ms >= 150]:
+            scheduler.remove_requests([request.key for request in plan.requests])
+            scheduler.finish_batch(plan, now_ms)
+    assert {request.model_id for request in scheduler.requests.values()} == {b"steady"}
 
 
 def fill_queue(network, deadlines_ms, **fields):

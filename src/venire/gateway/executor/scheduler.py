@@ -87,7 +87,7 @@ class Scheduler:
         # By tenant: a leaky bucket of its interactive requests' cost, and when it was updated.
         self._buckets: dict[bytes, tuple[float, float]] = {}
         self._last_request_count = 0
-        self._start_time_ms = -math.inf
+        self._start_times_ms: dict[bytes, float] = {}  # Of each model's latest batch.
         # When the background was last served or began to yield, and a factor on its next wait.
         self._background_time_ms, self._jitter = -math.inf, 1.0
 
@@ -167,15 +167,17 @@ class Scheduler:
         limits_ms = {
             item: self._get_cost_limit_ms(item)
             for item in (self.foreground, self.background)
-            if item.queue.has_model(usable_model_ids) and self._is_window_open(item)
+            if item.queue.flows and self._is_window_open(item)
         }
-        if not (limits_ms and self._is_batch_due(limits_ms, now_ms)):
+        model_ids = self._find_due_models(usable_model_ids, limits_ms, now_ms)
+        limits_ms = {item: limits_ms[item] for item in limits_ms if item.queue.has_model(model_ids)}
+        if self.foreground not in limits_ms and not (limits_ms and self._is_background_due(now_ms)):
             return None
         plan = BatchPlan([], {}, self.foreground not in limits_ms, now_ms)
         free_ms = FULL_BATCH_COST_MS
         for item, limit_ms in limits_ms.items():
             is_first = not plan.requests
-            model_ids = usable_model_ids if is_first else {plan.requests[0].model_id}
+            model_ids = model_ids if is_first else {plan.requests[0].model_id}
             max_ms = min(max(limit_ms, _BATCH_OVERHEAD_MS * is_first), free_ms)
             if requests := item.queue.take_requests(max_ms, model_ids, min_count=is_first):
                 cost_ms = sum([request.cost_ms for request in requests])
@@ -255,7 +257,15 @@ class Scheduler:
     def _get_interval_ms(self) -> float:
         return _BATCH_INTERVAL_MS * math.sqrt(self._gateway_count)
 
-    def _is_batch_due(self, limits_ms: Mapping[TrafficClass, float], now_ms: float) -> bool:
+    def _is_background_due(self, now_ms: float) -> bool:
+        """A small window makes the background's own batches rarer instead of smaller."""
+        interval_count = 2 * _BATCH_OVERHEAD_MS / self._get_cost_limit_ms(self.background) - 1
+        wait_ms = interval_count * self._get_interval_ms() * (1 + self.get_congestion())
+        return now_ms - self._background_time_ms >= min(wait_ms, MIN_TTL_MS) * self._jitter
+
+    def _find_due_models(
+        self, model_ids: set[bytes], limits_ms: Mapping[TrafficClass, float], now_ms: float
+    ) -> set[bytes]:
         """A batch costs about 200 signatures whatever its size, so a partial one waits for more.
 
         It waits longer while work queues. On an idle gateway, the few callers may all be waiting
@@ -263,17 +273,13 @@ class Scheduler:
         """
         cost_ms = sum([min(item.queue.cost_ms, limit_ms) for item, limit_ms in limits_ms.items()])
         if cost_ms >= FULL_BATCH_COST_MS:
-            return True
+            return model_ids
         interval_ms = self._get_interval_ms() * (1 + self.get_congestion())
-        if self.foreground not in limits_ms:
-            # A small window makes the background's own batches rarer instead of smaller.
-            wait_ms = interval_ms * (2 * _BATCH_OVERHEAD_MS / limits_ms[self.background] - 1)
-            if now_ms - self._background_time_ms < min(wait_ms, MIN_TTL_MS) * self._jitter:
-                return False
         if not self.plans:
             network_count = (self._last_request_count - 1) * self._gateway_count
             interval_ms *= min(network_count * TASK_OVERHEAD_MS / FULL_BATCH_COST_MS, 1.0)
-        return now_ms - self._start_time_ms >= interval_ms
+        times_ms = self._start_times_ms
+        return {key for key in model_ids if now_ms - times_ms.get(key, -math.inf) >= interval_ms}
 
     def _get_delay_ms(self) -> float:
         """A rise shows in the running batches before any of them ends."""
@@ -307,8 +313,10 @@ class Scheduler:
         self.plans.append(plan)
         for item, cost_ms in plan.costs_ms.items():
             item.window.running_cost_ms += cost_ms
-        self._start_time_ms, self._last_request_count = now_ms, len(plan.requests)
-        if self.background in plan.costs_ms:
+        model_id, self._last_request_count = plan.requests[0].model_id, len(plan.requests)
+        self._start_times_ms[model_id] = now_ms
+        has_other_model = self.background.queue.has_model(self._manifests.keys() - {model_id})
+        if plan.is_background or (self.background in plan.costs_ms and not has_other_model):
             self._restart_background_wait(now_ms)
         for request in plan.requests:
             if self._get_queue(request) is self.foreground.queue:
