@@ -13,6 +13,7 @@ to 16%.
   bound with its settlement.
 - One window per traffic class, driven by the summed queueing delay of a batch's stages.
 - Gateways exchange bitmaps of failed members outside the log.
+- Both traffic classes share each batch.
 - Six workers again, one per segment.
 
 ## Options that failed
@@ -36,15 +37,74 @@ These rows are from one to four runs of the chaos scenarios, with 150 nodes on t
 | Hedges without a budget while any other gateway responds | A gateway that holds requests looks silent, so clients repeated them with new deadlines: 34 to 1,017 timeouts per run. With a budget unless another gateway answers promptly, and a generator that ends a request at its first attempt's 429: none. |
 | A backlog in its tenant's foreground batches, also under congestion | `light-overload` recovered in time in 3 of 5 runs. Without it while another tenant is active: 4 of 4. |
 
+## Shared batches
+
+A trace of bulk work showed pairs of batches, one with 4 interactive requests and one with 64 to 140 bulk
+ones. A batch costs about 400 CPU ms before its first request, twice what the scheduler assumed, because
+the operator's work per batch equals the nodes'. The model's costs were refitted to that.
+
+These are model runs with one seed: 6,000 quiet requests a minute beside a tenant that offers 450,000.
+
+| Option | Goodput a minute | Quiet p99, ms |
+| --- | --- | --- |
+| Separate batches | 66,000; 27,000 with 12 gateways | 451; 656 |
+| Shared, with a token bucket that gains a window per batch duration | 97,000; 70,000 | 1,104; 1,266 |
+| That, and a vote's base time no longer grows with the batch | 96,000; 70,000 | 940; 1,226 |
+| A third of the window per batch instead of the bucket, which gave batches of 180 and then of 5 | 91,000; 55,000 | 987; 546 |
+| **Kept:** that, a target of one interval instead of 167 ms, and half the gain | 81,000; 57,000 | 526; 522 |
+
+With the full gain, the real background window swung between 1 and 17 ms every 1.7 s. On 4,000 nodes,
+96,000 requests a minute from one tenant had a p99 of 565 ms with shared batches. The 7,110 ms of separate
+ones came from a slower host, so the gain of this change alone is not known.
+
+A first version had one pacing clock, and steady traffic of one model then starved another model's bulk
+work. Reading the code found that, and no test had.
+
+## Invalid signatures
+
+The slow start against 800 bad signers was not a demoted backlog, as first guessed. The verifiers were
+searching 23 batches at once, and the verdicts of abandoned commits were discarded. Now they count, and
+a bisection derives one half's pairings from the other's. A search of 50 votes takes 12, 19 and 41 ms with
+1, 3 and 10 invalid ones, against 11, 27 and 67. The first 5 s had a p99 of 1,787 ms instead of 2,298.
+
+## Each rule removed alone
+
+The figures are the interactive p99 in ms on the model, with one seed, so differences of a fifth are
+noise. The two-core network has 150 nodes and a noisy tenant, and is near its capacity without that tenant.
+`tests/executor` passed without each rule, so it protects none of them.
+
+| Without | 110,000 a minute | 30,000, slow and varied nodes | Beside bulk | Two cores | Distant nodes |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 1,452 | 420 | 590 | 4,915 | 1,181 |
+| The quarter rate of a tenant that is shed | 1,452 | 420 | 590 | 4,915 | 1,181 |
+| Closing at twice the target | 1,452 | 420 | 667 | 5,727 | 1,181 |
+| No yielding batch above 500 ms | 1,452 | 420 | 590 | 6,224 | 1,181 |
+| Rarer background batches | 1,452 | 420 | 616 | 4,915 | 1,181 |
+| Their jitter | 1,186 | 456 | 644 | 6,347 | 1,218 |
+| Longer intervals under congestion | 1,532 | 509 | 714 | 8,097 | 1,282 |
+| A small first background window | 1,452 | 420 | 737 | 5,605 | 1,181 |
+| A demoted tenant's inherited window | 1,409 | 420 | 590 | 4,915 | 1,181 |
+| A third of the window per batch | 1,452 | 420 | 501 | 5,054 | 1,181 |
+| Rising base times | 1,452 | 420 | 590 | 4,915 | 1,181 |
+| `timeout_factor` | 1,210 | 468 | 566 | 4,403 | 1,085 |
+| The back-off of extensions | 854 | 383 | 713 | 5,582 | 1,124 |
+| Longer timeouts while many are missing | 1,099 | 452 | 548 | 6,586 | 1,075 |
+| Timing a task from the node's latest vote | 1,416 | 415 | 578 | 6,426 | 1,076 |
+| Less redundancy under congestion | 1,277 | 420 | 643 | 5,993 | 1,318 |
+
+Only the inherited window changed nothing, and it is deleted. The quarter rate stays for its result in
+`light-overload` above, and the rising base times for a pool that becomes slower, which no column has.
+The back-off of extensions and the third of the window are the next candidates: the model is no worse
+without them, but no real run has confirmed that. The failure detector's rules were not removed.
+
 ## What remains
 
 - An overload's first 2 s are unmeasured. On the two-core network, the bursts that three gateways allow
   delay other tenants by up to 2.5 s.
-- A step with 800 bad signers has a p99 of 3.4 s in its first seconds, with a mean queue stage of 333 ms.
-  The likely cause, not traced, is that the tenant is demoted and its backlog drains slowly.
-- Beside 6,000 interactive requests a minute, the background's batches are too small: 10,000 clauses take
-  14.9 s with VNNI, where the model predicts 7 s. Next: fit the model's cost per batch to that run, and
-  let the background fill the foreground's batches, whose overhead is already paid.
-- The executor has about 35 named values and further literals, where the aim was 25. No rule has been
-  removed alone to test whether it matters.
-- On a simulated 500 Mbit/s link with one FIFO queue, the window leaves over a quarter of the link unused.
+- A quiet request now waits for its whole batch, and an extension triples that batch's check. Next: more
+  redundant checkers for a batch that holds both classes.
+- Searches for invalid signatures still share one queue with the workers' claims, so a batch with a bad
+  worker commits up to three times. Next: verify claims first.
+- The executor has 39 named constants and further literals, where the aim was 25.
+- On a simulated 500 Mbit/s link with one FIFO queue, the window leaves a third of the link unused, and
+  goodput is 5,000 a minute, against 6,000 with separate batches.
