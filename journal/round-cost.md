@@ -172,3 +172,18 @@ cores, and 9 during span 6 at 110,000 a minute. Every request was certified.
 
 The tasks per batch bound the nodes that see a request. Span 3 ran on an otherwise idle machine, which
 is probably why span 6 shows no further gain in CPU time.
+
+### Earlier versions, with only AVX2
+
+The commits of each pair alternated on an otherwise idle 32-core EPYC without VNNI, with 4,000 nodes
+under `withhold`. Each ran its own `venire bench`, so only the later one used HTTPS for the client API.
+The first pair had generated texts and no churn.
+
+| Load | Commit | Certified, % | p99, ms | CPU ms per answer | The operator's |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 a minute for 10 s | [Baseline](baseline.md) | 53.5, 72.2, 78.1 | Infinite | 104, 81, 76 | 16.4, 11.9, 11.2 |
+| | ae36a8d | 100 each | 717, 501, 564 | 45, 44, 45 | 14.1, 13.6, 14.1 |
+| 40,000 a minute for 30 s | 747e526 | 74.1, 90.4, 91.0 | Infinite | 48, 45, 44 | 7.6, 6.6, 6.0 |
+| The first run for 300 s | dbaf9d1 | 100 each | 626, 616, 866 | 38, 38, 38 | 10.3, 10.0, 10.1 |
+
+The operator's cost is higher than that of 747e526, which was saturated and probably ran larger batches.
