@@ -75,6 +75,9 @@ scheduler from 1.9 to 0.7 ms. Joining and hashing the roster takes 3.1 ms by its
 flat hash has to become an indexed Merkle tree that is updated per change, with membership paths in
 certificates so that a client downloads no 52 MB roster. That is not built.
 
+At 292de10, one run with 40,000 nodes gave medians of 8.0 ms for the ledger's epoch change and 2.0 ms for the executor's. The
+executor's absence scan took 19 ms and its share of a batch 10.6 ms, both more than in the table above.
+
 The second bottleneck is that every node connects to every gateway. With the default 3 relays, a
 restarted gateway needs over a minute to take 40,000 nodes back. More relays divide that time, but
 at 400,000 nodes the connection memory calls for nodes that attach to a few relay machines.

@@ -104,6 +104,30 @@ With distant volunteers under `delay`, 3c8b91d certified all 149,459 requests. T
 set on each machine's routes. Against the earlier run, p50 fell from 589 to 481 ms and p99 from 940 to 886 ms, while
 egress rose from 1.27 to 1.59 Gbit/s. This was not repeated at 1136ea1.
 
+## 450,000 a minute with default settings
+
+Release 0.2.0 sustained 90,000 a minute on 8 machines, and had a p99 of 1,041 ms at 250,000 on 32. With failure reports and the
+new scheduler, these single runs under `withhold` were all fully certified. Their machines had VNNI and were not those of 0.2.0.
+
+| Machines | Commit, change | Rate | Timed s | p50 ms | p99 ms | Mean queue, check ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 292de10 | 110,000 | 40 | 361 | 2,002 | 78, 101 |
+| 8 | 91611ae, gateways on other machines | 120,000 | 300 | 352 | 745 | 54, 115 |
+| 8 | 652eeec | 132,000 | 300 | 306 | 646 | 60, 84 |
+| 32 | 292de10, up to 640 nodes per machine | 450,000 | 35 | 467 | 1,491 | 142, 153 |
+| 32 | 91611ae, up to 505; two servers moved | 450,000 | 300 | 427 | 796 | 142, 98 |
+| 32 | That, with batches 135 instead of 232 ms apart | 450,000 | 45 | 374 | 920 | 80, 98 |
+
+- In the first run, one gateway's host took 3 of its 8 cores. A short run also has the turn in its p99.
+- **Pacing is the largest stage** with 15 gateways. The shorter interval saved 60 ms there, but cost 30 ms in the draw and the
+  settlement, and raised the operator's CPU time from 3.0 to 3.6 ms. The next step is to cap the interval at 125 ms, which
+  changes nothing up to 4 gateways. It needs a run of `light-overload` first.
+- **Every replica still applies every request.** At 600,000 a minute a ledger gateway's loop used 0.56 to 0.70 cores: 33% of its
+  samples applied rounds, and 11% built answers. A signer's used 0.48 to 0.67: 42% applied entries, and 16% resolved
+  committees. Moving the answers to the light gateways would thus leave the signers as an equal limit.
+- A light gateway's loop used about 0.5 cores, of which compressing tasks was 9%.
+- The 5-minute run and the failover were repeated on 32 machines at 652eeec, but their reports were lost unread.
+
 ## Alternatives
 
 Each pair ran alternately on the same 8 machines at 2c52a6b, with 2,560 nodes at 40,000/min. Only
