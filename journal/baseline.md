@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are timed against the tag `baseline`, commit `e1558134e003`: the first on which
+Later versions are timed against the baseline, commit `e1558134e003`: the first on which
 `venire bench` ran. Its model has the same layers and cost as today's.
 
 The runs below alternate it with `4454fd2e7391` on an otherwise idle 32-core machine without VNNI,

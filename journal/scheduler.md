@@ -65,7 +65,8 @@ work. Reading the code found that, and no test had.
 The slow start against 800 bad signers was not a demoted backlog, as first guessed. The verifiers were
 searching 23 batches at once, and the verdicts of abandoned commits were discarded. Now they count, and
 a bisection derives one half's pairings from the other's. A search of 50 votes takes 12, 19 and 41 ms with
-1, 3 and 10 invalid ones, against 11, 27 and 67. The first 5 s had a p99 of 1,787 ms instead of 2,298.
+1, 3 and 10 invalid ones, against 11, 27 and 67. The first 5 s had a p99 of 1,787 and 3,150 ms in two
+runs, against 2,298 and 3,449 before, so the runs vary by more than the gain.
 
 ## Each rule removed alone
 
@@ -105,6 +106,9 @@ without them, but no real run has confirmed that. The failure detector's rules w
   redundant checkers for a batch that holds both classes.
 - Searches for invalid signatures still share one queue with the workers' claims, so a batch with a bad
   worker commits up to three times. Next: verify claims first.
+- Steps from idle to 110,000 and 120,000 a minute leave a backlog of 4 to 5 s, which spoils a 5-minute
+  p99. The first full batches take 1.7 s to check. Then each short gap in the arrivals lets the tenant into
+  the foreground, so that its own backlog yields. Next: yield to no tenant that was just demoted.
 - The executor has 39 named constants and further literals, where the aim was 25.
 - On a simulated 500 Mbit/s link with one FIFO queue, the window leaves a third of the link unused, and
   goodput is 5,000 a minute, against 6,000 with separate batches.

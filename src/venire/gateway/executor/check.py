@@ -61,7 +61,7 @@ class Check:
         self._cost_ms = cost_ms
         self._load_ms = load_ms
         self._extension_probability = (
-            max(congestion**2 / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count
+            max(congestion**2 / 2, _MIN_EXTENSION_PROBABILITY) / overlap_count**2
         )
         self._congestion = congestion
         self._detector = detector
