@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from tests.client.fake_gateway import serve_gateways
 from tests.support.network import InMemoryNetwork
 from venire.client import export, public_log
+from venire.client.config import ClientConfigError
 from venire.client.export import export_public_log
 
 
@@ -50,6 +51,12 @@ async def test_export_repairs_a_truncated_page_that_it_extends(network, genesis_
         reply = network.infer("After the truncation.")
         await export_public_log(gateway.url, tmp_path)
     public_log.load_verifier(tmp_path, genesis_path).verify_reply(reply)
+
+
+async def test_auditor_key_is_not_sent_in_plain_text(tmp_path, monkeypatch):
+    monkeypatch.delattr(export, "create_session")
+    with pytest.raises(ClientConfigError, match="must use https"):
+        await export_public_log("http://gateway.invalid", tmp_path, auditor_key="key")
 
 
 async def test_export_never_mixes_networks(network, tmp_path):

@@ -10,6 +10,7 @@ from cryptography import x509
 from venire.client import revocations
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import UnavailableError
+from venire.client.export import export_public_log
 from venire.transport.authority import create_authority, issue_crl, issue_tls_files
 from venire.transport.tls import create_server_context
 
@@ -51,5 +52,9 @@ async def test_revoked_gateway_receives_no_api_key(tmp_path, monkeypatch):
         for known_names in (urls, ["stolen"]):
             with pytest.raises(UnavailableError, match="revoked"):
                 await call_gateway("stolen", known_names)
+        with pytest.raises(UnavailableError, match="revoked"):
+            await export_public_log(
+                urls["stolen"], tmp_path / "log", ca_path=tls.ca_path, auditor_key="key"
+            )
         await call_gateway("honest", urls)
     assert authorized_names == ["honest"]

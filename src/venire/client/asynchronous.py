@@ -9,10 +9,14 @@ from urllib.parse import quote
 
 import aiohttp
 import msgspec
-from yarl import URL
 
 from venire.client.bulk import ChunkSubmitter, split_submissions
-from venire.client.config import ClientConfigError, load_client_config, parse_gateway_url
+from venire.client.config import (
+    ClientConfigError,
+    load_client_config,
+    parse_gateway_url,
+    require_private_transport,
+)
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import GatewayPool
@@ -51,9 +55,8 @@ class AsyncClient:
         if isinstance(gateway_urls, str) or not gateway_urls:
             raise ClientConfigError("gateway_urls must be a list of at least one URL")
         self.gateway_urls = [parse_gateway_url(url) for url in gateway_urls]
-        for url in map(URL, self.gateway_urls):
-            if url.scheme == "http" and not api.is_loopback_host(url.host or ""):
-                raise ClientConfigError(f"{url} is not a loopback address, so it must use https")
+        for url in self.gateway_urls:
+            require_private_transport(url)
         self.tenant_id = api.parse_tenant_id(api_key)
         self.genesis = decode_genesis(Path(genesis_path).read_bytes())
         self._api_key = api_key

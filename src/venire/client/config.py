@@ -9,6 +9,7 @@ from yarl import URL
 
 from venire.client.errors import GatewayError
 from venire.errors import VenireError
+from venire.protocol.api import is_loopback_host
 
 
 class ClientConfigError(VenireError):
@@ -45,6 +46,13 @@ def parse_gateway_url(url: str) -> str:
     if parsed.scheme not in ("http", "https") or not parsed.host or parsed.user:
         raise GatewayError(f"gateway URL {url!r} must have the form https://host:port")
     return str(parsed).rstrip("/")
+
+
+def require_private_transport(url: str) -> None:
+    """Call it before an API key or a text is sent to the gateway at `url`."""
+    parsed = URL(parse_gateway_url(url))
+    if parsed.scheme == "http" and not is_loopback_host(parsed.host or ""):
+        raise ClientConfigError(f"{url} is not a loopback address, so it must use https")
 
 
 def create_https_context(ca_path: Path | None) -> ssl.SSLContext:

@@ -9,6 +9,7 @@ from typing import Any, Final
 import msgspec
 
 from venire.client import public_log
+from venire.client.config import parse_gateway_url, require_private_transport
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import compute_backoff_s
@@ -37,8 +38,11 @@ async def export_public_log(
     Verifying replies needs only the epoch records; an audit also needs the rounds. With
     `auditor_key`, the rounds include the request keys, so the export is confidential.
     """
-    # The mode of the directory keeps an auditor's export private.
+    urls = list(map(parse_gateway_url, [urls] if isinstance(urls, str) else urls))
     if auditor_key:
+        for url in urls:
+            require_private_transport(url)
+        # The mode of the directory keeps an auditor's export private.
         output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     manifest_path = output_directory / public_log.MANIFEST_NAME
     previous = public_log.read_manifest(output_directory) if manifest_path.exists() else None
@@ -56,9 +60,12 @@ async def export_public_log(
         return manifest
 
     async with create_session(
-        api_key=auditor_key, ca_path=ca_path, read_timeout_s=_READ_TIMEOUT_S
+        api_key=auditor_key,
+        ca_path=ca_path,
+        read_timeout_s=_READ_TIMEOUT_S,
+        gateway_urls=urls if auditor_key else (),
     ) as session:
-        endpoints = [Endpoint(session, url) for url in ([urls] if isinstance(urls, str) else urls)]
+        endpoints = [Endpoint(session, url) for url in urls]
         head = await _fetch_head(endpoints)
         # An interrupted first export must already name the network of its pages.
         previous = previous or write_manifest(
