@@ -1,5 +1,6 @@
 """When a request is bound, shed or dropped, in the simulator."""
 
+import itertools
 from contextlib import aclosing
 
 import pytest
@@ -37,6 +38,9 @@ def test_call_with_several_texts_is_admitted_as_a_whole(
 ):
     verdicts = iter([is_full_at_first, *[not is_full_at_first] * 100])
     monkeypatch.setattr(Scheduler, "is_queue_full", lambda *_, **options: next(verdicts))
+    # As in a new frontend's first call, the group ID is 0.
+    backend = cluster.frontends[cluster.machines["gateway-0"].process]._backend
+    monkeypatch.setattr(backend, "_call_ids", itertools.count())
     call = start_call(cluster, 100)
     assert cluster.loop.run_until(call.done, timeout_s=5)
     assert [isinstance(item, OverloadedError) for item in call.result()] == [is_full_at_first] * 100

@@ -68,7 +68,7 @@ class RequestService:
         self._health = health
         # By the key of each request whose `Accept` is not yet in the log.
         self._unappended: dict[bytes, _UnappendedRequest] = {}
-        self._group_admissions: OrderedDict[CallKey, _Admission] = OrderedDict()
+        self._group_admissions: OrderedDict[tuple[Caller, int | None], _Admission] = OrderedDict()
         # Reads and bulk submissions, by tenant and type. The queues are served in rotation.
         self._queues: OrderedDict[tuple[bytes, type], _Queue] = OrderedDict()
         self._queue_event = asyncio.Event()
@@ -132,7 +132,8 @@ class RequestService:
         is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
         queued_ms = read_clock_ms() - submit.arrival_time_ms
         remaining_ms = UNBOUND_TIME_SHARE * submit.timeout_ms - queued_ms
-        admission = self._group_admissions.get((caller, submit.group_id or 0))
+        group_key = caller, submit.group_id
+        admission = self._group_admissions.get(group_key)
         if admission is None:
             is_full = self._scheduler.is_queue_full(
                 FlowKey(read.tenant_id, submit.model_id, is_bulk),
@@ -141,8 +142,8 @@ class RequestService:
             has_expired = remaining_ms < 0 and queued_ms > TARGET_DELAY_MS
             log_time_ms = self._store.estimate_log_time_ms() - int(queued_ms)
             admission = _Admission(not (is_full or has_expired), log_time_ms)
-            if submit.group_id:
-                self._group_admissions[caller, submit.group_id] = admission
+            if submit.group_id is not None:
+                self._group_admissions[group_key] = admission
                 if len(self._group_admissions) > _MAX_GROUP_COUNT:
                     self._group_admissions.popitem(last=False)
         if not admission.is_admitted:
