@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import msgspec
 import pytest
@@ -110,6 +110,23 @@ def test_prune_ignores_the_status_of_a_lagging_gateway(cluster, monkeypatch):
     monkeypatch.setattr(RemoteNetwork, "fetch_statuses", add_lagging_status)
     run_admin_command(cluster, "policy", "prune", "--older-than", "0s")
     assert [caller.read_reply("a").status for caller in callers] == [410] * 3
+
+
+def test_prune_fails_if_a_pending_request_limits_it(cluster):
+    callers, _ = create_callers(cluster, "pending")
+    assert callers[0].submit_text("finished").status == 200
+    with ExitStack() as stack:
+        for index in range(4):
+            os.kill(pid := cluster.processes.get_pid(f"node-{index}"), signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        assert callers[0].submit_text("pending", is_async=True).status == 202
+        options = list_operator_options(cluster)
+        result = invoke_command("admin", "policy", "prune", "--older-than", "0s", *options)
+    assert result.exit_code == 1
+    assert "a later round has a pending request" in result.output
+    assert callers[0].read_reply("finished").status == 410
+    wait_until(lambda: callers[0].read_reply("pending").status == 200)
+    wait_until(lambda: all(item.submit_text(generate_id()).status == 200 for item in callers))
 
 
 def test_one_gateway_cannot_veto_a_revocation(cluster, monkeypatch):

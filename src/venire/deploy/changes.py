@@ -240,7 +240,10 @@ class Administrator:
         return self.change_policy(policy, models=models, model_settings=settings)
 
     def prune_answers(self, *, age_s: float) -> Policy:
-        """Delete texts and outputs older than `age_s`, up to the oldest pending request."""
+        """Delete texts and outputs older than `age_s`.
+
+        Raise DeploymentError if a pending request limits the deletion to earlier rounds.
+        """
         network = self.network
         policy = network.fetch_policy()
         last_round = network.find_last_round_before(age_s, network.fetch_latest_header())
@@ -251,6 +254,11 @@ class Administrator:
         pruned_round = min(last_round, max(status.prunable_round for status in statuses))
         policy = self.change_policy(policy, pruned_round=max(pruned_round, policy.pruned_round))
         network.wait_out_leases(network.fetch_latest_header().round)
+        if policy.pruned_round < last_round:
+            raise DeploymentError(
+                f"deleted only through round {policy.pruned_round} instead of {last_round}: "
+                "a later round has a pending request; repeat the command after its deadline"
+            )
         return policy
 
     def _fetch_all_statuses(self, policy: Policy) -> list[GatewayStatus]:
