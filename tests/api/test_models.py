@@ -96,6 +96,8 @@ def test_tenant_has_its_own_default_model(cluster, caller, classifier_id):
     other_caller, _ = create_caller(cluster, "other")
     arguments = ["other", classifier_id, *list_operator_options(cluster)]
     assert invoke_command("admin", "key", "default-model", *arguments).exit_code == 0
+    result = invoke_command("admin", "key", "default-model", "other", "typo", *arguments[2:])
+    assert "model='typo' is not one of tiny" in result.stderr
     wait_until(lambda: find_default_id() == classifier_id)
     assert "label" in submit_text(other_caller, generate_id()).decode_json()["output"]
     assert "embedding" in submit_text(caller, generate_id()).decode_json()["output"]

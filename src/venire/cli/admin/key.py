@@ -98,6 +98,11 @@ def set_rate_limit(
 @_options.pass_administrator
 def set_default_model(administrator: "Administrator", tenant_name: str, model: str | None) -> None:
     """Set a tenant's default model by name or ID. Without MODEL, use the policy's first."""
+    policy = administrator.network.fetch_policy()
+    model_ids = [manifest.compute_model_id() for manifest in policy.models]
+    names = {key.hex(): policy.get_model_name(key) or key.hex() for key in model_ids}
+    if model not in (None, *names, *names.values()):
+        raise click.ClickException(f"{model=} is not one of {', '.join(names.values())}")
     administrator.tenants.update_tenant(tenant_name, default_model=model)
 
 

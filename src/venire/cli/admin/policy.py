@@ -27,10 +27,13 @@ def show_policy(administrator: "Administrator") -> None:
     click.echo(f"rules version {policy.rules_version}")
     click.echo(f"planned size  {policy.planned_size}")
     click.echo(f"pruned round  {policy.pruned_round}")
+    click.echo(f"commit limit  {policy.max_commits_per_second} per second")
+    click.echo(f"epoch         {policy.epoch_duration_ms} ms")
     for index, manifest in enumerate(policy.models):
-        span = policy.get_span(manifest.compute_model_id())
+        model_id = manifest.compute_model_id()
+        name, span = policy.get_model_name(model_id), policy.get_span(model_id)
         suffix = ("" if index else "  default") + (f"  {span=}" if span > 1 else "")
-        click.echo(f"model         {manifest.compute_model_id().hex()}{suffix}")
+        click.echo(f"model         {model_id.hex()}{suffix}" + (f"  {name=}" if name else ""))
     for signer in policy.signers:
         click.echo(f"signer        {signer.name}  {signer.peer_address}")
     for gateway in policy.gateways:
