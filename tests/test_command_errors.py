@@ -46,6 +46,8 @@ def test_every_command_has_help():
     ("arguments", "cause"),
     [
         ("status --config cluster.json --ca binary", "cannot load CA certificate binary"),
+        ("cluster up --dir new --nodes 2 --log-members 5", "without --log etcd"),
+        ("verify binary --genesis genesis.json --min-confidence 0.5", "without --write-report"),
         ("bench --rate nan", "not a finite number"),
         ("node --dir node --cpu-limit nan", "not a finite number"),
         ("admin dkg confirm --ceremony ceremony --keys binary", "binary is invalid"),

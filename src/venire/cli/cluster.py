@@ -78,6 +78,8 @@ def command() -> None:
 @click.option("--detach", is_flag=True, help="Return once all nodes serve, and keep them running.")
 def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
     """Create a network, or resume a stopped one, and run it until interrupted."""
+    if options["log_backend"] != "etcd" and options["log_member_count"] != 3:
+        raise click.UsageError("--log-members has no effect without --log etcd.")
     interrupt_on_termination()
     cluster.create(**options)
     cluster.up()

@@ -51,6 +51,8 @@ def command(
 
     The exit status is 0 only if the file holds at least one reply and all of them verify.
     """
+    if min_confidence is not None and report_directory is None:
+        raise click.UsageError("--min-confidence has no effect without --write-report.")
     if log_directory is None:
         from venire.cli._verify_bundle import verify_bundle_file
 
