@@ -1,5 +1,6 @@
 import pytest
 
+from venire.client.file_job import RequestRecord
 from venire.model.datasets import DatasetError, Example, TextRecord, collect_labels, read_records
 
 
@@ -67,6 +68,13 @@ def test_collect_labels_names_conflicting_spellings(labels):
 def test_collect_labels_keeps_meaningful_punctuation():
     labels = ["C", "C++", "C#", "1", "-1", "1.1", "11", "A", "A-", ".", ","]
     assert collect_labels([Example("text", label) for label in labels]) == sorted(labels)
+
+
+@pytest.mark.parametrize("column", ["request_id", "Request ID", "request-id"])
+def test_optional_column_may_be_spelled_in_words(tmp_path, column):
+    path = tmp_path / "a.csv"
+    path.write_text(f"{column},Text\n007,a\n")
+    assert [record.request_id for record in read_records(path, RequestRecord)] == ["007"]
 
 
 def test_single_column_keeps_unquoted_delimiters(tmp_path):

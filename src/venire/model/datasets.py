@@ -119,7 +119,7 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     rows = _read_nonempty_rows(reader)
     try:
-        columns = [column.strip().lower() for column in next(rows, [])]
+        columns = [re.sub(r"[\s-]+", "_", column.strip().lower()) for column in next(rows, [])]
         for field in msgspec.structs.fields(record_type):
             if not field.required <= columns.count(field.name) <= 1:
                 raise csv.Error(
