@@ -88,6 +88,7 @@ def test_command_imports_bfloat16_and_never_truncates(tmp_path):
         ({"model_type": "gpt2"}, "model_type='gpt2': supported are sequence classifiers"),
         ({"architectures": ["BertForTokenClassification"]}, "BertForTokenClassification"),
         ({"hidden_act": "relu"}, "hidden_act='relu'"),
+        ({"layer_norm_eps": 0.1}, "layer_norm_eps=0.1"),
         ({"problem_type": "regression"}, "regression"),
         ({"num_hidden_layers": 4}, "lacks the tensor 3.query"),
         ({"num_attention_heads": 5}, "head_count=5"),

@@ -39,6 +39,8 @@ NORMALIZE_OPTIONS: Final[dict[str, list[object]]] = {
     "module_input_name": ["sentence_embedding"],
     "module_output_name": ["sentence_embedding"],
 }
+# The integer LayerNorm has no epsilon, so it must be negligible. Checkpoints use 1e-12 to 1e-5.
+_MAX_NORM_EPSILON: Final = 1e-5
 
 Value = TypeVar("Value")
 
@@ -131,6 +133,8 @@ def read_model_settings(directory: Path) -> ModelSettings:
         raise UnsupportedModelError(f"architectures={settings.architectures}")
     if (directory / "adapter_config.json").exists():
         raise UnsupportedModelError("an adapter that is not merged into the weights")
+    if not 0 <= settings.layer_norm_eps <= _MAX_NORM_EPSILON:
+        raise UnsupportedModelError(f"layer_norm_eps={settings.layer_norm_eps}")
     check_options(path, MODEL_OPTIONS)
     return settings
 
