@@ -27,6 +27,8 @@ MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
 # 50 ms. The parent reads its sockets between ticks, so its own stall counts as one tick at most.
 CHILD_TIMEOUT_TICK_COUNT: Final = 6
 CHILD_TICK_INTERVAL_S: Final = 0.1
+# A paused child misses the oldest broadcasts beyond this many.
+_MAX_BROADCAST_COUNT: Final = 4096
 
 
 class ChildExitedError(VenireError):
@@ -75,7 +77,7 @@ class _Child(FrameConnection):
         )
         self._handle_idle = handle_idle
         self.future: asyncio.Future[Any] | None = None
-        self.own_jobs: deque[_Job] = deque()
+        self.own_jobs: deque[_Job] = deque(maxlen=_MAX_BROADCAST_COUNT)
         self.job_tick_count = 0
 
     def start_job(self, job: _Job) -> None:
@@ -123,7 +125,7 @@ class ProcessPool:
         return self._enqueue_job(self._jobs, function, arguments)
 
     def broadcast(self, function: Callable[..., None], *arguments: Any) -> None:
-        """Run `function` in every process, whenever that process has nothing else to do."""
+        """Run an optional `function` in every process, whenever that has nothing else to do."""
         for child in self._children:
             self._enqueue_job(child.own_jobs, function, arguments)
 
