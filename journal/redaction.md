@@ -68,6 +68,20 @@ model-labelled samples. The word list left no rare capitalized word; the recogni
 which about 115 identify something. Two changes followed that labelling: a year before "$175,000" is no
 longer an amount, and long runs in capitals count as sentences. The party-name and recall scores did not move.
 
+### An independent retry
+
+Invented sentences and the tuning contracts showed that any code with a letter was sent unless a label
+preceded it, such as a drug's `XmAb7195`. One pattern, four digits in a row that are no year, reduced the
+possible misses of accounts from 307 to 103 on the tuning contracts (without the recognizer), nearly all of
+them citations. On the evaluation contracts they fell from 301 to 216, and the real ones in the model-labelled
+sample from 12 to 0 of 40. That sample showed numbers that took the day of an adjacent date, which was then fixed,
+so it is no longer untouched. Party names and recall did not move.
+
+- "1,095 days" became "[AMOUNT],095 days", because the rules protect only a period's last word.
+- "Rs. 500" passed the tests of `redact_texts`, but the splitter ended the clause at "Rs.", and 500 was sent.
+- A quarter of the amounts are still patent or item numbers. They were left: the placeholder is wrong, but
+  no term is lost, and a narrower pattern would send prices that have no currency.
+
 ### The recognizer's time
 
 87% of it is in matrix products: the large sample's 14,822 tokens need 2.5 TFLOP, and OpenBLAS reached 50 to

@@ -199,12 +199,84 @@ STRUCK = "[Not reviewed: struck text.]"
             id="retyped",
         ),
         pytest.param(SECRET, b"/Subtype/Square/IC[0 0 0]", [HIDDEN], id="box annotation"),
+        pytest.param(SECRET, b"/Subtype/Polygon/IC[0 0 0]", [HIDDEN], id="polygon annotation"),
+        pytest.param(
+            b"/Span<</ActualText(Secret $5,000.)>>BDC %sEMC" % RETYPED,
+            b"",
+            ["Taxes apply too."],
+            id="replacement text",
+        ),
+        pytest.param(
+            b"BT /F 12 Tf 72 600 Td /Span<</ActualText(Th)>>BDC (x) Tj EMC ET",
+            b"",
+            ["Th"],
+            id="ligature",
+        ),
+        *(
+            pytest.param(SECRET, b"/Subtype/Line/L[72 %d 150 %d]%s" % (y, y, style), expected)
+            for y, style, expected in [
+                (603, b"", [STRUCK]),
+                (603, b"/BS<</W 14>>", [STRUCK]),
+                (603, b"/Border[0 0 14]", [HIDDEN]),
+                (603, b"/F 2", ["Secret $5,000."]),
+                (598, b"", ["Secret $5,000."]),
+            ]
+        ),
+        *(
+            pytest.param(
+                b"BT /F %s Tf %s 72 600 Tm (Secret $5,000.) Tj ET" % (size, matrix), b"", expected
+            )
+            for size, matrix, expected in [
+                (b"1", b"1 0 0 1", [HIDDEN]),
+                (b"2", b"1 0 0 1", [HIDDEN]),
+                (b"12", b".1 0 0 .1", [HIDDEN]),
+                (b"1", b".7 .7 -.7 .7", [HIDDEN]),
+                (b"4", b"1 0 0 1", ["Secret $5,000."]),
+                (b"1", b"12 0 0 12", ["Secret $5,000."]),
+            ]
+        ),
+        pytest.param(b"BT /F 4 Tf 72 600 Td (. . .) Tj ET", b"", [". . ."], id="small leader"),
         pytest.param(SECRET, b"/Subtype/Redact", [HIDDEN], id="unapplied redaction"),
         pytest.param(SECRET, b"/Subtype/StrikeOut", [STRUCK], id="strike annotation"),
         pytest.param(SECRET + b"72 603 78 0.6 re f", b"", [STRUCK], id="strike"),
+        pytest.param(SECRET + b"72 602 78 .5 re 72 605 78 .5 re f", b"", [STRUCK], id="double"),
+        pytest.param(
+            SECRET + b"q 1 0 0 1 0 -99 cm %sQ 72 603 m 150 603 l 72 504 m 160 504 l S" % RETYPED,
+            b"",
+            [STRUCK],
+            id="two lines in one path",
+        ),
+        pytest.param(
+            b"BT /F 12 Tf 72 600 Td (Old Taxes apply. Old) Tj ET "
+            b"72 603 19 .5 re 165 603 19 .5 re f",
+            b"",
+            ["Taxes apply.", STRUCK],
+            id="two words in one path",
+        ),
+        *(
+            pytest.param(b"%s cm %s72 %d 78 .6 re f" % (matrix, SECRET, y), b"", expected, id=name)
+            for matrix in (b"0 1 -1 0 900 0", b"0 -1 1 0 -300 500", b"-1 0 0 -1 500 900")
+            for name, y, expected in [
+                ("rotated strike", 603, [STRUCK]),
+                ("rotated underline", 600, ["Secret $5,000."]),
+            ]
+        ),
+        pytest.param(
+            b"1 1 0 RG 12 w 72 603 m 150 603 l 72 500 m 150 500 l S " + SECRET,
+            b"",
+            ["Secret $5,000."],
+            id="stroked highlight",
+        ),
         pytest.param(BOX + b"1 g " + SECRET, b"", ["Secret $5,000."], id="white on black"),
         pytest.param(SECRET, b"/Subtype/Highlight/C[1 1 0]", ["Secret $5,000."], id="highlight"),
         pytest.param(SECRET + b"72 598 78 0.6 re f", b"", ["Secret $5,000."], id="underline"),
+        *(
+            pytest.param(b"BT /F 12 Tf 72 600 Td %s ET %s re f" % (text, line), b"", expected)
+            for text, line, expected in [
+                (b"(Egypt) Tj", b"72 600 32 .6", ["Egypt"]),
+                (b"(Egypt) Tj", b"72 603 32 .6", [STRUCK]),
+            ]
+        ),
         pytest.param(SECRET + b"9 603 500 0.6 re f", b"", ["Secret $5,000."], id="rule"),
     ],
 )
@@ -220,6 +292,20 @@ def test_only_legible_text_is_read(operations, annotation, expected, rotation):
     assert sorted(" ".join(clauses[1:]).split()) == sorted(
         " ".join(["Fees apply.", *expected]).split()
     )
+
+
+@pytest.mark.parametrize(
+    ("rise", "line", "expected"),
+    [
+        pytest.param(-4, b"72 598 23", "CO2 Limits", id="underlined subscript"),
+        pytest.param(-4, b"72 598 18 .6 re 90 598 5", "CO2 Limits", id="underline in parts"),
+        pytest.param(3, b"72 603 23", f"2 Limits {STRUCK}", id="strike below a superscript"),
+    ],
+)
+def test_line_is_classified_by_the_text_on_the_main_baseline(rise, line, expected):
+    text = b"BT /F 12 Tf 72 600 Td (CO) Tj /F 8 Tf %d Ts (2) Tj /F 12 Tf 0 Ts ( Limits) Tj ET "
+    content = build_pdf(build_stream(text % rise + line + b" .6 re f"))
+    assert " ".join(extract_clauses(content, suffix=".pdf", encoding="")[1:]) == expected
 
 
 @pytest.mark.parametrize(

@@ -125,6 +125,23 @@ def list_redacted_texts(*texts, **options):
         ("It binds 华为 and Иван Петров.", "It binds [NAME] and [NAME]."),
         ("It is signed by Margaret Court.", "It is signed by [NAME]."),
         ("Pay 1,00,000 under Case C-311/18.", "Pay [AMOUNT] under Case [ACCOUNT]."),
+        ("It covers U.S. Patent No. 7,654,321.", "It covers U.S. Patent No. [ACCOUNT]."),
+        ("It covers EP1234567 and PCT/US2015/012345.", "It covers [ACCOUNT] and [ACCOUNT]."),
+        ("It cancels PO-48213 and W912DY-15-C-0042.", "It cancels [ACCOUNT] and [ACCOUNT]."),
+        ("Her license is D123-4567-8901.", "Her license is [ACCOUNT]."),
+        ("It sells the car 1HGCM82633A004352.", "It sells the car [ACCOUNT]."),
+        ("The server is at 192.168.10.45.", "The server is at [ACCOUNT]."),
+        (
+            "Ship order no. 48213 to zip code 10001.",
+            "Ship order no. [ACCOUNT] to zip code [AMOUNT].",
+        ),
+        (
+            "Pay five dollars or $5,000 (30 days net).",
+            "Pay [AMOUNT] dollars or $[AMOUNT] (30 days net).",
+        ),
+        ("Pay a $5 million year-end bonus.", "Pay a $[AMOUNT] million year-end bonus."),
+        ("It is mark 6105099 12/7/2028.", "It is mark [ACCOUNT] 12/7/2028."),
+        ("Pay 1500/month.", "Pay [AMOUNT]/month."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
 )
@@ -144,6 +161,8 @@ def test_confidential_value_is_replaced(text, expected):
         "It is governed by the laws of the Cayman Islands.",
         "Disputes are governed by the law of the Province of Alberta.",
         "Section 1001, ISO 9001 and 15 U.S.C. 1681 apply to the 401k plan in 2026.",
+        "It lasts one thousand days, or one thousand ninety-five (1,095) days.",
+        "Section 4980H and 42 U.S.C. 1320a-7b apply to a 1000-unit order from 12/31/2029.",
         "UNEARNED FEES AND IMPUTED INTEREST ARE REFUNDED.",
     ],
 )
@@ -166,6 +185,16 @@ def test_numbers_in_a_price_column_are_replaced():
     rows = ["Item | Quantity | Price (USD)", "pipe | 12 | 185000", "valve | 3 | 950", "tax | 75"]
     expected = ["pipe | 12 | [AMOUNT]", "valve | 3 | [AMOUNT]", "tax | [AMOUNT]"]
     assert list_redacted_texts(*rows)[1:] == expected
+
+
+def test_dates_in_a_birth_column_are_replaced():
+    rows = [
+        "Role | Date of Birth | Start Date",
+        "clerk | 05/03/1980 | 01/02/2030",
+        "Item | Due Date",
+        "pipe | 01/02/2031",
+    ]
+    assert list_redacted_texts(*rows)[1::2] == ["clerk | [ACCOUNT] | 01/02/2030", rows[3]]
 
 
 def test_given_name_is_replaced():

@@ -98,3 +98,8 @@ def test_unpunctuated_text_fits_request_limit(unit):
     clauses = list(split_clauses([text]))
     assert max(len(clause.encode()) for clause in clauses) <= MAX_TEXT_SIZE_BYTES
     assert "".join(clauses).replace(" ", "") == text.replace(" ", "")
+
+
+@pytest.mark.parametrize("text", ["The fee is Rs. 500.", "Pay to Acct. 4821 at Apt. 12."])
+def test_value_stays_in_the_clause_of_its_label(text):
+    assert list(split_clauses([text])) == [text]

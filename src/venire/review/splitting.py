@@ -49,7 +49,9 @@ _LABEL: Final = re.compile(rf"{_ENUMERATOR.pattern}|[\d.]+|\u2022")
 _ABBREVIATION: Final = re.compile(
     r"[\"\u201c(]*(?:(?:[a-z]{1,2}\.){2,}|(?:approx|art|assn|attn|ave|blvd|bros|cf|cir|civ|co|corp"
     r"|dept|dr|esq|ext|fed|inc|jr|ltd|messrs|mr|mrs|ms|no|nos|para|pte|pty|rd|reg|rev|sec|seq|sr"
-    r"|st|stat|ste|tel|v|vol|vs|jan|feb|mar|apr|jun|jul|aug|sept?|oct|nov|dec)\.)",
+    r"|st|stat|ste|tel|v|vol|vs|jan|feb|mar|apr|jun|jul|aug|sept?|oct|nov|dec"
+    # Redaction recognizes the value after these only in the same clause.
+    r"|acct|apt|nr|rs)\.)",
     re.IGNORECASE,
 )
 _INITIAL: Final = re.compile(r"[A-Z]\.")

@@ -1,6 +1,7 @@
 """The objects of a PDF page, and which of its text objects may be illegible."""
 
 import ctypes
+import math
 import secrets
 from collections import defaultdict
 from collections.abc import Sequence
@@ -21,6 +22,10 @@ _MAX_FORM_DEPTH: Final = 100
 # The rows and columns of the grid on which text and graphics are tested for overlap.
 _GRID_SIZE: Final = 32
 _MAX_DARK_LEVEL: Final = 160
+# Smaller text has its glyphs measured. The size alone is no verdict: a Type 3 font has any scale.
+_MIN_PLAIN_FONT_SIZE_POINTS: Final = 5
+# A ligature's glyph may have no other text than an ActualText: "ffi" in UTF-16, with its BOM.
+_MAX_LIGATURE_SIZE_BYTES: Final = 8
 
 
 class PageObject(NamedTuple):
@@ -39,6 +44,7 @@ def collect_objects(page: pypdfium2.PdfPage) -> defaultdict[int, list[PageObject
         if _is_in_hidden_layer(item):
             raw.FPDFPageObj_SetIsActive(item, False)
         elif item.type != raw.FPDF_PAGEOBJ_FORM:
+            _remove_replacement_text(item)
             objects[item.type].append(PageObject(item, compute_bounds(item)))
     return objects
 
@@ -77,6 +83,7 @@ def _is_plain_text(item: PageObject, page_bounds: Bounds) -> bool:
         handle.container is None
         and page_bounds[0] <= left < right <= page_bounds[2]
         and page_bounds[1] <= bottom < top - 1 <= page_bounds[3]
+        and _compute_font_size(handle) >= _MIN_PLAIN_FONT_SIZE_POINTS
         and raw.FPDFTextObj_GetTextRenderMode(handle) == raw.FPDF_TEXTRENDERMODE_FILL
         and not raw.FPDFPageObj_HasTransparency(handle)
         # PDFium discards a rectangular clip path that contains the object.
@@ -86,8 +93,44 @@ def _is_plain_text(item: PageObject, page_bounds: Bounds) -> bool:
     )
 
 
+def _compute_font_size(item: pypdfium2.PdfObject) -> float:
+    size, matrix = ctypes.c_float(), item.get_matrix()
+    raw.FPDFTextObj_GetFontSize(item, size)
+    return abs(size.value) * math.hypot(matrix.c, matrix.d)
+
+
 def compute_bounds(item: pypdfium2.PdfObject) -> Bounds:
-    bounds: Bounds = item.get_bounds()
+    return _convert_to_page(item.get_bounds(), item)
+
+
+def list_subpath_bounds(path: PageObject) -> list[Bounds]:
+    """Return the bounds of each subpath without curves, or of `path` if it has only one."""
+    handle, x, y = path.handle, ctypes.c_float(), ctypes.c_float()
+    subpaths: list[list[raw.FPDF_PATHSEGMENT]] = []
+    for index in range(raw.FPDFPath_CountSegments(handle)):
+        segment = raw.FPDFPath_GetPathSegment(handle, index)
+        if not subpaths or raw.FPDFPathSegment_GetType(segment) == raw.FPDF_SEGMENT_MOVETO:
+            subpaths.append([])
+        subpaths[-1].append(segment)
+    if len(subpaths) <= 1:
+        return [path.bounds]
+    is_stroked, width = ctypes.c_int(), ctypes.c_float()
+    raw.FPDFPath_GetDrawMode(handle, ctypes.c_int(), is_stroked)
+    raw.FPDFPageObj_GetStrokeWidth(handle, width)
+    margin, matrix = is_stroked.value * width.value / 2, handle.get_matrix()
+    results = []
+    for segments in subpaths:
+        if raw.FPDF_SEGMENT_BEZIERTO not in map(raw.FPDFPathSegment_GetType, segments):
+            points = [
+                (x.value, y.value) for item in segments if raw.FPDFPathSegment_GetPoint(item, x, y)
+            ]
+            xs, ys = zip(*points, strict=True)
+            bounds = min(xs) - margin, min(ys) - margin, max(xs) + margin, max(ys) + margin
+            results.append(_convert_to_page(matrix.on_rect(*bounds), handle))
+    return results
+
+
+def _convert_to_page(bounds: Bounds, item: pypdfium2.PdfObject) -> Bounds:
     # The bounds of an object in a form XObject are in the coordinates of that form.
     while (item := item.container) is not None:
         bounds = item.get_matrix().on_rect(*bounds)
@@ -98,6 +141,18 @@ def contains_center(outer: Bounds, inner: Bounds) -> bool:
     return all(
         outer[axis] <= (inner[axis] + inner[axis + 2]) / 2 <= outer[axis + 2] for axis in (0, 1)
     )
+
+
+def _remove_replacement_text(item: pypdfium2.PdfObject) -> None:
+    """PDFium extracts an ActualText instead of the glyphs, although no reader sees it."""
+    size_bytes = ctypes.c_ulong()
+    for index in range(raw.FPDFPageObj_CountMarks(item)):
+        mark = raw.FPDFPageObj_GetMark(item, index)
+        if (
+            raw.FPDFPageObjMark_GetParamBlobValue(mark, b"ActualText", None, 0, size_bytes)
+            and size_bytes.value > _MAX_LIGATURE_SIZE_BYTES
+        ):
+            raw.FPDFPageObjMark_RemoveParam(item, mark, b"ActualText")
 
 
 def _is_in_hidden_layer(item: pypdfium2.PdfObject | None) -> bool:

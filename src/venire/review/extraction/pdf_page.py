@@ -121,9 +121,14 @@ def _omit_characters(line: str, text_index: int, omitted_text_indices: set[int])
 
 
 def _read_redaction_mark(page: pypdfium2.PdfPage, annotation_index: int) -> Iterator[Bounds]:
-    """Yield the areas that an annotation marks for a redaction that was never applied."""
+    """Yield the area of an unapplied redaction, or of a filled polygon that PDFium cannot draw."""
     annotation = raw.FPDFPage_GetAnnot(page, annotation_index)
-    if raw.FPDFAnnot_GetSubtype(annotation) == raw.FPDF_ANNOT_REDACT:
+    subtype = raw.FPDFAnnot_GetSubtype(annotation)
+    if subtype == raw.FPDF_ANNOT_REDACT or (
+        subtype == raw.FPDF_ANNOT_POLYGON
+        and raw.FPDFAnnot_HasKey(annotation, b"IC")
+        and not raw.FPDFAnnot_HasKey(annotation, b"AP")
+    ):
         raw.FPDFAnnot_GetRect(annotation, rectangle := raw.FS_RECTF())
         xs, ys = (rectangle.left, rectangle.right), (rectangle.bottom, rectangle.top)
         yield min(xs), min(ys), max(xs), max(ys)
@@ -135,6 +140,8 @@ def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str |
     annotation = raw.FPDFPage_GetAnnot(page, annotation_index)
     subtype = raw.FPDFAnnot_GetSubtype(annotation)
     has_appearance = raw.FPDFAnnot_HasKey(annotation, b"AP")
+    if subtype == raw.FPDF_ANNOT_LINE and not has_appearance:
+        _set_line_appearance(annotation)
     if raw.FPDFAnnot_GetFlags(annotation) & raw.FPDF_ANNOT_FLAG_NOVIEW:
         raw.FPDFAnnot_SetFlags(annotation, raw.FPDF_ANNOT_FLAG_HIDDEN)
         description = "a hidden annotation"
@@ -146,6 +153,16 @@ def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str |
         description = None
     raw.FPDFPage_CloseAnnot(annotation)
     return _EMBEDDED_CONTENT.get(subtype, description)
+
+
+def _set_line_appearance(annotation: raw.FPDF_ANNOTATION) -> None:
+    """PDFium generates none for a line. It exposes only /Border, so a /BS width counts as 1."""
+    start, end, width = raw.FS_POINTF(), raw.FS_POINTF(), ctypes.c_float(1)
+    if raw.FPDFAnnot_GetLine(annotation, start, end):
+        raw.FPDFAnnot_GetBorder(annotation, ctypes.c_float(), ctypes.c_float(), width)
+        stream = f"{width.value:f} w {start.x:f} {start.y:f} m {end.x:f} {end.y:f} l S"
+        characters = (ctypes.c_ushort * (len(stream) + 1))(*stream.encode())
+        raw.FPDFAnnot_SetAP(annotation, raw.FPDF_ANNOT_APPEARANCEMODE_NORMAL, characters)
 
 
 def _has_unmapped_text(text_page: pypdfium2.PdfTextPage) -> bool:

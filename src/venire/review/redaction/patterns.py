@@ -64,8 +64,12 @@ _IDENTIFIER: Final = (
 )
 # A cited provision or standard keeps its number.
 _REFERENCE_END: Final = re.compile(
-    r"(?:\xa7|\b(?:sections?|article|clause|rule|regulation|directive|order|part|form|code|iso|iec"
-    r"|u\.?s\.?c|c\.?f\.?r|amendment))(?:[ .(),\d/-]|and|or|no|eu|ec|\([a-z]\)){0,24}$",
+    r"(?:\xa7|\b(?:(?:(?:sub)?(?:section|paragraph|clause)|article|chapter|rule|regulation|directive"
+    r"|schedule|exhibit)s?|annex|appendix|(?:sec|art|reg|pub\. l)\.|law|executive order|part|form"
+    r"|(?<!zip )(?<!postal )(?<!access )code|iso|iec|astm|ansi|ieee|u\.?s\.?c|c\.?f\.?r|amendment"
+    r"|(?-i:AS$|BS|DIN|EN|ILCS|IRS|NFPA|RFC|SI|STD|UL)))"
+    r"(?:(?:[ .(),\d/-]|and|or|no|eu|ec|\([a-z]\)|(?<=\d{3}) (?:to|through)"
+    r"|(?<![a-z])[a-z](?![a-z])){0,24}| (?-i:[A-Z]{2,4})-?)$",
     re.IGNORECASE,
 )
 _AMOUNT_HEADER: Final = re.compile(
@@ -73,7 +77,32 @@ _AMOUNT_HEADER: Final = re.compile(
     r"|royalt(?:y|ie)|discount|budget)s?\b)"
 )
 _CELL_NUMBER: Final = re.compile(r"\d(?:[\d,.]*\d)?")
+_CELL_DATE: Final = re.compile(_DATE)
+_BIRTH_LABEL: Final = re.compile(rf"\b(?i:{PATTERNS['birth_label']})\b")
+_DATE_HEADER: Final = re.compile(rf"\b(?i:dates?)\b|{_BIRTH_LABEL.pattern}")
+_PERIOD_UNIT: Final = re.compile(rf"(?: \([\d,]{{1,12}}(?=\)))?(?i:{PATTERNS['period_unit']})")
+_CURRENCY_END: Final = re.compile(rf"(?:{_CURRENCY}) ?$")
 _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1,4}"
+_LABELED_IDENTIFIER: Final = (
+    r"(?:\b(?i:number|nos?|id|docket|case|reference|patent)\b|#)(?: is)?[ .:#]{0,4}"
+    rf"({_IDENTIFIER})"
+)
+_BARE_AMOUNT: Final = (
+    r"(?<![\w.,/-])(?!^\d{4}\.)((?!(?:19|20)\d\d\b)\d{4,6}(?:[.,]\d\d?)?)(?![\w-]|/[^a-z]|\.\d)"
+)
+_CODE_GROUP: Final = r"(?:[A-Za-z]{0,12}\d[A-Za-z\d]{0,30}|[A-Z]{1,5})\b"
+# Such as "PCT/US2015/012345": four digits in a row that are no year, and more than a quantity.
+_CODE: Final = (
+    r"(?<!\w)(?<!\d[.,/-])(?!\d{1,30}[a-z]{0,8}\b(?![/-][A-Z\d]))"
+    r"(?=[A-Za-z\d/-]{0,40}?(?<!\d)(?!(?:19|20)\d\d(?!\d))\d{4})"
+    rf"({_CODE_GROUP}(?:[/-]{_CODE_GROUP}){{0,6}})"
+)
+_IP_ADDRESS: Final = (
+    r"(?<![\w.])(?=[\d.]{0,12}\d{3})((?:\d{1,3}\.){3}(?:[12]\d\d|\d\d?))\b(?![.,]\d)"
+)
+_DIGIT: Final = re.compile(r"\d")
+# These do not apply after _REFERENCE_END.
+_NUMBER_PATTERNS: Final = (_LABELED_IDENTIFIER, _IP_ADDRESS, _BARE_AMOUNT, _CODE)
 # In order of precedence. The first group of each is replaced. Currencies and units stay.
 _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("email", r"(?<![\w.+'-])([\w.+'-]{1,64}@[\w-]{1,63}(?:\.[\w-]{1,63}){1,5})"),
@@ -93,7 +122,8 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
         rf"\b(?i:tel|telephone|phone|fax|facsimile|mobile|cell|call){_LABEL_END}"
         r"[+(]{0,2}(\d[\d ()./-]{5,20}\d)",
     ),
-    ("phone", r"\b((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"),
+    # "252.227-7014" is a clause of the DFARS.
+    ("phone", r"\b(?!252\.2\d\d-7)((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"),
     (
         "account",
         r"\b(?i:account|acct|a/c|routing|ABA|sort code|SSN|EIN|VAT|tax|passport|card|policy"
@@ -106,6 +136,8 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
         "address",
         rf"\b((?:{_CAPITALIZED} )?{_CAPITALIZED},(?: {_CAPITALIZED}){{1,2}},? {_POSTAL_CODE})",
     ),
+    ("account", _LABELED_IDENTIFIER),
+    ("account", _IP_ADDRESS),
     (
         "amount",
         rf"(?<![\w.])(?!401k|\dM\b)(?=\d[\d,.]{{0,12}}(?:[kKmM]|MM|mm|bn)\b"
@@ -114,42 +146,72 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ),
     ("amount", r"(?<![\w.,])(\d{1,3}(?:,\d\d){0,3}(?:[, ]\d{3}){1,6}(?:\.\d{1,4})?)\b"),
     ("amount", rf"\b(?i:fee|price|sum|amount|salary|rent|deposit)(?: of| is|:) (?=\d)({_NUMBER})"),
-    ("account", r"(?<![\w.-])(?!(?:19|20)\d\d[ -]|\d\d?-\d\d?-\d{4})(\d(?:[ -]?\d){6,33})\b"),
-)
-# These do not apply after _REFERENCE_END.
-_NUMBER_PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     (
         "account",
-        rf"(?:\b(?i:number|nos?|id|docket|case|reference)\b|#)(?: is)?[ .:#]{{0,4}}({_IDENTIFIER})",
+        r"(?<![\w.-])(?!(?:19|20)\d\d[ -]|\d\d?-\d\d?-\d{4})(\d(?:[ -]?\d){6,33})\b"
+        # In a table, the last group can be the start of a date.
+        rf"(?!(?<!\d{{3}})(?:-{_MONTH}-|/\d\d?/))",
     ),
-    (
-        "amount",
-        r"(?<![\w.,/-])(?!^\d{4}\.)((?!(?:19|20)\d\d\b)\d{4,6}(?:[.,]\d\d?)?)(?![\w/-]|\.\d)",
-    ),
+    ("amount", _BARE_AMOUNT),
+    ("account", _CODE),
 )
 _COMPILED_PATTERNS: Final = [
-    (kind, re.compile(pattern), (kind, pattern) in _NUMBER_PATTERNS)
-    for kind, pattern in (*_PATTERNS, *_NUMBER_PATTERNS)
+    (kind, re.compile(pattern), pattern in _NUMBER_PATTERNS) for kind, pattern in _PATTERNS
 ]
 
 
 def find_formatted_values(texts: Iterable[str]) -> Iterator[list[Replacement]]:
     """Yield each text's candidates, which may overlap, in order of precedence."""
     amount_columns: set[int] = set()
+    birth_column: int | None = None
+    is_first_row = True
     for text in texts:
         candidates = [
             Replacement(*match.span(1), kind)
             for kind, pattern, may_be_reference in _COMPILED_PATTERNS
             for match in pattern.finditer(text)
-            if not may_be_reference
-            or not _REFERENCE_END.search(text, max(match.start(1) - 40, 0), match.start(1))
+            if not (may_be_reference and _is_reference(text, match.start(1)))
         ]
+        candidates = [item for item in candidates if not _is_period(text, item)]
         if len(cells := text.split(CELL_SEPARATOR)) > 1:
             if not any(_CELL_NUMBER.fullmatch(cell) for cell in cells):
                 columns = {index for index, cell in enumerate(cells) if _AMOUNT_HEADER.search(cell)}
                 amount_columns = columns or amount_columns
             candidates += _find_cell_amounts(cells, amount_columns)
+            is_header = _DATE_HEADER.search(text) or (is_first_row and not _DIGIT.search(text))
+            if is_header and not any(map(_CELL_DATE.fullmatch, cells)):
+                indices = (index for index, cell in enumerate(cells) if _BIRTH_LABEL.search(cell))
+                birth_column = next(indices, None)
+            elif birth_column is not None:
+                candidates += _find_cell_birth_date(cells[: birth_column + 1])
+        is_first_row = len(cells) == 1
         yield candidates
+
+
+def _is_reference(text: str, start: int) -> bool:
+    """The word that cites the number at `start` can be part of it, as in "ISO9001"."""
+    digit = _DIGIT.search(text, start)
+    end = digit.start() if digit else start
+    return _REFERENCE_END.search(text, max(end - 40, 0), end) is not None
+
+
+def _is_period(text: str, candidate: Replacement) -> bool:
+    """The rules alone keep only the last word of "1,095 days" or "one thousand days"."""
+    return (
+        candidate.kind == "amount"
+        and _PERIOD_UNIT.match(text, candidate.end) is not None
+        and _CURRENCY_END.search(text, max(candidate.start - 5, 0), candidate.start) is None
+    )
+
+
+def _find_cell_birth_date(cells: list[str]) -> Iterator[Replacement]:
+    """Yield the last date in `cells`. The kind `date` would need a label in the same clause."""
+    end = len(CELL_SEPARATOR.join(cells))
+    for cell in reversed(cells):
+        if _CELL_DATE.fullmatch(cell):
+            yield Replacement(end - len(cell), end, "account")
+            return
+        end -= len(cell) + len(CELL_SEPARATOR)
 
 
 def _find_cell_amounts(cells: list[str], amount_columns: set[int]) -> Iterator[Replacement]:
