@@ -6,6 +6,7 @@ from tests.model.samples import encode_model, generate_encoder
 from tests.support.fakes import FakeEngine
 from venire.files import write_file_atomically
 from venire.gateway.delivery.links import deliver_message
+from venire.model.known_answers import KnownAnswerError
 from venire.node import engines
 from venire.protocol.messages import Directory, ModelChunk
 
@@ -72,3 +73,41 @@ def test_unlisted_file_of_an_earlier_run_is_removed(cluster, live_engines):
     cluster.start_machine(cluster.machines["node-0"])
     cluster.loop.run_for(1)
     assert count_models(cluster, live_engines)[1] == 0
+
+
+def test_listed_model_that_fails_its_known_answers_does_not_end_the_node(
+    cluster, clients, live_engines, monkeypatch
+):
+    def create_engine(model, directory):
+        raise KnownAnswerError(segment_index=0)
+
+    with monkeypatch.context() as context:
+        context.setattr(engines, "_create_engine", create_engine)
+        send_directory(cluster, "gateway-0", EXTRA_MODEL_ID)
+    assert cluster.machines["node-0"].process.is_alive
+    send_directory(cluster, "gateway-0")
+    assert count_models(cluster, live_engines) == (0, 0)
+    assert clients.wait_for_service(timeout_s=1)
+
+
+@pytest.mark.parametrize("fault", ["other model", "altered", "truncated"])
+def test_false_model_file_does_not_prevent_the_download_from_another_gateway(
+    cluster, monkeypatch, fault
+):
+    data = encode_model(EXTRA_MODEL)
+    false_data = {
+        "other model": encode_model(generate_encoder("random")),
+        "altered": data[:-1] + bytes([data[-1] ^ 1]),
+        "truncated": data[:-1],
+    }[fault]
+    cluster.loop.intercept_messages(
+        ModelChunk,
+        lambda source, *_: [ModelChunk(false_data if source.name == "gateway-0" else data)],
+    )
+    directory = cluster.directory / "node-0/models"
+    with monkeypatch.context() as context:
+        context.setattr(engines, "_create_engine", lambda *_: FakeEngine())
+        send_directory(cluster, "gateway-0", EXTRA_MODEL_ID)
+        assert list(directory.glob("*.model")) == []
+        send_directory(cluster, "gateway-1", EXTRA_MODEL_ID)
+    assert [path.read_bytes() for path in directory.iterdir()] == [data]

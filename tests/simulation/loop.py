@@ -9,6 +9,7 @@ from itertools import count
 from random import Random
 
 from tests.support.keys import START_TIME_MS
+from venire.errors import VenireError
 
 CURRENT_PROCESS = contextvars.ContextVar("process")
 _MAX_CALLBACKS_PER_INSTANT = 200_000
@@ -177,8 +178,14 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         return self.call_later(when - self.time(), callback, *arguments, context=context)
 
     def run_in_executor(self, executor, function, *arguments):
+        def run_function():
+            try:
+                future.set_result(function(*arguments))
+            except VenireError as error:
+                future.set_exception(error)
+
         future = self.create_future()
-        self.call_soon(lambda: future.done() or future.set_result(function(*arguments)))
+        self.call_soon(lambda: future.done() or run_function())
         return future
 
     def create_future(self):

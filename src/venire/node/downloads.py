@@ -7,9 +7,9 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Final
 
-from venire.model.segments import CorruptSegmentError
+from venire.errors import VenireError
 from venire.model.weights import MAX_OUTLINE_SIZE_BYTES, InvalidModelError
-from venire.node.engines import EngineSet, InsufficientSpaceError
+from venire.node.engines import EngineSet
 from venire.node.fetching import BlobFetch
 from venire.node.limits import UsageMeter
 from venire.node.session import Session
@@ -44,7 +44,7 @@ class ModelDownloader:
         self._pending_chunks: dict[Session, asyncio.Future[bytes | None]] = {}
 
     async def run(self, handle_new_model: Callable[[], None]) -> None:
-        """Raise KnownAnswerError if this CPU computes a model incorrectly."""
+        """One gateway can list any model, so no failure to load one may end the node."""
         while True:
             await self.directory_event.wait()
             self.directory_event.clear()
@@ -53,7 +53,7 @@ class ModelDownloader:
                 try:
                     if not await self._engine_set.load_model(model_id):
                         await self._download_model(session, model_id)
-                except (OSError, InsufficientSpaceError, CorruptSegmentError) as error:
+                except (OSError, MemoryError, VenireError) as error:
                     logger.error(
                         "cannot serve a model", extra={"id": model_id.hex(), "error": error}
                     )
