@@ -66,3 +66,5 @@ load average above 100. The times exclude the start of the command's interpreter
 
 A light gateway takes the tenants on its source's word: after a rotation of the operator key, it
 could not verify an entry that the previous key signed. Usage records are also any gateway's word.
+An independent retry left both. A forged key can read, erase and bind, which the source can do itself, and
+it ends with the source. False usage is confined to the entries of the source and its light gateways.

@@ -32,9 +32,9 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     is_https: bool = False
     light_gateway_count: int = 0  # The last gateways keep no ledger.
     segments_per_committee: Literal[1, 2, 3, 6] = 1
-    # The first nodes also serve as activation caches.
     # In hexadecimal. The shipped model is served after these.
     model_ids: tuple[str, ...] = ()
+    # The first nodes also serve as activation caches.
     cache_count: Annotated[int, Meta(ge=0, le=MAX_CACHE_COUNT)] = 0
     # The share of the honest nodes that run as a `SlowNode`.
     slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.0

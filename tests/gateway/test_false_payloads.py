@@ -1,0 +1,45 @@
+"""A payload that one gateway made unreadable affects only the requests of its entry."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway.test_takeover import submit_without_tasks
+from venire.gateway.errors import UnavailableError
+from venire.gateway.store.follower import Follower
+from venire.protocol.entries import Accept, Settle, hash_payload
+from venire.protocol.payloads import decode_itemized_payload, hash_items
+
+CORRUPTIONS = {
+    "not itemized": lambda _: b"false",
+    "empty": lambda _: b"",
+    "preamble": lambda payload: replace(payload, preamble=b"").encode(),
+    "items": lambda payload: replace(payload, items=[b"" for _ in payload.items]).encode(),
+}
+
+
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+@pytest.mark.parametrize("entry_type", [Accept, Settle])
+def test_other_gateways_keep_serving(cluster, clients, monkeypatch, entry_type, corruption):
+    async def append_false_entry(follower, entry, payload=b""):
+        if follower.name == first.name and isinstance(entry, entry_type):
+            payload = CORRUPTIONS[corruption](decode_itemized_payload(payload))
+            hashes = {"payload_hash": hash_payload(payload), "items_hash": hash_items(payload)}
+            entry = replace(entry, **hashes)
+        return await append_entry(follower, entry, payload)
+
+    (first, *others), append_entry = cluster.list_machines("gateway"), Follower.append_entry
+    monkeypatch.setattr(Follower, "append_entry", append_false_entry)
+    if entry_type is Accept:
+        submit_without_tasks(cluster, clients, first, deadline_ms=4_000)
+    else:
+        clients.start_operation(first, "0", "text")
+        cluster.loop.run_for(1)
+    first.process.crash()
+    cluster.loop.run_for(6)
+    for index, gateway in enumerate(others):
+        assert not cluster.gateways[gateway.process].follower.ledger.requests.pending
+        read = clients.start_operation(gateway, "0")
+        submission = clients.start_operation(gateway, f"later-{index}", "text")
+        clients.wait_for_calls(timeout_s=20)
+        assert read.error is UnavailableError
+        assert submission.get_status() == "certified"
