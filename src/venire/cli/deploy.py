@@ -50,9 +50,12 @@ def apply_inventory(
     Run it on the operator's machine. It prints one command for each machine that is affected, and
     waits for them.
     """
-    from venire.deploy.rollout import Rollout
+    from venire.deploy.rollout import Rollout, check_configs
 
     inventory = load_config(Inventory, inventory_path)
+    check_configs(inventory)
+    operator.create_directory()
+    _options.lock_directory(operator)
     rollout = Rollout(
         inventory,
         operator,

@@ -15,7 +15,7 @@ from venire.deploy.errors import DeploymentError
 from venire.deploy.invites import issue_invites
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
-from venire.deploy.rotation import rotate_gateway_secret
+from venire.deploy.rotation import check_secret_rotation, rotate_gateway_secret
 from venire.deploy.tenants import TenantAdministrator
 from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
@@ -173,6 +173,8 @@ class Administrator:
             for status in statuses
         ):
             raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
+        if policy.rules_version > 1:
+            check_secret_rotation(self, replace(policy, gateways=tuple(gateways.values())))
         policy = self.change_policy(policy, gateways=tuple(gateways.values()))
         self.revoke_certificates(role="gateway", name=name)
         return rotate_gateway_secret(self) if policy.rules_version > 1 else policy

@@ -1,7 +1,11 @@
 """The operator's directory: its signing key, its certificate authority and the genesis file."""
 
+import fcntl
+import os
 import secrets
 import shutil
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Final, Literal
 
@@ -55,8 +59,26 @@ class OperatorDirectory:
         # Exists from a replacement of the CA until `venire deploy apply` has distributed it.
         self.pending_authority_path = directory / "ca-pending"
 
+    @contextmanager
+    def hold_lock(self, report: Callable[[str], None]) -> Iterator[None]:
+        """A command that writes to the directory holds this from before its first read."""
+        directory = self._keys_path.parent
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                report(f"Waiting for another command that changes {directory}.")
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)
+
     def is_initialized(self) -> bool:
         return self._keys_path.exists() or self.genesis_path.exists()
+
+    def create_directory(self) -> None:
+        self._keys_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
 
     def create_keys(self) -> None:
         if self.is_initialized():
@@ -64,7 +86,7 @@ class OperatorDirectory:
         keys = OperatorKeys(
             version=1, operator_secret=ed25519.generate_secret_key(), authority=create_authority()
         )
-        self._keys_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.create_directory()
         write_file_atomically(self.ca_path, keys.authority.certificate_pem.encode(), mode=0o644)
         if not self.gateway_secret_path.exists():
             write_secrets(self.gateway_secret_path, [secrets.token_bytes(SECRET_SIZE_BYTES)])

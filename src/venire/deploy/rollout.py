@@ -23,6 +23,7 @@ from venire.deploy.enrollment import (
 from venire.deploy.errors import DeploymentError
 from venire.deploy.genesis import write_genesis
 from venire.deploy.inventory import Inventory, Process
+from venire.deploy.keyrings import load_checked_keyring
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.rotation import rotate_gateway_secret
@@ -49,7 +50,6 @@ class Rollout:
     ) -> None:
         if unknown_names := set(renewed_machines) - inventory.machines.keys():
             raise DeploymentError(f"the inventory has no machine {', '.join(unknown_names)}")
-        _check_configs(inventory)
         self._inventory = inventory
         self._operator = operator
         self._report = report
@@ -85,6 +85,10 @@ class Rollout:
         self._removed_processes = [process for process in previous if process.name not in names]
         self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
         self._mailboxes = {process.machine_name: Mailbox() for process in self._processes}
+        has_gateway = any(process.role == "gateway" for process in self._processes)
+        if self._applied and self._policy and has_gateway and not self._has_new_authority:
+            network = self._create_administrator().network
+            load_checked_keyring(operator.gateway_secret_path, network, self._policy)
 
     def run(self, listen_address: str) -> None:
         if not self._operator.is_initialized():
@@ -287,7 +291,7 @@ def _list_signers(inventory: Inventory) -> set[tuple[str, str]]:
     return {(signer.name, signer.machine.get_address("signer")) for signer in signers}
 
 
-def _check_configs(inventory: Inventory) -> None:
+def check_configs(inventory: Inventory) -> None:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "config.toml"
         for process in inventory.iterate_processes():

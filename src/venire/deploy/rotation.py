@@ -4,6 +4,7 @@ import secrets
 from typing import TYPE_CHECKING, Final
 
 from venire.deploy.errors import DeploymentError
+from venire.deploy.keyrings import load_checked_keyring
 from venire.files import write_file_atomically
 from venire.gateway.keyring import SECRET_SIZE_BYTES
 from venire.gateway.secret_file import read_secrets, seal_secrets, write_secrets
@@ -43,6 +44,7 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
     counts = [status.secret_count for status in network.fetch_statuses() if status.name in names]
     if generation < max([policy.secret_generation + 1, *counts]):
         raise DeploymentError(f"{path} lacks generation {generation}; copy it from a gateway first")
+    check_secret_rotation(administrator, policy)
     revoked_numbers = network.fetch_revoked_serial_numbers(operator.ca_path)
     certificates = (
         operator.read_latest_certificate(role="gateway", name=spec.name) for spec in policy.gateways
@@ -61,6 +63,19 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
                 "see that gateway's log, and repeat `venire admin rotate gateway-secret`"
             )
     return administrator.change_policy(policy, secret_generation=generation)
+
+
+def check_secret_rotation(administrator: "Administrator", policy: Policy) -> None:
+    """Raise an error if a rotation would deliver a wrong secret, or write an unreadable file."""
+    network = administrator.network
+    for status in network.fetch_statuses() if policy.rules_version < 3 else ():
+        for name, version in status.replica_rules_versions.items():
+            if policy.has_gateway(status.name) and policy.has_gateway(name) and version < 3:
+                raise DeploymentError(
+                    f"{name} runs a release before 0.3.0, which cannot read the gateway.secret "
+                    "that a rotation writes; upgrade every gateway first"
+                )
+    load_checked_keyring(administrator.operator.gateway_secret_path, network, policy)
 
 
 def _fetch_rotatable_policy(administrator: "Administrator") -> Policy:

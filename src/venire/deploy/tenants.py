@@ -4,17 +4,18 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import Any, Final, TypeVar
 
 import msgspec
 
 from venire.client.errors import ConflictError
 from venire.deploy.errors import DeploymentError
+from venire.deploy.keyrings import load_checked_keyring, load_keyring
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.errors import VenireError
-from venire.gateway.keyring import Keyring
-from venire.gateway.secret_file import read_secrets
+from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.tenancy.migration import TenantsRecord, convert_tenants
 from venire.gateway.tenants import (
     ApiKeyRecord,
@@ -28,7 +29,6 @@ from venire.gateway.tenants import (
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import ChangeTenants
-from venire.protocol.policy import Policy
 
 Result = TypeVar("Result")
 
@@ -41,10 +41,11 @@ class TenantAdministrator:
     def __init__(self, operator: OperatorDirectory, network: RemoteNetwork) -> None:
         self._operator = operator
         self._network = network
+        self._secret_path = operator.gateway_secret_path
         self._had_files = network.genesis.policy.rules_version < 3
 
     def list_tenants(self) -> list[Tenant]:
-        return self._decrypt_tenants(self._network.fetch_tenants())
+        return self._decrypt_tenants(self._network.fetch_tenants(), load_keyring(self._secret_path))
 
     def create_api_key(
         self,
@@ -71,7 +72,7 @@ class TenantAdministrator:
         """Register a key that was generated before the network ran, if it never had a tenant."""
         if not self._had_files and self._network.fetch_tenants() is None:
             tenant = Tenant(tenant_name, parse_tenant_id(api_key), [_build_key_record(api_key)])
-            self._store_tenants([tenant], None, self._network.fetch_policy())
+            self._store_tenants([tenant], None, self._load_checked_keyring())
 
     def revoke_api_key(self, key: str) -> None:
         """Revoke the key whose `key_id` or full text is `key`. Its tenant keeps its request IDs."""
@@ -125,7 +126,9 @@ class TenantAdministrator:
         network = self._network
         if not self._had_files or network.fetch_tenants():
             return None
-        policy, keyring = network.fetch_policy(), self._load_keyring()
+        policy = network.fetch_policy()
+        # Decrypting the gateways' records checks the active generation.
+        keyring = load_keyring(self._secret_path, policy.secret_generation)
         records = {item.name: item.file_record for item in network.fetch_stored_tenants()}
         if missing_names := [spec.name for spec in policy.gateways if spec.name not in records]:
             raise DeploymentError(
@@ -139,29 +142,38 @@ class TenantAdministrator:
                 file_tenants += msgspec.msgpack.decode(data, type=TenantsRecord).tenants
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
                 raise DeploymentError(f"{spec.name} sent invalid tenants: {error}") from error
-        self._store_tenants(tenants := convert_tenants(file_tenants), None, policy)
+        self._store_tenants(tenants := convert_tenants(file_tenants), None, keyring)
+        return tenants
+
+    def reencrypt_tenants(self, wrong_secret_path: Path) -> list[Tenant]:
+        """Repair tenants that were encrypted with the file `wrong_secret_path`."""
+        keyring, previous = self._load_checked_keyring(), self._network.fetch_tenants()
+        with suppress(DeploymentError):
+            return self._decrypt_tenants(previous, keyring)
+        tenants = self._decrypt_tenants(previous, load_keyring(wrong_secret_path))
+        self._store_tenants(tenants, previous, keyring)
         return tenants
 
     def _edit_tenants(self, edit: Callable[[list[Tenant]], Result]) -> tuple[Result, int]:
         """Return the result of `edit`, and the round that holds the change."""
-        policy = self._network.fetch_policy()
         for _ in range(_MAX_ATTEMPT_COUNT):
             previous = self._network.fetch_tenants()
-            tenants = self._decrypt_tenants(previous)
+            keyring = self._load_checked_keyring()
+            tenants = self._decrypt_tenants(previous, keyring)
             result = edit(tenants)
             with suppress(ConflictError):
-                return result, self._store_tenants(tenants, previous, policy)
+                return result, self._store_tenants(tenants, previous, keyring)
         raise DeploymentError(f"other commands changed the tenants {_MAX_ATTEMPT_COUNT} times")
 
     def _store_tenants(
-        self, tenants: list[Tenant], previous: ChangeTenants | None, policy: Policy
+        self, tenants: list[Tenant], previous: ChangeTenants | None, keyring: Keyring
     ) -> int:
         # A gateway's file or a leaked operator key may have set a time that erases future requests.
         time_ms = self._network.fetch_latest_header().time_ms
         for tenant in tenants:
             tenant.erased_before_ms = min(tenant.erased_before_ms, time_ms + 1)
         entry = sign_tenants(
-            encrypt_tenants(tenants, self._load_keyring(policy.secret_generation)),
+            encrypt_tenants(tenants, keyring),
             previous,
             network_id=self._network.network_id,
             operator_secret=self._operator.read_keys().operator_secret,
@@ -170,23 +182,20 @@ class TenantAdministrator:
         self._network.wait_out_leases(round_number)
         return round_number
 
-    def _decrypt_tenants(self, entry: ChangeTenants | None) -> list[Tenant]:
+    def _decrypt_tenants(self, entry: ChangeTenants | None, keyring: Keyring) -> list[Tenant]:
         if entry is None and self._had_files:
             raise DeploymentError("the log holds no tenants yet; run `venire admin policy upgrade`")
-        return decrypt_tenants(entry.value, self._load_keyring()) if entry else []
-
-    def _load_keyring(self, active_generation: int = 0) -> Keyring:
-        path = self._operator.gateway_secret_path
-        secrets = read_secrets(path)
-        if active_generation >= len(secrets):
+        try:
+            return decrypt_tenants(entry.value, keyring) if entry else []
+        except UnreadablePayloadError as error:
             raise DeploymentError(
-                f"{path} lacks generation {active_generation}; copy it from a gateway first"
-            )
-        keyring = Keyring(secrets[0])
-        for generation, secret in enumerate(secrets):
-            keyring.add_secret(generation, secret)
-        keyring.activate_generation(active_generation)
-        return keyring
+                "another secret encrypted the log's tenants. If the gateways serve, copy "
+                f"gateway.secret from one to {self._secret_path}. Otherwise pass the file that "
+                "encrypted them to `venire admin key reencrypt`."
+            ) from error
+
+    def _load_checked_keyring(self) -> Keyring:
+        return load_checked_keyring(self._secret_path, self._network, self._network.fetch_policy())
 
 
 def _get_tenant(tenants: list[Tenant], tenant_name: str) -> Tenant:

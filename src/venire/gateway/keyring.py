@@ -38,6 +38,7 @@ _KEY_PREFIX: Final = struct.Struct(">I16s")
 _VERSION_1_PREFIX: Final = b"\x01"
 _VERSION_1_KEY_PREFIX_SIZE_BYTES: Final = 33
 _NONCE_SIZE_BYTES: Final = 12
+_FINGERPRINT_SIZE_BYTES: Final = 8
 # Item `index` uses the nonce `index + 1`.
 _FIRST_NONCE: Final = bytes(_NONCE_SIZE_BYTES)
 
@@ -66,6 +67,11 @@ class _Keys(NamedTuple):
     record: bytes
 
 
+def compute_fingerprint(secret: bytes) -> bytes:
+    """Return a public value that distinguishes `secret` from a corrupt or unrelated one."""
+    return hmac.digest(secret, encode_tag("secret-fingerprint"), "sha256")[:_FINGERPRINT_SIZE_BYTES]
+
+
 class Keyring:
     def __init__(
         self, secret: bytes, generate_bytes: Callable[[int], bytes] = secrets.token_bytes
@@ -73,10 +79,12 @@ class Keyring:
         """`secret` is generation 0."""
         self.generate_bytes = generate_bytes
         self.active_generation = 0
+        self.fingerprints: dict[int, bytes] = {}
         self._keys: dict[int, _Keys] = {}
         self.add_secret(0, secret)
 
     def add_secret(self, generation: int, secret: bytes) -> None:
+        self.fingerprints[generation] = compute_fingerprint(secret)
         self._keys[generation] = _Keys(
             *(hmac.digest(secret, encode_tag(tag), "sha256") for tag in _Keys._fields)
         )

@@ -2,6 +2,7 @@
 
 The file is a header line and the generations, oldest first; version 1 has no header. To deliver
 them, a fresh key encrypts them, and HPKE (RFC 9180) encrypts that key to each gateway's TLS key.
+The delivery also lists each generation's fingerprint, against which every holder checks its file.
 """
 
 import logging
@@ -19,7 +20,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from venire.config import ConfigError
 from venire.files import write_file_atomically
-from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring
+from venire.gateway.keyring import SECRET_SIZE_BYTES, Keyring, compute_fingerprint
 from venire.protocol.encoding import encode_tag
 from venire.protocol.policy import Policy
 from venire.runtime import split_chunks
@@ -38,6 +39,8 @@ class _Envelope(msgspec.Struct, array_like=True):
     version: Literal[1]
     wrapped_keys: list[bytes]
     ciphertext: bytes
+    # Releases up to 0.3.0 neither write nor read them.
+    fingerprints: list[bytes] = []
 
 
 def read_secrets(path: Path) -> list[bytes]:
@@ -60,7 +63,8 @@ def write_secrets(path: Path, secrets: Sequence[bytes]) -> None:
 
 def seal_secrets(secrets: Sequence[bytes], certificates: Iterable[x509.Certificate]) -> bytes:
     key = AESGCM.generate_key(256)
-    envelope = _Envelope(1, [], AESGCM(key).encrypt(_NONCE, b"".join(secrets), None))
+    ciphertext = AESGCM(key).encrypt(_NONCE, b"".join(secrets), None)
+    envelope = _Envelope(1, [], ciphertext, list(map(compute_fingerprint, secrets)))
     for certificate in certificates:
         public_key = certificate.public_key()
         assert isinstance(public_key, ec.EllipticCurvePublicKey)
@@ -81,28 +85,51 @@ def unseal_secrets(sealed: bytes, key_path: Path) -> list[bytes]:
     return []
 
 
+def read_fingerprints(sealed: bytes) -> list[bytes]:
+    try:
+        return msgspec.msgpack.decode(sealed, type=_Envelope).fingerprints
+    except msgspec.DecodeError:
+        return []
+
+
+def check_fingerprints(path: Path, keyring: Keyring, expected: Sequence[bytes]) -> None:
+    """Raise ConfigError if a generation of `keyring`, which was read from `path`, differs."""
+    for generation, fingerprint in enumerate(expected):
+        if keyring.fingerprints.get(generation, fingerprint) != fingerprint:
+            raise ConfigError(
+                f"{path} holds a wrong generation {generation}; move it aside and keep it, and "
+                "copy gateway.secret from a gateway that serves"
+            )
+
+
 class SecretFile:
     """Keeps a gateway's file and `keyring` at the generation that the policy names."""
 
     def __init__(self, path: Path, tls_key_path: Path) -> None:
         self._path = path
         self._tls_key_path = tls_key_path
-        self._sealed_secrets = b""
+        self._delivery = b"", 0
         secrets = read_secrets(path)
         self.keyring = Keyring(secrets[0])
         self.generation_count = 1
         self._add_secrets(secrets)
 
     def apply_policy(self, policy: Policy) -> None:
-        """Raise ConfigError if the gateway would have to encrypt with a replaced secret."""
-        if policy.sealed_secrets != self._sealed_secrets:
-            self._sealed_secrets = policy.sealed_secrets
+        """Raise ConfigError if the gateway would have to encrypt with a replaced or wrong secret."""
+        if (delivery := (policy.sealed_secrets, policy.secret_generation)) != self._delivery:
             secrets = unseal_secrets(policy.sealed_secrets, self._tls_key_path)
+            fingerprints = read_fingerprints(policy.sealed_secrets)
+            active_count = policy.secret_generation + 1
+            # A delivery without fingerprints is known to be right only once it has been activated.
+            if not fingerprints and len(secrets) == active_count:
+                fingerprints = list(map(compute_fingerprint, secrets))
             try:
                 write_secrets(self._path, secrets)
                 self._add_secrets(read_secrets(self._path))
             except (OSError, ConfigError) as error:
                 logger.error("cannot store the new gateway secret", extra={"error": error})
+            check_fingerprints(self._path, self.keyring, fingerprints[:active_count])
+            self._delivery = delivery
         if policy.secret_generation >= self.generation_count:
             raise ConfigError(
                 f"{self._path} lacks generation {policy.secret_generation}, which the policy "

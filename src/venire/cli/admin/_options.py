@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable
-from functools import wraps
+from functools import partial, wraps
 from pathlib import Path
 from typing import Any, Final
 
@@ -36,7 +36,14 @@ add_ceremony_option = click.option(
 )
 
 
-def pass_administrator(callback: Callable[..., Policy | None]) -> Callable[..., None]:
+def lock_directory(operator: OperatorDirectory) -> None:
+    """Exclude the other commands that write to the operator's directory, until this one ends."""
+    click.get_current_context().with_resource(operator.hold_lock(partial(click.echo, err=True)))
+
+
+def pass_administrator(
+    callback: Callable[..., Policy | None], *, writes_directory: bool = False
+) -> Callable[..., None]:
     """Pass an `Administrator` as the first argument, and report the policy that is returned."""
 
     @add_operator_option
@@ -51,11 +58,16 @@ def pass_administrator(callback: Callable[..., Policy | None]) -> Callable[..., 
         from venire.deploy.changes import Administrator
         from venire.deploy.network import RemoteNetwork
 
+        if writes_directory:
+            lock_directory(operator)
         network = RemoteNetwork(operator.read_genesis(), gateway_urls, ca_path)
         if policy := callback(Administrator(operator, network), **options):
             click.echo(f"Policy {policy.sequence} is in force.")
 
     return run_callback
+
+
+pass_locked_administrator = partial(pass_administrator, writes_directory=True)
 
 
 def parse_duration_s(text: str) -> int:

@@ -65,6 +65,7 @@ def issue_certificate(
     **options: Any,
 ) -> None:
     """Sign a request. Check with its owner that it arrived unchanged."""
+    _options.lock_directory(operator)
     request_pem = request_path.read_text(encoding="utf-8-sig", errors="replace")
     chain_pem = operator.issue_chain(request_pem, role=role, name=name, **options)
     write_file_atomically(output_path, chain_pem.encode(), mode=0o644)

@@ -2,10 +2,12 @@
 
 from collections.abc import Iterable
 from datetime import timedelta
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
+from venire.cli._types import EXISTING_FILE
 from venire.cli.admin import _options
 
 if TYPE_CHECKING:
@@ -65,6 +67,17 @@ def print_tenants(tenants: Iterable["Tenant"]) -> None:
             expiry = f"  expires {record.expiry_time}" if record.expiry_time else ""
             role = "  auditor" if record.is_auditor else ""
             click.echo(f"  key {record.key_id}  created {record.creation_time}{expiry}{role}")
+
+
+@command.command("reencrypt")
+@click.argument("wrong_secret_path", metavar="WRONG_SECRET_FILE", type=EXISTING_FILE)
+@_options.pass_administrator
+def reencrypt_tenants(administrator: "Administrator", wrong_secret_path: Path) -> None:
+    """Repair tenants that an earlier release encrypted with a wrong gateway.secret.
+
+    The operator's directory must hold the gateways' file again.
+    """
+    print_tenants(administrator.tenants.reencrypt_tenants(wrong_secret_path))
 
 
 @command.command("revoke")

@@ -103,7 +103,7 @@ def add_gateway(administrator: "Administrator", is_light: bool, **fields: str) -
 
 @command.command("retire-gateway")
 @click.argument("name")
-@_options.pass_administrator
+@_options.pass_locked_administrator
 def retire_gateway(administrator: "Administrator", name: str) -> Policy:
     """Unlist a gateway, and revoke its certificates."""
     return administrator.retire_gateway(name)

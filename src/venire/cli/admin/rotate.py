@@ -19,7 +19,7 @@ def command() -> None:
 
 
 @command.command("operator-key")
-@_options.pass_administrator
+@_options.pass_locked_administrator
 def rotate_operator_key(administrator: "Administrator") -> Policy:
     """Replace the key that signs policies and invites. Repeat the command if it is interrupted."""
     policy = rotation.rotate_operator_key(administrator)
@@ -31,6 +31,7 @@ def rotate_operator_key(administrator: "Administrator") -> Policy:
 @_options.add_operator_option
 def rotate_authority(operator: OperatorDirectory) -> None:
     """Replace the certificate authority. Every process then needs a certificate and a restart."""
+    _options.lock_directory(operator)
     operator.replace_authority()
     click.echo(
         "Created a new CA. The previous one stays trusted, and other commands cannot connect, "
@@ -41,7 +42,7 @@ def rotate_authority(operator: OperatorDirectory) -> None:
 
 
 @command.command("gateway-secret")
-@_options.pass_administrator
+@_options.pass_locked_administrator
 def rotate_gateway_secret(administrator: "Administrator") -> Policy:
     """Encrypt new texts and outputs with a new secret. Old answers stay readable."""
     return rotation.rotate_gateway_secret(administrator)

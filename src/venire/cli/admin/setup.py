@@ -18,6 +18,8 @@ from venire.protocol.policy import GatewaySpec
 @_options.add_operator_option
 def initialize_operator(operator: OperatorDirectory) -> None:
     """Create the operator key, the certificate authority and the gateways' secret."""
+    operator.create_directory()
+    _options.lock_directory(operator)
     operator.create_keys()
     click.echo(f"Created {operator.ca_path.parent}. Keep a private backup of it.")
 
@@ -51,6 +53,7 @@ def create_genesis(
     """Write genesis.json in the operator's directory, from a confirmed key ceremony."""
     from venire.deploy.genesis import write_genesis
 
+    _options.lock_directory(operator)
     specs = [GatewaySpec(*fields) for fields in gateways]
     genesis = write_genesis(
         operator, ceremony, specs, planned_size=planned_size, model_path=model_path

@@ -48,7 +48,9 @@ class TenantDirectory:
         # That of the `ChangeTenants` which holds `tenants`, or 0.
         self.round = 0
         self.tenants: list[Tenant] = []
+        # The latest change and its round, even if it cannot be decrypted: a repair must name it.
         self._entry: ChangeTenants | None = None
+        self._entry_round = 0
         self._rate_limits: dict[bytes, int | None] = {}
         self._source: object = None
         self._unreadable_row: SharedRecord | None = None
@@ -65,15 +67,16 @@ class TenantDirectory:
         if isinstance(source, SharedRecord):
             try:
                 entry = msgspec.msgpack.decode(source.value, type=ChangeTenants)
+                self._entry_round, self._entry = source.version, entry
                 self.tenants = decrypt_tenants(entry.value, self._keyring)
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
                 if source != self._unreadable_row:
                     logger.error("cannot read the tenants", extra={"error": error})
                 self._unreadable_row = source
                 return False
-            self.round, self._entry = source.version, entry
+            self.round = source.version
         else:
-            self.round, self._entry = 0, None
+            self.round, self._entry_round, self._entry = 0, 0, None
             self.tenants = convert_tenants(self._merge_files(source))
         self._source = source
         self._rate_limits = {item.tenant_id: item.requests_per_minute for item in self.tenants}
@@ -88,7 +91,10 @@ class TenantDirectory:
             file_record = self._keyring.encrypt_record(
                 msgspec.msgpack.encode(TenantsRecord(self._store.name, tenants))
             )
-        return StoredTenants(self._store.name, self.round, self._entry, file_record)
+        fingerprints = list(self._keyring.fingerprints.values())
+        return StoredTenants(
+            self._store.name, self._entry_round, self._entry, file_record, fingerprints
+        )
 
     def _list_published_files(self) -> list[tuple[TenantsRecord, bool]]:
         """Return each record, and whether the policy lists the gateway that wrote it."""
