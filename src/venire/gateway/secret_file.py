@@ -115,7 +115,7 @@ class SecretFile:
         self._add_secrets(secrets)
 
     def apply_policy(self, policy: Policy) -> None:
-        """Raise ConfigError if the gateway would have to encrypt with a replaced or wrong secret."""
+        """Raise ConfigError if the gateway would have to use a replaced or wrong secret."""
         if (delivery := (policy.sealed_secrets, policy.secret_generation)) != self._delivery:
             secrets = unseal_secrets(policy.sealed_secrets, self._tls_key_path)
             fingerprints = read_fingerprints(policy.sealed_secrets)
