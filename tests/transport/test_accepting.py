@@ -110,3 +110,22 @@ async def test_timeout_ends_only_unfinished_handshakes(server_files, client_file
             await unauthenticated.wait_closed()
         assert await reader.read() == b""
         await assert_echo(authenticated)
+
+
+async def test_exception_in_a_handshake_task_ends_only_its_connection(
+    server_files, client_files, monkeypatch, caplog
+):
+    async def fail_once(protocol, peer_socket, context):
+        if not failed_sockets:
+            failed_sockets.append(peer_socket)
+            peer_socket.close()
+            raise IndexError
+        await accept_tls(protocol, peer_socket, context)
+
+    failed_sockets, accept_tls = [], accepting.accept_tls
+    monkeypatch.setattr(accepting, "accept_tls", fail_once)
+    async with start_listener(server_files) as (port, open_silent_connection):
+        assert await (await open_silent_connection()).read() == b""
+        async with open_connection(port, create_client_context(client_files)) as connection:
+            await assert_echo(connection)
+    assert "IndexError" in caplog.text

@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from tests.support.waiting import wait_until_async
 from tests.transport.peers import RecordingConnection, start_server
 from venire.transport.dialing import AddressError, maintain_connection, parse_address
 from venire.transport.tls import create_client_context, create_server_context
@@ -37,3 +38,29 @@ async def test_connection_is_redialed_until_cancelled(server_files, client_files
         assert dialer.cancel()
         await connection.wait_closed()
         assert connections.empty()
+
+
+@pytest.mark.parametrize("host", ["gateway..invalid", "127.0.0.1"])
+async def test_dialer_continues_after_any_failure(client_files, monkeypatch, host):
+    async def raise_defect(*arguments):
+        raise IndexError
+
+    def create_connection():
+        attempts.append(RecordingConnection())
+        return attempts[-1]
+
+    if host == "127.0.0.1":
+        monkeypatch.setattr("venire.transport.dialing.connect_tls", raise_defect)
+    attempts = []
+    dialer = asyncio.create_task(
+        maintain_connection(
+            f"{host}:1",
+            create_connection,
+            ssl_context=create_client_context(client_files),
+            server_hostname="gateway.venire",
+            min_backoff_s=0.001,
+            max_backoff_s=0.01,
+        )
+    )
+    await wait_until_async(lambda: len(attempts) >= 3 or dialer.done())
+    assert dialer.cancel()

@@ -113,6 +113,9 @@ class Listener:
                     await connection.wait_for_authentication()
         except OSError as error:
             logger.debug("handshake failed", extra={"error": error})
+        except Exception:
+            # Data that arrives with the end of the handshake is handled in this task.
+            logger.exception("a connection failed")
         finally:
             self._remove_handshake(asyncio.current_task())
 

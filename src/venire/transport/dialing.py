@@ -112,6 +112,8 @@ async def maintain_connection(
             if repr(error) != last_failure:
                 last_failure = repr(error)
                 logger.info("cannot connect", extra={"address": address, "error": last_failure})
+        except Exception:
+            logger.exception("a connection failed", extra={"address": address})
         finally:
             connection.close()
         await asyncio.sleep(random.uniform(backoff_s / 2, backoff_s))

@@ -7,10 +7,12 @@ import socket
 import ssl
 from collections import deque
 from functools import partial
-from typing import Final, cast
+from typing import Any, Final, cast
 
 from aiohttp import web
+from aiohttp.http import RawRequestMessage
 from aiohttp.streams import EMPTY_PAYLOAD
+from aiohttp.web_protocol import ERROR, _ErrInfo
 
 from venire.gateway.frontend.connection_budget import ConnectionBudget
 from venire.gateway.frontend.problems import HttpError, build_error_response
@@ -58,6 +60,7 @@ class HttpServer:
         """Serve until cancelled, and then close `sockets` and finish the responses in progress."""
         server = web.Server(
             lambda request: cast(_Connection, request.protocol).serve_request(request),
+            request_factory=_create_request,
             handler_cancellation=True,
         )
         listener = Listener(
@@ -80,6 +83,15 @@ class HttpServer:
             for connection in (*self.tenant_budget, *self.anonymous_budget):
                 if connection.idle_time_s <= expiry_time_s:
                     connection.abort()
+
+
+def _create_request(message: RawRequestMessage, *arguments: Any) -> web.BaseRequest:
+    """Replace a request whose absolute target has an invalid host or port by aiohttp's `ERROR`."""
+    arguments += (asyncio.get_running_loop(),)
+    try:
+        return web.BaseRequest(message, *arguments)
+    except ValueError:
+        return web.BaseRequest(ERROR, *arguments)
 
 
 class _Connection(web.RequestHandler):
@@ -126,11 +138,19 @@ class _Connection(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         """aiohttp also calls this, with no data, after a handler has read from a body."""
-        super().data_received(data)
+        try:
+            super().data_received(data)
+        except (ValueError, IndexError) as error:
+            # aiohttp's parser does not translate the errors of an invalid absolute target.
+            self._messages.append((_ErrInfo(400, error, ""), EMPTY_PAYLOAD))
+            if self._waiter and not self._waiter.done():
+                self._waiter.set_result(None)
         self._input_size_bytes += len(data)
         self._update_budget()
 
     async def serve_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        if request._message is ERROR:
+            return self.handle_error(request, 400)
         self._input_size_bytes -= self._content.total_bytes
         self._content, self.idle_time_s = request.content, math.inf
         if not self._messages:
