@@ -5,7 +5,6 @@ aiohttp is not used because of its cost per request and per forked node: journal
 
 import asyncio
 import ipaddress
-import socket
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,6 +15,7 @@ import httptools
 
 from venire.protocol.messages import MAX_CACHE_CONNECTION_COUNT
 from venire.transport.blobs import DESCRIPTION_PATH, CacheUrl
+from venire.transport.resolver import resolve_host
 from venire.transport.tcp import connect_tcp
 from venire.transport.tls_stream import connect_tls
 
@@ -142,11 +142,10 @@ class BlobClient:
     async def connect_cache(self, protocol: asyncio.Protocol, url: CacheUrl) -> None:
         """A failure ends in `protocol.connection_lost`."""
         results = []
-        with suppress(OSError, UnicodeError):
-            loop = asyncio.get_running_loop()
-            results = list(await loop.getaddrinfo(url.host, url.port, type=socket.SOCK_STREAM))
+        with suppress(OSError):
+            results = await resolve_host(url.host, url.port)
         # Dialing the checked address keeps a second DNS answer from replacing it.
-        for host in (str(result[4][0]) for result in results):
+        for host in (result.socket_address[0] for result in results):
             if self.allows_private_addresses or is_public_address(host):
                 with suppress(OSError):
                     if url.is_https:

@@ -7,6 +7,8 @@ import sys
 from contextlib import ExitStack, suppress
 from typing import Final
 
+from venire.transport.resolver import resolve_host
+
 # The kernel doubles its interval between SYNs, so a new attempt finds a repaired path sooner.
 _CONNECT_TIMEOUT_S: Final = 4.0
 
@@ -27,12 +29,12 @@ def select_congestion_control(tcp_socket: socket.socket) -> None:
 async def connect_tcp(protocol: asyncio.Protocol, host: str, port: int) -> None:
     """Connect `protocol` to the first address of `host` that accepts, or raise OSError."""
     loop = asyncio.get_running_loop()
-    results = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    for index, (family, socket_type, protocol_number, _, address) in enumerate(results):
+    results = await resolve_host(host, port)
+    for index, (family, address) in enumerate(results):
         try:
             with ExitStack() as stack:
                 tcp_socket = stack.enter_context(
-                    socket.socket(family, socket_type, protocol_number)
+                    socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
                 )
                 select_congestion_control(tcp_socket)
                 tcp_socket.setblocking(False)
