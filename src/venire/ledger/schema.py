@@ -16,6 +16,7 @@ from venire.ledger.store import (
     Table,
     WriteBuffer,
 )
+from venire.protocol.encoding import Uint
 from venire.protocol.entries import ChangePolicy, ClockReading, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header
@@ -88,7 +89,7 @@ class InviteState(_Row, frozen=True):
 
 
 class SharedRecord(_Row, frozen=True):
-    version: int
+    version: Uint
     value: bytes
     gateway: str  # Its last writer, or empty for the operator.
 

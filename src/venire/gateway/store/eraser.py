@@ -15,6 +15,7 @@ from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenants import Tenant
 from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.ledger import Ledger
+from venire.log.interface import MAX_RECORD_SIZE_BYTES, RecordTooLargeError
 from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.entries import (
     Accept,
@@ -23,6 +24,7 @@ from venire.protocol.entries import (
     ErasureTarget,
     Reseal,
     Settle,
+    encode_record,
     hash_payload,
 )
 from venire.protocol.payloads import encode_mask, hash_items
@@ -64,6 +66,9 @@ def build_reseal(
         payload_hash=hash_payload(payload),
         items_hash=hash_items(payload),
     )
+    # The writer of `old_payload` may have compressed its texts better than this gateway does.
+    if (size_bytes := len(encode_record(reseal, payload))) > MAX_RECORD_SIZE_BYTES:
+        raise RecordTooLargeError(size_bytes=size_bytes)
     return reseal, payload
 
 
@@ -199,7 +204,7 @@ class Eraser:
                     records.append(
                         build_reseal(ledger, self._keyring, position, gateway=self._follower.name)
                     )
-                except UnreadablePayloadError as error:
+                except (UnreadablePayloadError, RecordTooLargeError) as error:
                     self._unreadable_positions.add(position)
                     logger.error("cannot reseal", extra={"position": position, "error": error})
         return records

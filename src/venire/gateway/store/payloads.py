@@ -8,6 +8,7 @@ from venire.gateway.keyring import Keyring, OpenedInputs, OpenedOutputs, Unreada
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.entries import Settle
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.merkle import MerkleTree
 
 # A payload reaches 1 MiB.
@@ -27,7 +28,15 @@ class PayloadReader:
     def read_text(self, state: PendingRequest | Outcome) -> bytes:
         """The caller checks the text against the input commitment, with `Keyring.find_salt`."""
         self.require_unerased(state)
-        return self._get_inputs(state.accept_position).read_text(state.accept_index)
+        text = self._get_inputs(state.accept_position).read_text(state.accept_index)
+        # Any gateway can bind a text that no frontend admits, and on which workers fail.
+        if len(text) > MAX_TEXT_SIZE_BYTES:
+            raise UnreadablePayloadError(f"the stored text exceeds {MAX_TEXT_SIZE_BYTES=}")
+        try:
+            text.decode()
+        except UnicodeError:
+            raise UnreadablePayloadError("the stored text is not UTF-8") from None
+        return text
 
     def read_output(self, outcome: Outcome) -> tuple[bytes, tuple[bytes, ...]]:
         """Return the output of a certified request, and its path to the last root."""

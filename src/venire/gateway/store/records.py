@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
-from typing import Final, NamedTuple, TypeAlias
+from typing import Annotated, Final, NamedTuple, TypeAlias
 
 import msgspec
 
@@ -21,13 +21,13 @@ _WRITE_TIMEOUT_S: Final = 3.0
 class RateRecord(Message, frozen=True, tag="rate/1"):
     """A tenant's token bucket, as the log time at which it is full again."""
 
-    full_time_ms: float
+    full_time_ms: Annotated[float, msgspec.Meta(ge=0, lt=2**53)]
 
 
 class UsageRecord(Message, frozen=True, tag="usage/1"):
     """By tenant ID: the requests and the bytes of text that one gateway bound in `month`."""
 
-    month: str
+    month: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{4}-[0-9]{2}$")]
     totals: dict[bytes, tuple[Uint, Uint]]
 
 
@@ -102,7 +102,7 @@ class SharedRecords:
         if cached is None or cached[0] != row:
             try:
                 value = _DECODER.decode(self._keyring.decrypt_record(row.value))
-            except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError):
+            except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError, RecursionError):
                 return VersionedValue(row.version, None)
             cached = self._decoded_rows[key] = row, VersionedValue(row.version, value, row.gateway)
         return cached[1]

@@ -1,0 +1,84 @@
+"""Mutates what a hostile gateway encrypts: shared records, and the parts of its payloads."""
+
+from random import Random
+
+import msgspec
+import pytest
+
+from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
+from tests.gateway.test_hostile_plaintext import append_accept, encrypt_encoded_items
+from tests.gateway.test_light import call_gateway
+from tests.gateway.test_tenant_directory import start_network, store_tenant
+from tests.simulation.clients import TENANT
+from venire.gateway.compression import compress_item
+from venire.gateway.keyring import Keyring
+from venire.gateway.messages import GetUsage
+from venire.gateway.store.records import RateRecord, UsageRecord
+from venire.gateway.tenancy.migration import FileTenant, TenantsRecord
+from venire.protocol.entries import PutRecord, encode_record
+
+pytestmark = pytest.mark.parametrize("seed", SEEDS)
+
+RECORDS = (
+    *[RateRecord(1.5)] * 2,
+    UsageRecord("2030-01", {TENANT.tenant_id: (1, 2)}),
+    TenantsRecord("gateway-1", [FileTenant("a", TENANT.tenant_id, [], requests_per_minute=600)]),
+)
+
+
+@pytest.mark.parametrize("rules_version", [2, 3])
+def test_mutated_records_stop_no_gateway(seed, rules_version):
+    random = Random(seed)
+    with start_network(rules_version) as (cluster, clients):
+        first, _, light = cluster.list_machines("gateway")
+        keyring = Keyring(cluster.keys.gateway_secret, random.randbytes)
+        key = keyring.derive_record_key(b"rate/" + TENANT.tenant_id)
+        for step in range(60):
+            if rules_version == 3 and step == 0:
+                # Without a reserve of tokens, every request reads the record.
+                store_tenant(cluster, requests_per_minute=50)
+            stored = cluster.gateways[first.process].follower.get_records().get(key)
+            plaintext = mutate_message(msgspec.msgpack.encode(random.choice(RECORDS)), random)
+            entry = PutRecord(
+                gateway="gateway-1",
+                key=key,
+                version=stored.version + 1 if stored else 1,
+                value=keyring.encrypt_record(plaintext),
+            )
+            cluster.log.append_record(encode_record(entry))
+            cluster.loop.run_for(0.1)
+            machine = random.choice((first, light))
+            backend = cluster.frontends[machine.process]._backend
+            usage = machine.process.start_task(backend.perform_operation(GetUsage(None), b""))
+            operation = call_gateway(clients, machine, str(step), "text")
+            assert operation.get_status() in ("certified", "OverloadedError")
+            assert cluster.loop.run_until(usage.done, timeout_s=5)
+            assert usage.result()
+
+
+def test_mutated_payloads_stop_no_gateway(seed):
+    random = Random(seed)
+    with start_network(3) as (cluster, clients):
+        first, second, _ = cluster.list_machines("gateway")
+        store_tenant(cluster, retention_ms=4_000)
+        second.process.crash()
+        keyring = Keyring(cluster.keys.gateway_secret, random.randbytes)
+        for step in range(60):
+            texts = [b"text", b"The parties agree. " * 20, b"text"]
+            items = list(map(compress_item, texts))
+            tenants = msgspec.msgpack.encode({TENANT.tenant_id: b"\x07"})
+            if step % 3 == 0:
+                payload = encrypt_encoded_items(keyring, items, mutate_message(tenants, random))
+            elif step % 3 == 1:
+                items = [mutate_bytes(item, random) for item in items]
+                payload = encrypt_encoded_items(keyring, items, tenants)
+            else:
+                plaintext = mutate_message(msgspec.msgpack.encode(texts), random)
+                payload = keyring.encrypt_items(msgspec.Raw(plaintext))
+            # The repeated ID drops an item, so a payload that is not itemized is resealed.
+            request_ids = [f"{step}-{index % 2}" for index in range(3)]
+            append_accept(cluster, request_ids, texts, payload, is_itemized=step % 3 < 2)
+            cluster.loop.run_for(0.1)
+            call_gateway(clients, first, request_ids[1], wait_ms=0)
+        cluster.loop.run_for(12)
+        assert call_gateway(clients, first, "id", "text").get_status() == "certified"
