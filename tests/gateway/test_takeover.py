@@ -136,3 +136,50 @@ def test_slow_pool_delays_the_takeover_from_a_live_gateway(cluster, clients, mon
     assert not cluster.gateways[second.process].driver.requests
     assert len(cluster.gateways[second.process].follower.ledger.requests.pending) == 12
     assert_all_certified(clients, second, wait_ms=9_000)
+
+
+def execute_one_at_a_time(cluster, clients, monkeypatch, *, request_count, deadline_ms):
+    """Bind requests in separate entries, and return a function that makes their origin run one."""
+
+    def hold_request(request):
+        held_requests[request.key] = request
+
+    def release_request():
+        origin.process.call_soon(add_request, held_requests.pop(next(iter(held_requests))))
+
+    origin, held_requests = cluster.machines["gateway-0"], {}
+    driver = cluster.gateways[origin.process].driver
+    add_request = driver.add_request
+    monkeypatch.setattr(driver, "add_request", hold_request)
+    for index in range(request_count):
+        operation = clients.start_operation(
+            origin, str(index), "text", wait_ms=0, deadline_ms=deadline_ms
+        )
+        clients.wait_for_results([operation])
+    return release_request
+
+
+def count_pending_requests(cluster):
+    return len(
+        cluster.gateways[cluster.machines["gateway-1"].process].follower.ledger.requests.pending
+    )
+
+
+def test_backlog_stays_with_its_origin_while_that_works_through_it(cluster, clients, monkeypatch):
+    release_request = execute_one_at_a_time(
+        cluster, clients, monkeypatch, request_count=8, deadline_ms=20_000
+    )
+    for remaining_count in reversed(range(8)):
+        release_request()
+        cluster.loop.run_for(1.5)
+        assert count_pending_requests(cluster) == remaining_count
+
+
+def test_slow_progress_does_not_keep_a_backlog_until_its_deadline(cluster, clients, monkeypatch):
+    release_request = execute_one_at_a_time(
+        cluster, clients, monkeypatch, request_count=12, deadline_ms=12_000
+    )
+    for _ in range(6):
+        release_request()
+        cluster.loop.run_for(2)
+    assert_all_certified(clients, cluster.machines["gateway-1"], wait_ms=2_000)

@@ -2,14 +2,17 @@
 
 Each `Accept` has an order of succession: its origin, then the ledger gateways in rendezvous order.
 Every gateway advances through that order by its own observations, past each gateway that is
-unreachable, reports that it is not serving, or settles nothing. It is in every order itself, so
-disagreement or a false report can only cause a delay, or a harmless duplicate execution.
+unreachable, reports that it is not serving, or makes no progress towards that entry. It is in every
+order itself, so disagreement or a false report can only cause a delay, or a harmless duplicate
+execution.
 """
 
-from collections import deque
+from bisect import bisect_right
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
+from operator import itemgetter
 from statistics import median
 from typing import Final
 
@@ -18,7 +21,7 @@ from venire.gateway.executor.request import Request
 from venire.gateway.store.answers import AnswerReader
 from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request
 from venire.ledger.ledger import CompletedRound, Ledger
-from venire.ledger.schema import PendingRequest
+from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.entries import Accept, Settle
 from venire.protocol.limits import SETTLE_WINDOW_MS
 
@@ -27,6 +30,8 @@ from venire.protocol.limits import SETTLE_WINDOW_MS
 _PROGRESS_TIMEOUT_SHARE: Final = 0.25
 _MIN_PROGRESS_TIMEOUT_MS: Final = 3_000
 _MAX_PROGRESS_TIMEOUT_MS: Final = 60_000
+# Whatever its progress, a gateway keeps an entry for at most this share of that time.
+_MAX_OWNERSHIP_SHARE: Final = 0.75
 # For this long after an entry, a report of not serving may be older than the entry.
 _REPORT_DELAY_MS: Final = 300
 # A live gateway keeps its requests for this multiple of the time that the network's latest batches
@@ -47,9 +52,34 @@ class _OpenAccept:
     owner: str
     model_id: bytes
     request_keys: Sequence[bytes]
-    deadline_ms: int
+    # The latest deadline is first. Finished requests are removed from the end.
+    keys_by_deadline: list[bytes]
     assignment_time_ms: int
     is_abandoned: bool = False  # By its origin.
+
+
+class _Progress:
+    """When a gateway last certified a request of one origin, up to each log position.
+
+    An entry may wait behind older ones. Progress on newer ones shows nothing about it: a gateway
+    that has lost a backlog in a restart still certifies new requests.
+    """
+
+    def __init__(self) -> None:
+        # Pairs of an `Accept` position and a log time. Both ascend.
+        self._samples: deque[tuple[int, int]] = deque()
+
+    def add_sample(self, position: int, time_ms: int) -> None:
+        samples = self._samples
+        while samples and samples[-1][0] >= position:
+            samples.pop()
+        samples.append((position, time_ms))
+        while samples[0][1] < time_ms - _MAX_PROGRESS_TIMEOUT_MS:
+            samples.popleft()
+
+    def get_time_ms(self, max_position: int) -> int:
+        index = bisect_right(self._samples, max_position, key=itemgetter(0))
+        return self._samples[index - 1][1] if index else 0
 
 
 class Takeover:
@@ -62,8 +92,8 @@ class Takeover:
         # The entries that this gateway has not adopted, by position and in order of inspection.
         self._accepts: dict[int, _OpenAccept] = {}
         self._rotation: deque[_OpenAccept] = deque()
-        # By origin and owner: when a request of such an entry was last certified.
-        self._progress_times_ms: dict[tuple[str, str], int] = {}
+        # By origin and owner.
+        self._progress: defaultdict[tuple[str, str], _Progress] = defaultdict(_Progress)
         self._check_durations_ms = deque([0], maxlen=_CHECK_SAMPLE_COUNT)
         self._header = ledger.header
         self._is_stale = True
@@ -80,7 +110,7 @@ class Takeover:
             if logged.is_valid and isinstance(entry, Accept):
                 self._add_accept(logged.position, entry)
             elif logged.is_valid and isinstance(entry, Settle):
-                self._record_progress(entry, header.time_ms)
+                self._record_progress(logged.position, entry, header.time_ms)
                 expiry_ms = self._ledger.tables.settled_commits[logged.position].expiry_ms
                 self._check_durations_ms.append(header.time_ms + SETTLE_WINDOW_MS - expiry_ms)
         return [
@@ -145,23 +175,31 @@ class Takeover:
         self._is_stale = False
 
     def _add_accept(self, position: int, entry: Accept) -> None:
+        deadlines = zip(entry.deadlines_ms, entry.request_keys, strict=True)
         self._accepts[position] = _OpenAccept(
             position=position,
             origin=entry.gateway,
             owner=entry.gateway,
             model_id=entry.model_id,
             request_keys=entry.request_keys,
-            deadline_ms=min(entry.deadlines_ms),
+            keys_by_deadline=[key for _, key in sorted(deadlines, reverse=True)],
             assignment_time_ms=self._header.time_ms,
         )
         self._rotation.append(self._accepts[position])
 
-    def _record_progress(self, entry: Settle, time_ms: int) -> None:
-        """A sample of the batch suffices, so the work does not grow with its size."""
-        for key in entry.request_keys[:: 1 + len(entry.request_keys) // _PROGRESS_SAMPLE_SIZE]:
+    def _record_progress(self, position: int, entry: Settle, time_ms: int) -> None:
+        """A sample of the batch suffices, so the work does not grow with its size.
+
+        The sample starts at the end, where a batch has its share of a backlog.
+        """
+        for key in entry.request_keys[:: -1 - len(entry.request_keys) // _PROGRESS_SAMPLE_SIZE]:
             state = self._ledger.requests.get_state(key)
-            if state and (accept := self._accepts.get(state.accept_position)):
-                self._progress_times_ms[accept.origin, accept.owner] = time_ms
+            if (
+                isinstance(state, Outcome)
+                and state.settle_position == position
+                and (accept := self._accepts.get(state.accept_position))
+            ):
+                self._progress[accept.origin, accept.owner].add_sample(accept.position, time_ms)
 
     def _advance_owner(
         self,
@@ -193,11 +231,24 @@ class Takeover:
     def _has_timed_out(self, accept: _OpenAccept) -> bool:
         if accept.is_abandoned and accept.owner == accept.origin:
             return True
-        progress_time_ms = self._progress_times_ms.get((accept.origin, accept.owner), 0)
-        start_time_ms = max(progress_time_ms, accept.assignment_time_ms)
-        timeout_ms = _PROGRESS_TIMEOUT_SHARE * (accept.deadline_ms - start_time_ms)
+        time_ms, assignment_time_ms = self._header.time_ms, accept.assignment_time_ms
+        if time_ms - assignment_time_ms <= _MIN_PROGRESS_TIMEOUT_MS:
+            return False
+        deadline_ms = self._find_earliest_deadline(accept)
+        if time_ms - assignment_time_ms > _MAX_OWNERSHIP_SHARE * (deadline_ms - assignment_time_ms):
+            return True
+        progress_time_ms = self._progress[accept.origin, accept.owner].get_time_ms(accept.position)
+        start_time_ms = max(progress_time_ms, assignment_time_ms)
+        timeout_ms = _PROGRESS_TIMEOUT_SHARE * (deadline_ms - start_time_ms)
         timeout_ms = min(max(timeout_ms, _MIN_PROGRESS_TIMEOUT_MS), _MAX_PROGRESS_TIMEOUT_MS)
-        return self._header.time_ms - start_time_ms > timeout_ms
+        return time_ms - start_time_ms > timeout_ms
+
+    def _find_earliest_deadline(self, accept: _OpenAccept) -> int:
+        """Return that of the pending requests, of which `accept` must have one."""
+        pending = self._ledger.requests.pending
+        while accept.keys_by_deadline[-1] not in pending:
+            accept.keys_by_deadline.pop()
+        return pending[accept.keys_by_deadline[-1]].deadline_ms
 
     def _list_succession(self, accept: _OpenAccept) -> list[str]:
         names = {spec.name for spec in self._ledger.membership.epoch.policy.list_ledger_gateways()}
