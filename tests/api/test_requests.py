@@ -1,9 +1,12 @@
+import posixpath
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote, unquote
 
 import pytest
 
 from tests.api.harness import CLAUSE, assert_problem, generate_id
 from venire.client import Client
+from venire.client.endpoint import Endpoint
 
 OPAQUE_IDS = ["a/b", "/", "%", "%2F", ".", "..", "../status", "a\0b", "é条🙂", " ?#+&\n", "é" * 128]
 
@@ -106,3 +109,42 @@ def test_asynchronous_bulk_call_acknowledges_each_item(callers):
     assert len(response.decode_lines()) == len(items)
     for item in items:
         assert callers[1].read_reply(item["request_id"], wait_ms=30_000).status == 200
+
+
+@pytest.mark.parametrize("suffix", ["//7", "/./7", "/8/../7", "/7/"])
+def test_client_erases_only_its_id_through_a_proxy_that_normalizes_paths(
+    shared_cluster, caller, monkeypatch, suffix
+):
+    def normalize_path(endpoint, target, *arguments, **options):
+        path, separator, query = target.partition("?")
+        normalized = posixpath.normpath(unquote(path)) + "/" * path.endswith("/")
+        return open_response(endpoint, quote(normalized) + separator + query, *arguments, **options)
+
+    prefix, open_response = generate_id(), Endpoint._open_response
+    kept_id, erased_id = f"{prefix}/7", prefix + suffix
+    for request_id in (kept_id, erased_id):
+        assert caller.submit_text(request_id).status == 200
+    monkeypatch.setattr(Endpoint, "_open_response", normalize_path)
+    with Client.from_config(shared_cluster.config_path) as client:
+        assert client.get_reply(erased_id).request_id == erased_id
+        client.erase_request(erased_id)
+        assert [caller.read_reply(item).status for item in (kept_id, erased_id)] == [200, 410]
+        client.erase_request(kept_id)
+    assert caller.read_reply(kept_id).status == 410
+
+
+@pytest.mark.parametrize(
+    ("target", "detail"),
+    [
+        ("{}/7", "unescaped"),
+        ("{}%2F7?request_id=other", "different"),
+        ("?request_id={}%2F7&request_id=other", "different"),
+        ("?request_id={}%2F7%ff", "UTF-8"),
+    ],
+)
+def test_ambiguous_id_erases_nothing(caller, target, detail):
+    prefix = generate_id()
+    caller.submit_text(f"{prefix}/7")
+    response = caller.send_request("DELETE", "/v1/requests/" + target.format(prefix))
+    assert_problem(response, 400, detail)
+    assert caller.read_reply(f"{prefix}/7").status == 200

@@ -104,7 +104,7 @@ class AsyncClient:
 
     async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
         """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
-        path = f"{_format_request_path(request_id)}?wait_ms={wait_ms}"
+        path = f"{_format_request_path(request_id)}&wait_ms={wait_ms}"
 
         async def read_request(endpoint: Endpoint) -> Reply:
             reply = await endpoint.fetch_value(path, Reply)
@@ -234,7 +234,10 @@ class AsyncClient:
 
 def _format_request_path(request_id: str) -> str:
     api.check_request_id(request_id)
-    return "/v1/requests/" + quote(request_id, safe="").replace(".", "%2E")
+    encoded_id = quote(request_id, safe="")
+    # A proxy would merge or resolve these segments. Gateways up to 0.3.0 read only the path.
+    is_stable = {"", ".", ".."}.isdisjoint(request_id.split("/"))
+    return f"/v1/requests/{encoded_id if is_stable else ''}?request_id={encoded_id}"
 
 
 def _generate_request_id() -> str:

@@ -3,7 +3,7 @@
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import Final
-from urllib.parse import unquote
+from urllib.parse import parse_qs, unquote
 
 import msgspec
 from aiohttp import web
@@ -119,10 +119,23 @@ class InferenceRoutes:
 
 
 def _parse_request_id(call: Call) -> str:
+    """A proxy may decode a path, merge its slashes and resolve its dots, but keeps the query."""
+    (path_argument,) = call.path_arguments
     try:
-        request_id = unquote(call.path_arguments[0], errors="strict")
+        path_id = unquote(path_argument, errors="strict")
+        query = parse_qs(
+            call.request.rel_url.raw_query_string, keep_blank_values=True, errors="strict"
+        )
     except UnicodeError:
         raise InvalidRequestError("request_id must be percent-encoded UTF-8") from None
+    request_id, *other_ids = query.get("request_id", [path_id])
+    if other_ids or path_id not in ("", request_id):
+        raise InvalidRequestError("the path and the query must not name different request IDs")
+    if call.request.method == "DELETE" and "/" in path_argument and "request_id" not in query:
+        raise InvalidRequestError(
+            'the request ID has an unescaped "/", so a proxy may have changed it: '
+            "use DELETE /v1/requests/?request_id=ID"
+        )
     api.check_request_id(request_id)
     return request_id
 
