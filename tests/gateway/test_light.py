@@ -3,12 +3,20 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation.clients import TENANT
 from tests.simulation.cluster import SimulatedCluster
+from tests.support.network import TENANT_ID
+from venire.gateway.keyring import Keyring
 from venire.gateway.light.store import RemoteStore
 from venire.gateway.store.feed import _FeedConnection
 from venire.gateway.store.feed_messages import FeedRound
-from venire.protocol.entries import Accept
+from venire.gateway.store.takeover import Takeover
+from venire.gateway.tenants import encrypt_tenants
+from venire.ledger.schema import Outcome, SharedRecord
+from venire.protocol.authorization import sign_tenants
+from venire.protocol.entries import Accept, Commit, Settle, encode_record
 from venire.protocol.messages import Task
+from venire.protocol.requests import compute_request_key
 
 
 @pytest.fixture
@@ -148,3 +156,86 @@ def test_repeated_round_is_applied_once(cluster, clients, monkeypatch):
     )
     assert call_gateway(clients, light, "id", "text").get_status() == "certified"
     assert 0 < len(positions) == len(set(positions))
+
+
+@pytest.mark.parametrize("retry_text", ["text", "corrected"])
+@pytest.mark.parametrize("wait_ms", [0, None], ids=["async", "waiting"])
+def test_settlement_of_a_cancelled_request_does_not_finish_its_retry(
+    cluster, clients, monkeypatch, retry_text, wait_ms
+):
+    async def retry_before_settlement(store, entry, payload=b""):
+        if isinstance(entry, Commit) and not retries:
+            cancelled_call.cancel()
+        elif isinstance(entry, Settle) and not retries:
+            retries.append(clients.start_operation(light, "id", retry_text, wait_ms=wait_ms))
+        return await append_entry(store, entry, payload)
+
+    append_entry, light, retries = RemoteStore.append_entry, cluster.machines["gateway-2"], []
+    cluster.loop.run_for(1)
+    monkeypatch.setattr(RemoteStore, "append_entry", retry_before_settlement)
+    # The two other requests keep the batch running.
+    clients.start_operation(light, "first", "text")
+    clients.start_operation(light, "id", "text")
+    cancelled_call = clients._calls[-1]
+    clients.start_operation(light, "last", "text")
+    cluster.loop.run_for(2)
+    assert len(retries) == 1
+    assert not cluster.gateways[light.process].driver.requests
+    source = cluster.gateways[cluster.machines["gateway-0"].process]
+    state = source.follower.ledger.requests.get_state(compute_request_key(TENANT_ID, "id"))
+    assert isinstance(state, Outcome)
+    assert state.settle_position is not None
+
+
+def test_settlement_finishes_a_request_whose_binding_the_source_has_not_seen(cluster, clients):
+    source, _, light = cluster.list_machines("gateway")
+    nodes = cluster.list_machines("node")
+    for node in nodes:
+        node.process.is_paused = True
+    assert call_gateway(clients, light, "id", "text", wait_ms=0).get_status() == "pending"
+    cluster.gateways[source.process]._feed._origins.clear()
+    for node in nodes:
+        node.process.resume()
+    assert call_gateway(clients, light, "id", wait_ms=2_000).get_status() == "certified"
+    assert not cluster.gateways[light.process].driver.requests
+
+
+def test_requests_lost_in_a_restart_are_taken_over_while_new_ones_are_certified(cluster, clients):
+    *sources, light = cluster.list_machines("gateway")
+    filter_count = len(cluster.loop.frame_filters)
+    cluster.loop.intercept_messages(Task, lambda *_: [])
+    submission = call_gateway(clients, light, "id", "text", wait_ms=0, deadline_ms=40_000)
+    assert submission.get_status() == "pending"
+    for machine in (*sources, light):
+        machine.process.crash()
+    del cluster.loop.frame_filters[filter_count:]
+    # The ledger gateways adopt nothing before the light gateway reports that it is serving.
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(Takeover, "adopt_requests", lambda *arguments, **options: [])
+        for machine in (*sources, light):
+            cluster.start_machine(machine)
+        assert clients.wait_for_service(timeout_s=15)
+    for index in range(12):
+        assert call_gateway(clients, light, f"new-{index}", "text").get_status() == "certified"
+        cluster.loop.run_for(1)
+    assert call_gateway(clients, light, "id", wait_ms=0).get_status() == "certified"
+
+
+def test_record_version_beyond_the_integer_range_is_rejected(cluster, clients, monkeypatch):
+    store_tenant_entry = sign_tenants(
+        encrypt_tenants(
+            [replace(TENANT, requests_per_minute=600)], Keyring(cluster.keys.gateway_secret, bytes)
+        ),
+        None,
+        network_id=cluster.keys.network_id,
+        operator_secret=cluster.keys.operator_secret,
+    )
+    key = Keyring(cluster.keys.gateway_secret, bytes).derive_record_key(b"rate/" + TENANT_ID)
+    records = {key: SharedRecord(2**64 - 1, b"", "gateway-0")}
+    alter_rounds(monkeypatch, lambda message: replace(message, records=message.records | records))
+    cluster.log.append_record(encode_record(store_tenant_entry))
+    cluster.loop.run_for(2)
+    light = cluster.machines["gateway-2"]
+    call_gateway(clients, light, "id", "text")
+    assert light.process.is_alive
+    assert clients.wait_for_service(timeout_s=15)

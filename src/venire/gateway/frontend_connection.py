@@ -6,6 +6,7 @@ import msgspec
 
 from venire.gateway import messages
 from venire.gateway.children import ChildConnection
+from venire.transport.batching import BatchSender
 
 
 class FrontendConnection(ChildConnection[list[messages.Call] | None]):
@@ -14,7 +15,7 @@ class FrontendConnection(ChildConnection[list[messages.Call] | None]):
     def __init__(self, handler: messages.CallHandler) -> None:
         super().__init__("frontend")
         self._handler = handler
-        self._results: list[messages.Result] = []
+        self._sender = BatchSender(self)
         self._settings: messages.Settings | None = None
         self._lease_end_ms = -math.inf
         self._unacknowledged_count = 0
@@ -36,11 +37,5 @@ class FrontendConnection(ChildConnection[list[messages.Call] | None]):
         return not self._unacknowledged_count
 
     def send_result(self, result: messages.Result) -> None:
-        if not self._results:
-            self._loop.call_soon(self._flush_results)
-        self._results.append(result)
-
-    def _flush_results(self) -> None:
-        # If a paused frontend's buffer is full, the results are dropped and its calls time out.
-        self.send_message(messages.Results(self._results))
-        self._results.clear()
+        # A result that the sender refuses is dropped, and its call times out.
+        self._sender.add_item(result, messages.Results)

@@ -12,6 +12,7 @@ from venire.gateway.children import Ping, ProcessConnection
 from venire.gateway.errors import UnavailableError
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.models import ModelCatalog
+from venire.transport.batching import BatchSender
 
 # Each message wakes the main process, so the calls within this time after one share the next.
 _FLUSH_INTERVAL_S: Final = 0.002
@@ -71,7 +72,7 @@ class Backend(ProcessConnection[_Incoming]):
         self.settings_event = asyncio.Event()
         self._call_ids = count()
         self._mailboxes: dict[int, Mailbox] = {}
-        self._calls: list[messages.Call] = []
+        self._sender = BatchSender(self)
         self._flush_time_s = 0.0
         self._operation_queues: defaultdict[tuple[type, bytes, bytes], _OperationQueue] = (
             defaultdict(_OperationQueue)
@@ -140,16 +141,14 @@ class Backend(ProcessConnection[_Incoming]):
         return messages.Failure.from_error(call.call_id, UnavailableError(TIMEOUT_DETAIL))
 
     def _queue_call(self, call: messages.Call) -> None:
-        if not self._calls:
-            # A lone caller has nobody to share a message with.
-            delay_s = self._flush_time_s - self._loop.time() if len(self._mailboxes) > 1 else 0
-            self._loop.call_later(max(0, delay_s), self._flush_calls)
-        self._calls.append(call)
-
-    def _flush_calls(self) -> None:
-        self._flush_time_s = self._loop.time() + _FLUSH_INTERVAL_S
-        # If the main process is stalled and the buffer is full, the calls are dropped and time out.
-        self.send_message(self._calls)
-        self._calls.clear()
         if not self.is_open:
             self.handle_close()
+            return
+        # A lone caller has nobody to share a message with.
+        delay_s = self._flush_time_s - self._loop.time() if len(self._mailboxes) > 1 else 0
+        # If the main process is stalled and the queue is full, the call is dropped and times out.
+        self._sender.add_item(call, self._build_message, delay_s=max(0, delay_s))
+
+    def _build_message(self, calls: list[messages.Call]) -> list[messages.Call]:
+        self._flush_time_s = self._loop.time() + _FLUSH_INTERVAL_S
+        return calls

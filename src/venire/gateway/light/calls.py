@@ -39,7 +39,6 @@ class RemoteCalls:
         self._call_ids = count()
         self._calls: dict[int, _ForwardedCall] = {}
         self._forwarded_ids: dict[CallKey, int] = {}
-        self._unsent = Calls([], [])
 
     def is_bound(self, request_key: bytes) -> bool:
         return False
@@ -53,7 +52,7 @@ class RemoteCalls:
     def cancel_read(self, caller: Caller, call: Cancel | Read) -> None:
         if (call_id := self._forwarded_ids.get((caller, call.call_id))) is not None:
             self._remove_call(call_id)
-            self._schedule_flush().calls.append(Cancel(call_id, call.tenant_id, call.request_key))
+            self._send_call(Cancel(call_id, call.tenant_id, call.request_key))
 
     async def perform_operation(
         self, operation: messages.StoreOperation, *, is_authenticated: bool
@@ -87,10 +86,8 @@ class RemoteCalls:
         if self._connection is None:
             error = UnavailableError("no gateway with a current ledger is reachable")
             self._finish_call(messages.Failure.from_error(call.call_id, error))
-        elif forwarded.is_appended and isinstance(call, Read):
-            self._schedule_flush().appended_reads.append(call)
         else:
-            self._schedule_flush().calls.append(call)
+            self._send_call(call, is_appended=forwarded.is_appended)
 
     def _remove_call(self, call_id: int) -> _ForwardedCall | None:
         if forwarded := self._calls.pop(call_id, None):
@@ -108,12 +105,15 @@ class RemoteCalls:
                 )
             forwarded.caller.send_result(replace(result, call_id=forwarded.original_call_id))
 
-    def _schedule_flush(self) -> Calls:
-        if not (self._unsent.calls or self._unsent.appended_reads):
-            asyncio.get_running_loop().call_soon(self._flush_calls)
-        return self._unsent
-
-    def _flush_calls(self) -> None:
-        if self._connection and not self._connection.send_message(self._unsent):
+    def _send_call(self, call: Read | Cancel | Perform, *, is_appended: bool = False) -> None:
+        build_message = _build_appended_reads if is_appended else _build_calls
+        if self._connection and not self._connection.sender.add_item(call, build_message):
             self._connection.abort()
-        self._unsent = Calls([], [])
+
+
+def _build_calls(calls: list[Read | Cancel | Perform]) -> Calls:
+    return Calls(calls, [])
+
+
+def _build_appended_reads(reads: list[Read]) -> Calls:
+    return Calls([], reads)

@@ -14,6 +14,7 @@ from venire.replica.messages import OpenFeed
 from venire.replica.peers import dial_peer
 from venire.runtime import run_together
 from venire.transport import tls
+from venire.transport.batching import BatchSender
 from venire.transport.dialing import DialerSet
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.revocation import RevocationSet
@@ -32,6 +33,7 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         super().__init__(max_frame_size_bytes=size_bytes, max_buffer_size_bytes=size_bytes)
         self._sources = sources
         self.name = name
+        self.sender = BatchSender(self)
         self.heartbeat = feed.LedgerHeartbeat(False, [])
         self.silent_interval_count = 0
         # Per source, so that no record that one source made up outlasts its selection.

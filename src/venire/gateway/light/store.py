@@ -24,7 +24,7 @@ from venire.log.client import LogClient
 from venire.log.interface import LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Accept, Commit, Entry, Settle, Sync, encode_record
+from venire.protocol.entries import Accept, Commit, Entry, Sync, encode_record
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import RULES_VERSION
@@ -201,8 +201,6 @@ class RemoteStore:
         for logged in message.entries:
             if isinstance(logged.entry, Accept):
                 bound_keys += (key for key in logged.entry.request_keys if key not in unbound_keys)
-            elif isinstance(logged.entry, Settle) and logged.is_valid:
-                finished_keys += logged.entry.request_keys
             elif logged.entry == self._awaited_commit:
                 self._clear_awaited_commit()
         completed = CompletedRound(

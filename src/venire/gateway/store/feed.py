@@ -26,6 +26,7 @@ from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SETTLE_WINDOW_MS
 from venire.runtime import run_together
+from venire.transport.batching import BatchSender
 from venire.transport.messaging import MessageConnection
 
 # A round that does not concern the subscriber is sent only after this much log time.
@@ -150,7 +151,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         self._follower = server.follower
         self._name = name
         self.silent_interval_count = 0
-        self._results: list[Result] = []
+        self._sender = BatchSender(self)
         # The latest round that the subscriber has, or None without a subscription.
         self._round: int | None = None
         # Of the latest message in this subscription.
@@ -182,9 +183,8 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
             server.takeover.abandon_accepts(self._name, message.abandoned_positions)
 
     def send_result(self, result: Result) -> None:
-        if not self._results:
-            self._loop.call_soon(self._flush_results)
-        self._results.append(result)
+        if not self._sender.add_item(result, Results):
+            self.abort()
 
     def send_round(self, indexed: _IndexedRound) -> None:
         (completed, signature, epoch, _), by_gateway = indexed.update, indexed.entries_by_gateway
@@ -210,7 +210,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                 entries=entries,
                 commitments=completed.commitments,
                 unbound_keys=self._list_unbound_keys(entries),
-                finished_keys=finished_keys,
+                finished_keys=finished_keys + self._list_settled_keys(entries, finished_keys),
                 epoch_records=[ledger.tables.epochs[number] for number in numbers],
                 invite_keys={
                     key: ledger.membership.get_invite_key(key) or b"" for key in sorted(new_keys)
@@ -231,9 +231,21 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
             if not _is_bound_by(get_state(key), logged.position, entry, commitment)
         ]
 
-    def _flush_results(self) -> None:
-        self._send_or_abort(Results(self._results))
-        self._results.clear()
+    def _list_settled_keys(
+        self, entries: list[LoggedEntry], known_keys: list[bytes]
+    ) -> list[bytes]:
+        """Return the other keys of the `Settle` entries that have an outcome.
+
+        A `Settle` does not finish a key that is unbound, or bound to another text or model.
+        """
+        get_state, known_set = self._follower.ledger.requests.get_state, set(known_keys)
+        return [
+            key
+            for logged in entries
+            if isinstance(logged.entry, Settle)
+            for key in logged.entry.request_keys
+            if key not in known_set and isinstance(get_state(key), Outcome)
+        ]
 
     def _send_or_abort(self, message: feed.LedgerMessage) -> None:
         if not self.send_message(message):

@@ -62,7 +62,8 @@ class FeedRound(Message, frozen=True, kw_only=True):
     commitments: tuple[bytes, ...]
     # The keys of its `Accept` entries that those entries did not bind.
     unbound_keys: list[bytes]
-    # Its requests that got an outcome. A source that has just started may omit some.
+    # Its requests that have an outcome. A source that has just started may omit those that are in
+    # none of `entries`.
     finished_keys: list[bytes]
     # The changes since the previous message, or everything in the first one.
     epoch_records: list[EpochRecord]
