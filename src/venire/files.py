@@ -25,11 +25,19 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def create_directory(directory: Path, *, mode: int = 0o777) -> None:
+    """Durably create `directory` with `mode`, and its missing parents, unless it exists."""
+    missing_directories = [path for path in (directory, *directory.parents) if not path.exists()]
+    directory.mkdir(mode=mode, parents=True, exist_ok=True)
+    for path in missing_directories:
+        sync_directory(path.parent)
+
+
 def write_file_atomically(
     path: Path, content: bytes | Iterable[bytes], *, mode: int = 0o600
 ) -> None:
     """Durably replace `path`. After a crash it holds either the old or the new content."""
-    path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(path.parent)
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     temporary_path = Path(temporary_name)
     try:

@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 from venire.cli._options import CallbackT
 from venire.cli._types import DIRECTORY, EXISTING_FILE, FiniteFloatRange
 from venire.config import load_config
+from venire.files import create_directory
 from venire.node.config import NodeConfig, load_identity
 from venire.node.signals import CONTROL_SIGNALS, LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import read_status
@@ -40,7 +41,7 @@ def _get_pid_path(config: NodeConfig) -> Path:
 
 
 def _serve_node(config: NodeConfig, *, is_leaving: bool = False) -> None:
-    config.identity_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(config.identity_path.parent, mode=0o700)
     signal.pthread_sigmask(signal.SIG_BLOCK, CONTROL_SIGNALS)
     acquire_pid_file(_get_pid_path(config))
     load_identity(config)  # Reports an invalid invite before the engine is compiled.

@@ -14,7 +14,7 @@ from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import compute_backoff_s
 from venire.client.public_log import EPOCHS, ROUNDS, LogManifest, PublicLogError, Series
-from venire.files import write_file_atomically
+from venire.files import create_directory, write_file_atomically
 from venire.protocol.api import LogHead
 from venire.runtime import cancel_tasks, run_together
 
@@ -43,7 +43,7 @@ async def export_public_log(
         for url in urls:
             require_private_transport(url)
         # The mode of the directory keeps an auditor's export private.
-        output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(output_directory, mode=0o700)
     manifest_path = output_directory / public_log.MANIFEST_NAME
     previous = public_log.read_manifest(output_directory) if manifest_path.exists() else None
     if previous is None and any((output_directory / s.name).exists() for s in (EPOCHS, ROUNDS)):

@@ -1,12 +1,15 @@
 """The on-disk key-value store."""
 
 import asyncio
+import errno
+import fcntl
+import os
 import random
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import groupby
 from operator import itemgetter
@@ -31,6 +34,8 @@ from rocksdict import (
 )
 
 from venire.errors import VenireError
+from venire.files import create_directory
+from venire.ledger import continuity
 from venire.ledger.store import OUTCOME_PREFIX, PAYLOAD_PREFIX, RowStager
 
 STORE_VERSION: Final = 2
@@ -46,6 +51,9 @@ _MEBIBYTE: Final = 1024 * 1024
 # because their random keys would make every compaction rewrite the sequential tables.
 _FAMILY_NAMES: Final = {PAYLOAD_PREFIX: "payloads", OUTCOME_PREFIX: "outcomes"}
 _DEFAULT_FAMILY_NAME: Final = "default"
+# Markers among the payloads would make each purge rewrite their last file. That family needs none:
+# automatic flushes are atomic, and manual ones take it between these two.
+_MARKED_FAMILY_NAMES: Final = (_DEFAULT_FAMILY_NAME, _FAMILY_NAMES[OUTCOME_PREFIX])
 # Reading a row costs as much as reading this many bytes.
 _ROW_COST_BYTES: Final = 1024
 
@@ -56,6 +64,21 @@ class StoreError(VenireError):
 
 class CorruptStoreError(StoreError):
     """A file of the store is missing, truncated or does not match its checksum."""
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create `directory`, and raise StoreError if another process holds its lock."""
+    create_directory(directory, mode=0o700)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise StoreError(f"another process holds the lock of {directory}") from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def _build_options(family_name: str, cache: Cache) -> Options:
@@ -92,6 +115,7 @@ def _build_options(family_name: str, cache: Cache) -> Options:
     options.set_level_zero_slowdown_writes_trigger(96)
     options.set_level_zero_stop_writes_trigger(128)
     options.create_missing_column_families(True)
+    options.set_atomic_flush(True)
     options.set_max_total_wal_size(64 * _MEBIBYTE)
     options.set_max_background_jobs(2)
     # Incremental write-back keeps a flush from delaying the fsync calls of other processes.
@@ -134,13 +158,17 @@ class _ErrorTranslator:
     ) -> None:
         if error_type is not Exception:
             return
-        if "Corruption" not in str(error):
+        if not self._is_damage(str(error)):
             raise StoreError(f"the store in {self._directory} failed: {error}") from error
         self.corruption = CorruptStoreError(f"the store in {self._directory} is corrupt: {error}")
         if not self._is_read_only:
             with suppress(OSError):
                 (self._directory / CORRUPTION_MARKER_NAME).write_text(str(error))
         raise self.corruption from error
+
+    def _is_damage(self, message: str) -> bool:
+        """A missing file of the store is damage too, unlike other I/O errors."""
+        return "Corruption" in message or os.strerror(errno.ENOENT) in message
 
 
 class RocksStore:
@@ -149,7 +177,6 @@ class RocksStore:
     def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
         """`is_read_only` opens a snapshot: it is not migrated, and no file may be truncated."""
         self._errors = _ErrorTranslator(directory, is_read_only=is_read_only)
-        shutil.rmtree(directory / _STAGING_DIRECTORY_NAME, ignore_errors=True)
         self.stage_rows: RowStager = partial(
             _write_table_files, directory / _STAGING_DIRECTORY_NAME
         )
@@ -157,31 +184,33 @@ class RocksStore:
         # Serving history to a peer must not evict the filters that new requests need.
         self._scan_options = ReadOptions()
         self._scan_options.fill_cache(False)  # type: ignore[call-arg]
-        if (marker_path := directory / CORRUPTION_MARKER_NAME).exists():
-            cause = marker_path.read_text(errors="replace")
-            raise CorruptStoreError(f"the store in {directory} is corrupt: {cause}")
-        with self._errors:
-            self._open_database(directory, is_read_only=is_read_only)
-        try:
+        with ExitStack() as stack:
+            # rocksdict writes its settings before RocksDB takes its own lock.
+            stack.enter_context(lock_directory(directory))
+            if (marker_path := directory / CORRUPTION_MARKER_NAME).exists():
+                cause = marker_path.read_text(errors="replace")
+                raise CorruptStoreError(f"the store in {directory} is corrupt: {cause}")
+            with self._errors:
+                self._open_database(directory, is_read_only=is_read_only)
+            stack.callback(self._close_database)
+            shutil.rmtree(directory / _STAGING_DIRECTORY_NAME, ignore_errors=True)
             version = int.from_bytes(self.get(_VERSION_KEY) or b"")
             if version > STORE_VERSION or (is_read_only and not version):
                 raise StoreError(
                     f"the store in {directory} has {version=}, expected 1 to {STORE_VERSION}"
                 )
+            self._progress = self._verify_continuity(directory)
             if not is_read_only:
                 with self._errors:
                     self._migrate(version)
             elif len(self._database.live_files()) != len(list(directory.glob("*.sst"))):
                 raise CorruptStoreError(f"the MANIFEST in {directory} omits a table file")
-        except StoreError:
-            self.close()
-            raise
+            self._resources = stack.pop_all()
 
     def _open_database(self, directory: Path, *, is_read_only: bool) -> None:
         names, access = [_DEFAULT_FAMILY_NAME, *_FAMILY_NAMES.values()], AccessType.read_write()
         if is_read_only:
             names, access = Rdict.list_cf(str(directory)), AccessType.read_only(False)
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         cache = Cache(24 * _MEBIBYTE)
         # Unless a column family is named, rocksdict reopens it with default options.
         options = {name: _build_options(name, cache) for name in names}
@@ -196,6 +225,18 @@ class RocksStore:
             for prefix, name in _FAMILY_NAMES.items()
             if name in names
         }
+
+    def _verify_continuity(self, directory: Path) -> continuity.StoreProgress:
+        markers = {
+            name: list(self._scan_family(family, *continuity.MARKER_KEY_RANGE))
+            for name, family in self._families.items()
+            if name in _MARKED_FAMILY_NAMES
+        }
+        ingestion_count = int.from_bytes(self.get(continuity.INGESTION_COUNT_KEY) or b"")
+        try:
+            return continuity.verify_markers(markers, ingestion_count=ingestion_count)
+        except ValueError as error:
+            raise CorruptStoreError(f"the store in {directory} is corrupt: {error}") from error
 
     def _migrate(self, version: int) -> None:
         """Version 1 has one column family. An interrupted migration resumes at the next start."""
@@ -255,16 +296,31 @@ class RocksStore:
                 batch.delete(key, get_handle(key[0]))
             else:
                 batch.put(key, value, get_handle(key[0]))
+        for key, value in self._progress.build_marker_changes().items():
+            for code in (key[0], OUTCOME_PREFIX[0]):
+                if value is None:
+                    batch.delete(key, get_handle(code))
+                else:
+                    batch.put(key, value, get_handle(code))
         with self._errors:
             self._database.write(batch)
+        self._progress = self._progress._replace(write_count=self._progress.write_count + 1)
 
     def ingest_rows(self, staged_rows: Path) -> None:
         """Durably add the result of `stage_rows`: first the entries, then what they refer to."""
-        options = IngestExternalFileOptions()
+        self._ingest_files(staged_rows)
+        count = self._progress.ingestion_count + 1
+        staged_count = self.stage_rows({continuity.INGESTION_COUNT_KEY: count.to_bytes(8)})
+        self._ingest_files(staged_count)
+        self.discard_rows(staged_count)
+        self._progress = self._progress._replace(ingestion_count=count)
+
+    def _ingest_files(self, directory: Path) -> None:
+        all_paths, options = sorted(directory.iterdir()), IngestExternalFileOptions()
         options.set_move_files(True)
         with self._errors:
             for name, family in self._families.items():
-                if paths := sorted(staged_rows.glob(f"{name}-*")):
+                if paths := [path for path in all_paths if path.name.startswith(f"{name}-")]:
                     family.ingest_external_file(list(map(str, paths)), options)
 
     def discard_rows(self, staged_rows: Path) -> None:
@@ -339,6 +395,9 @@ class RocksStore:
             Checkpoint(self._database).create_checkpoint(str(output_directory))
 
     def close(self) -> None:
+        self._resources.close()
+
+    def _close_database(self) -> None:
         self._executor.shutdown()
         self._handles.clear()
         # Each of these holds the database open, and is released even if its flush fails.

@@ -11,7 +11,7 @@ from typing import Final, Literal
 from msgspec import Struct
 
 from venire.errors import VenireError
-from venire.files import read_json, sync_directory, write_json
+from venire.files import create_directory, read_json, sync_directory, write_json
 from venire.ledger.rocks import RocksStore, StoreError
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.control import connect_to_replica
@@ -45,7 +45,7 @@ async def back_up_replica(config: ReplicaConfig, role: str, output_directory: Pa
 
 def write_backup(snapshot_directory: Path, output_directory: Path) -> None:
     """`output_directory` appears only once it is complete, verified and durable."""
-    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory.parent)
     with tempfile.TemporaryDirectory(dir=output_directory.parent, prefix=".backup-") as name:
         staging_directory = Path(name) / "backup"
         staging_directory.mkdir(mode=0o700)

@@ -11,7 +11,7 @@ from typing import Final, NoReturn
 
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import CorruptStoreError, RocksStore
+from venire.ledger.rocks import CorruptStoreError, RocksStore, lock_directory
 from venire.protocol.policy import Genesis
 from venire.replica.config import STORE_DIRECTORY_NAME
 
@@ -23,6 +23,11 @@ _CHILD_EXIT_TIMEOUT_S: Final = 10.0
 
 def open_ledger(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
     """A corrupt store is only moved aside, because no peer may have its data."""
+    with lock_directory(data_directory):  # The store has no lock while it is moved.
+        return _open_or_replace_store(genesis, data_directory)
+
+
+def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
     directory, store = data_directory / STORE_DIRECTORY_NAME, None
     try:
         store = RocksStore(directory)
