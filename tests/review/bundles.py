@@ -1,6 +1,6 @@
 """Bundles certified by the in-memory network.
 
-`python -m tests.review.bundles` regenerates the version 3 vectors. Earlier ones are frozen.
+`python -m tests.review.bundles` regenerates the version 4 vectors. Earlier ones are frozen.
 """
 
 import json
@@ -23,15 +23,16 @@ from venire.review.redaction import Redaction, Replacement, redact_texts
 VECTOR_DIRECTORY = Path(__file__).parents[1] / "vectors" / "bundles"
 V2_DIRECTORY = VECTOR_DIRECTORY / "v2"
 V3_DIRECTORY = VECTOR_DIRECTORY / "v3"
+V4_DIRECTORY = VECTOR_DIRECTORY / "v4"
 NONCE = bytes(range(32))
 
 
-def certify_document(network, document, clauses=None, *, version=3):
+def certify_document(network, document, clauses=None, *, version=4):
     clauses = clauses or redact_texts(document.clauses)
     texts = [clause.redacted_text for clause in clauses]
     model_id, load_record = network.engine.model.model_id, network.ledger.tables.epochs.get
     fields = {"version": version, "clauses": tuple(clauses) * (version > 1)}
-    fields["model_id"] = model_id if version == 3 else None
+    fields["model_id"] = model_id if version >= 3 else None
     unbound_replies = tuple(Reply(request_id="", status="pending", text=text) for text in texts)
     draft = build_bundle(document.identity, NONCE, model_id, clauses, unbound_replies, load_record)
     review_id = replace(draft, **fields).compute_review_id()
@@ -46,7 +47,7 @@ def build_substituted_bundles():
     network = InMemoryNetwork(node_count=5)
     document = read_document(V3_DIRECTORY / "contract.txt")
     clauses = [Redaction(text, ()) for text in document.clauses]
-    bundles = [certify_document(network, document, clauses, version=item) for item in (1, 2, 3)]
+    bundles = [certify_document(network, document, clauses, version=item) for item in (1, 2, 3, 4)]
     with TemporaryDirectory() as directory:
         model = import_checkpoint(write_checkpoint(Path(directory, "model"))).model
     assert network.log.change_policy(models=(*network.genesis.policy.models, model.manifest))
@@ -68,8 +69,8 @@ def build_substituted_bundles():
 
 # The review ID of versions 1 and 2 does not cover the model, which verifiers therefore show.
 SUBSTITUTION_STEPS = {
-    (version, count): "model" if count == 1 or (count and version == 3) else None
-    for version in (1, 2, 3)
+    (version, count): "model" if count == 1 or (count and version >= 3) else None
+    for version in (1, 2, 3, 4)
     for count in (0, 1, 4)
 }
 
@@ -123,7 +124,8 @@ def list_cases(network, other_network, bundle):
     yield "resubmitted clause", None, set_value("/replies/3", retry)
     yield "reordered epoch records", None, transfer_value("move", "/epochs/0", "/epochs/-")
 
-    yield "unknown version", "format", set_value("/version", 4)
+    yield "unknown version", "format", set_value("/version", 5)
+    yield "version 3", "binding", set_value("/version", 3)
     version_1 = set_value("/version", 1) + remove_value("/model_id")
     yield "version 1 with clauses", "format", version_1
     yield "version 2 with model", "format", set_value("/version", 2)
@@ -190,7 +192,7 @@ def write_vectors():
         InMemoryNetwork(seed=1, rules_version=2),
     )
     network.remove_nodes(network.nodes[:1])
-    bundle = certify_document(network, read_document(V3_DIRECTORY / "contract.txt"))
+    bundle = certify_document(network, read_document(V4_DIRECTORY / "contract.txt"))
     cases = [
         {"name": name, "genesis": "genesis.json", "failed_step": step, "patch": patch}
         for name, step, patch in list_cases(network, other_network, bundle)
@@ -211,7 +213,7 @@ def write_vectors():
     }
     for name, value in files.items():
         content = msgspec.json.format(msgspec.json.encode(value), indent=1)
-        (V3_DIRECTORY / name).write_bytes(content + b"\n")
+        (V4_DIRECTORY / name).write_bytes(content + b"\n")
 
 
 if __name__ == "__main__":

@@ -1,14 +1,16 @@
+import asyncio
+
 import pytest
 
 from tests.review.bundles import V2_DIRECTORY
 from tests.support.network import TENANT_ID, InMemoryNetwork
 from venire.protocol.api import ModelDescription
-from venire.review.bundle import verify_bundle
+from venire.review.bundle import read_bundle, verify_bundle
 from venire.review.certification import certify_document
 from venire.review.document import DocumentIdentity, read_document
 from venire.review.errors import IncompleteReviewError
 from venire.review.outputs import get_output_paths
-from venire.review.redaction import redact_texts
+from venire.review.redaction import Redaction, redact_texts
 
 
 class RefusingClient:
@@ -66,3 +68,26 @@ async def test_redacted_clauses_are_submitted_in_random_order(tmp_path):
     assert sorted(submitted_texts) == sorted(expected_texts)
     assert submitted_texts != expected_texts
     assert verify_bundle(bundle, client.genesis).list_clauses() == texts
+
+
+async def test_concurrent_reviews_of_equal_names_keep_every_file(tmp_path):
+    client, paths = RefusingClient(set()), get_output_paths(tmp_path / "lease.txt")
+    texts = [f"The Buyer shall ship lot {number}." for number in range(8)]
+    options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
+    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    await asyncio.gather(
+        *(
+            certify_document(client, document, [Redaction(text, ())], paths, **options)
+            for text in texts
+        )
+    )
+    stored_texts = []
+    for path in tmp_path.glob("*.bundle*.json"):
+        (text,) = read_bundle(path).list_clauses()
+        stored_texts.append(text)
+        for suffix in (".csv", ".html"):
+            assert (
+                text
+                in (tmp_path / path.name.replace(".bundle", "")).with_suffix(suffix).read_text()
+            )
+    assert sorted(stored_texts) == texts

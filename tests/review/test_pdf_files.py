@@ -177,6 +177,7 @@ STRIPES = build_stream(
 )
 SCAN = b"q 600 0 0 640 0 0 cm /X Do Q "
 HIDDEN = "[Not reviewed: hidden text on page 2.]"
+IMAGE = "[Not reviewed: an image on page 2.]"
 STRUCK = "[Not reviewed: struck text.]"
 
 
@@ -188,7 +189,7 @@ STRUCK = "[Not reviewed: struck text.]"
         pytest.param(SECRET + b"72 599 100 8 re f", b"", [HIDDEN], id="low box"),
         pytest.param(SECRET + b"109 596 60 14 re f", b"", ["Secret", HIDDEN], id="part of line"),
         pytest.param(BOX + SECRET, b"", [HIDDEN], id="black highlight"),
-        pytest.param(SECRET + b"q 100 0 0 14 72 596 cm /X Do Q", b"", [HIDDEN], id="image"),
+        pytest.param(SECRET + b"q 100 0 0 14 72 596 cm /X Do Q", b"", [HIDDEN, IMAGE], id="image"),
         pytest.param(b"0.97 g " + SECRET, b"", [HIDDEN], id="white"),
         pytest.param(b"/T gs " + SECRET, b"", [HIDDEN], id="transparent"),
         pytest.param(b"0 0 9 9 re W n " + SECRET, b"", [HIDDEN], id="clipped"),
@@ -260,6 +261,23 @@ STRUCK = "[Not reviewed: struck text.]"
                 ("rotated strike", 603, [STRUCK]),
                 ("rotated underline", 600, ["Secret $5,000."]),
             ]
+        ),
+        *(
+            pytest.param(b"%s cm %s72 %d 78 .6 re f" % (matrix, SECRET, y), b"", expected, id=name)
+            for matrix in (b".866 .5 -.5 .866 400 -300", b".999 .035 -.035 .999 30 -9")
+            for name, y, expected in [
+                ("oblique strike", 603, [STRUCK]),
+                ("oblique underline", 598, ["Secret $5,000."]),
+            ]
+        ),
+        pytest.param(
+            SECRET
+            + b"72 603 m "
+            + b"".join(b"%d 605 %d 601 %d 603 c " % (x - 4, x - 2, x) for x in range(78, 151, 6))
+            + b"S",
+            b"",
+            [STRUCK, "[Not reviewed: a drawing on page 2.]"],
+            id="wavy strike",
         ),
         pytest.param(
             b"1 1 0 RG 12 w 72 603 m 150 603 l 72 500 m 150 500 l S " + SECRET,

@@ -59,6 +59,13 @@ DERIVATIONS = {
     "other date": (build_redaction("It ends 3 May 2030.", ("3 May 2030", "date")), False),
     "too long": (build_redaction("A" * 257, ("A" * 257, "name")), False),
 }
+# As DERIVATIONS, for the replacements that version 3 judges the other way.
+VERSION_4_DERIVATIONS = {
+    "condition": (build_redaction("(b) Absent Acme Ltd consent", ("Absent Acme", "name")), False),
+    "qualified period": (build_redaction("Pay 3 full months' rent.", ("3", "amount")), False),
+    "single period": (build_redaction("It lasts one full year.", ("one", "amount")), False),
+    "rate": (build_redaction("Pay a $950 day rate.", ("950", "amount")), True),
+}
 
 
 def is_accepted(redactions):
@@ -141,6 +148,13 @@ def list_redacted_texts(*texts, **options):
         ),
         ("Pay a $5 million year-end bonus.", "Pay a $[AMOUNT] million year-end bonus."),
         ("It is mark 6105099 12/7/2028.", "It is mark [ACCOUNT] 12/7/2028."),
+        ("(a) Provided Zorblatt Ltd consents, it ends.", "(a) Provided [NAME] consents, it ends."),
+        ("(b) Absent Quillon Ltd consent, it ends.", "(b) Absent [NAME] consent, it ends."),
+        ("4.3 When Fenwick Corp defaults, it ends.", "4.3 When [NAME] defaults, it ends."),
+        ("(c) Inform Quillon Ltd of each claim.", "(c) Inform [NAME] of each claim."),
+        ("(1) Clear Power Ltd agrees.", "(1) [NAME] agrees."),
+        ("Pay 5000 over three years.", "Pay [AMOUNT] over three years."),
+        ("Pay $7,950 Additional Hours.", "Pay $[AMOUNT] Additional Hours."),
         ("Pay 1500/month.", "Pay [AMOUNT]/month."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
@@ -163,6 +177,9 @@ def test_confidential_value_is_replaced(text, expected):
         "Section 1001, ISO 9001 and 15 U.S.C. 1681 apply to the 401k plan in 2026.",
         "It lasts one thousand days, or one thousand ninety-five (1,095) days.",
         "Section 4980H and 42 U.S.C. 1320a-7b apply to a 1000-unit order from 12/31/2029.",
+        "The Tenant pays a deposit of 3 full months' rent.",
+        "The warranty lasts for 2500 operating hours, or 12,000 engine flight hours.",
+        "Invoices are paid in USD 30 days after delivery.",
         "UNEARNED FEES AND IMPUTED INTEREST ARE REFUNDED.",
     ],
 )
@@ -221,9 +238,9 @@ def test_single_string_is_rejected():
         redact_texts("Acme pays.")
 
 
-@pytest.mark.parametrize("name", DERIVATIONS)
+@pytest.mark.parametrize("name", DERIVATIONS | VERSION_4_DERIVATIONS)
 def test_replacement_cannot_remove_meaning(name):
-    redaction, is_valid = DERIVATIONS[name]
+    redaction, is_valid = (DERIVATIONS | VERSION_4_DERIVATIONS)[name]
     assert is_accepted([redaction]) == is_valid
 
 

@@ -51,6 +51,26 @@ def test_heading_and_unrelated_text_have_no_category(findings):
     ]
 
 
+def test_category_of_possible_heading_is_never_hidden():
+    clauses = [*CLAUSES[:2], "SUPPLIER HAS NO LIABILITY FOR LOST PROFITS.", "INSURANCE COVERAGE"]
+    network = InMemoryNetwork(node_count=5)
+    document = Document(DocumentIdentity(NAME, bytes(32), ""), clauses)
+    bundle = verify_bundle(certify_document(network, document), network.genesis)
+    findings = list_findings(bundle, min_confidence=0)
+    page = lxml.html.fromstring(render_report(bundle, findings, min_confidence=0))
+    assert [
+        text.rpartition(" ")[0]
+        for text in map(
+            lxml.html.HtmlElement.text_content, page.xpath("//table[@class='clauses']//td[3]")
+        )
+    ] == [
+        "Heading: Governing law",
+        "Governing law",
+        "Cap on liability",
+        "Uncertain: Insurance",
+    ]
+
+
 def test_zero_threshold_categorizes_all_but_headings(bundle):
     findings = list_findings(bundle, min_confidence=0)
     assert [finding.clause_number for finding in findings if finding.category is None] == [1]
@@ -75,7 +95,9 @@ def test_report_states_limits_and_links_resolve(bundle, findings):
 def test_unidentified_category_links_to_most_confident_clause(bundle, findings):
     results = [("insurance", 0.9), ("insurance", 0.7), ("insurance", 0.6), ("exclusivity", 0.4)]
     uncertain_findings = [
-        finding._replace(closest_label=label, confidence=confidence, category=None)
+        finding._replace(
+            closest_label=label, confidence=confidence, category=None, heading_category=None
+        )
         for finding, (label, confidence) in zip(findings, results, strict=False)
     ]
     page = lxml.html.fromstring(render_report(bundle, uncertain_findings, min_confidence=0.8))

@@ -71,6 +71,13 @@ def test_pagination_does_not_change_body_clauses(page_template, running_lines):
         "The fee in dollars is\n500\n\fand the deposit in dollars is\n500\n",
         "Prices for 2025\nApples cost $5.\n\fPrices for 2026\nApples cost $6.",
         "The number of licenses is\n1\n",
+        "\n\f".join(
+            f"Amendment No. {n}\n\nFees rise.\n\nNotice: {n + 2} months" for n in (1, 2, 3)
+        ),
+        "\n\f".join(f"Pay {n}0 dollars.\n\nNotice in months:\n\n{n + 2}" for n in (1, 2, 3)),
+        "The Supplier delivers.\n\fThe warranty in years is\n\n2\n",
+        f"{TEXT}\nNotice in months\n\n3\n\n{PARAGRAPHS[5]}\n\nWarranty in years\n\n4\n\nEnd.",
+        "".join(f"{TEXT}\nQuantity\n\n{number}\n\n" for number in (1, 2, 3)),
     ],
     ids=[
         "table_cells",
@@ -82,10 +89,29 @@ def test_pagination_does_not_change_body_clauses(page_template, running_lines):
         "equal_amounts",
         "consecutive_years",
         "single_page",
+        "lines_with_rising_numbers",
+        "rising_values_at_page_ends",
+        "value_equal_to_page_number",
+        "two_isolated_values",
+        "values_a_page_apart",
     ],
 )
 def test_content_that_resembles_pagination_is_kept(text):
     assert " ".join(extract_text_clauses(text)).split() == text.split()
+
+
+def test_value_beside_page_number_is_kept():
+    text = "Fees apply.\n1\n\fThe warranty in years is\n2\n2\n"
+    assert extract_text_clauses(text) == ["Fees apply.", "The warranty in years is 2"]
+
+
+def test_numbered_footer_leaves_the_sentence_that_it_interrupts():
+    text = "The Supplier is\nLease 1\n\fnot liable for a delay.\nLease 2\n"
+    assert extract_text_clauses(text) == [
+        "The Supplier is not liable for a delay.",
+        "Lease 2",
+        "Lease 1",
+    ]
 
 
 def test_named_encoding_is_used():

@@ -4,7 +4,13 @@ import msgspec
 import pytest
 
 from tests.review.bundles import SUBSTITUTION_STEPS, build_substituted_bundles, certify_document
-from tests.review.test_redaction import DERIVATIONS
+from tests.review.test_redaction import DERIVATIONS, VERSION_4_DERIVATIONS
+from tests.review.test_release_bundles import (
+    RELEASE_DIRECTORY,
+    RELEASE_FILE_NAMES,
+    get_release_bundle_path,
+    verify_release_bundle,
+)
 from tests.support.network import InMemoryNetwork
 from tests.web.inputs import create_reports
 from venire.review.bundle import verify_bundle
@@ -38,22 +44,34 @@ def test_answer_of_another_model_fails(tmp_path):
     assert get_failed_steps(reports) == SUBSTITUTION_STEPS
 
 
-@pytest.mark.parametrize(("version", "rules_version"), [(3, 2), (2, 3), (2, 2)])
+@pytest.mark.parametrize(("version", "rules_version"), [(4, 3), (3, 2), (2, 3), (2, 2)])
 def test_certified_replacement_cannot_remove_meaning(version, rules_version, tmp_path):
     network = InMemoryNetwork(node_count=5, rules_version=rules_version)
     document = Document(DocumentIdentity("contract.txt", bytes(32), "utf-8"), [])
     bundles = {
         name: certify_document(network, document, [redaction], version=version)
-        for name, (redaction, _) in DERIVATIONS.items()
+        for name, (redaction, _) in (DERIVATIONS | VERSION_4_DERIVATIONS).items()
     }
     reports = verify_in_browser(network.genesis, bundles, tmp_path)
     steps = get_failed_steps(reports)
     assert steps == {name: find_python_step(network.genesis, bundles[name]) for name in bundles}
     if (version, rules_version) == (2, 2):
         assert (steps["operative word"], steps["negation"]) == (None, "redaction")
-        for name in (name for name, step in steps.items() if step is None):
-            assert reports[name]["warnings"] == list_warnings(list_findings(bundles[name]))
     else:
-        assert steps == {
-            name: None if is_valid else "redaction" for name, (_, is_valid) in DERIVATIONS.items()
-        }
+        verdicts = {name: is_valid for name, (_, is_valid) in DERIVATIONS.items()}
+        for name, (_, is_valid) in VERSION_4_DERIVATIONS.items():
+            verdicts[name] = is_valid == (version == 4)
+        assert steps == {name: None if verdicts[name] else "redaction" for name in verdicts}
+    for name in (name for name, step in steps.items() if step is None):
+        assert reports[name]["warnings"] == list_warnings(list_findings(bundles[name]))
+
+
+def test_bundles_of_release_verify_with_the_warnings_of_python(tmp_path):
+    genesis = (RELEASE_DIRECTORY / "genesis.json").read_bytes()
+    inputs = {
+        name: {"genesis": genesis, "evidence": get_release_bundle_path(name).read_bytes()}
+        for name in RELEASE_FILE_NAMES
+    }
+    for name, report in create_reports(inputs, tmp_path).items():
+        assert "failure" not in report
+        assert report["warnings"] == list_warnings(list_findings(verify_release_bundle(name)))

@@ -23,6 +23,9 @@ TEXTS = [
     "The Buyer shall buy at least 500 pallets a year.",
     "Either party may terminate on notice.",
     "[Not reviewed: an image.]",
+    "LICENSEE CANNOT ASSIGN THIS AGREEMENT WITHOUT PRIOR WRITTEN CONSENT.",
+    "Insurance Coverage",
+    "LICENSE GRANT",
     "The Supplier warrants that the goods will be free from defects for a period of one year.",
     "Nothing in this Agreement, which both sides have read, limits a third party\u2019s rights.",
     *(

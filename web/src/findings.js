@@ -19,35 +19,42 @@ export function listUnreliableLabels(modelId) {
 
 /**
  * Return `rows` with a `category` each, at `minConfidence` or, if that is null, at the model's
- * threshold. The most confident clause for a category that no clause has gets `isCandidate`.
+ * threshold. A heading has a `headingCategory` instead. For a category that no clause has, the most
+ * confident clause, or else heading, gets `isCandidate`.
  */
 export function assignCategories(rows, minConfidence) {
   const findings = rows.map((row) => {
-    if (!row.output?.label || row.isHeading) return { ...row, category: null };
-    return {
-      ...row,
-      category:
-        minConfidence === null ? row.output.category : selectCategory(row.output, minConfidence),
-    };
+    if (!row.output?.label) return { ...row, category: null };
+    const category =
+      minConfidence === null ? row.output.category : selectCategory(row.output, minConfidence);
+    return row.isHeading
+      ? { ...row, category: null, headingCategory: category }
+      : { ...row, category };
   });
   const foundLabels = new Set(findings.map(({ category }) => category));
   const candidates = new Map();
-  for (const finding of findings.filter(({ isHeading }) => isHeading === false)) {
+  const eligibleFindings = findings
+    .filter(({ isHeading, headingCategory }) => isHeading === false || headingCategory)
+    .sort((a, b) => b.isHeading - a.isHeading || a.output.confidence - b.output.confidence);
+  for (const finding of eligibleFindings) {
     const { label, confidence } = finding.output;
-    const minimum = candidates.get(label)?.output.confidence ?? categories.min_candidate_confidence;
-    if (confidence >= minimum && !foundLabels.has(label)) candidates.set(label, finding);
+    if (confidence >= categories.min_candidate_confidence && !foundLabels.has(label))
+      candidates.set(label, finding);
   }
   for (const finding of candidates.values()) finding.isCandidate = true;
   return findings;
 }
 
-export function describeFinding({ output, batch, category, isCandidate, isHeading }) {
-  if (!output || isHeading) return "";
+export function describeFinding(finding) {
+  const { output, batch, category, headingCategory, isCandidate, isHeading } = finding;
+  if (!output) return "";
   if (output.error) return "Too long for the model";
+  if (isHeading && !headingCategory) return "";
   if (output.label === null) return "Embedding";
-  if (!category && !isCandidate) return "No category";
+  if (!category && !headingCategory && !isCandidate) return "No category";
+  const prefix = isCandidate ? "Uncertain: " : headingCategory ? "Heading: " : "";
   const note = listUnreliableLabels(batch.modelId).includes(output.label) ? " (unreliable)" : "";
-  return `${isCandidate ? "Uncertain: " : ""}${formatCategory(output.label)}${note} ${formatConfidence(output.confidence)}`;
+  return `${prefix}${formatCategory(output.label)}${note} ${formatConfidence(output.confidence)}`;
 }
 
 export function isRedacted({ parts, text, submittedText }) {

@@ -1,6 +1,7 @@
 // Headings and section references, as the HTML report derives them from a bundle's clauses.
 
 const MAX_HEADING_WORD_COUNT = 12;
+const MAX_TITLE_WORD_COUNT = 4;
 const FUNCTION_WORD =
   /^(?:an?|and|any|as|at|by|for|from|in|not|of|on|or|the|this|to|under|upon|with|without)$/i;
 const VERB =
@@ -52,6 +53,11 @@ export function assignSections(rows) {
       [section, topLevelNumber, listItemNumber] = [`§ ${label}`, number, 0];
     else if (label) [section, topLevelNumber] = [label, 0];
     hasBodyStarted ||= section !== "" && row.text.endsWith(".") && !isHeading;
-    return { ...row, isHeading, section: [attachment, section].filter(Boolean).join(", ") };
+    const wordCount = row.text.slice(label.length).match(/[A-Za-z][^ ]*/g)?.length ?? 0;
+    return {
+      ...row,
+      isHeading: isHeading && wordCount <= MAX_TITLE_WORD_COUNT,
+      section: [attachment, section].filter(Boolean).join(", "),
+    };
   });
 }

@@ -14,8 +14,8 @@ from venire.review.certification import certify_document
 from venire.review.discovery import select_files
 from venire.review.document import DocumentIdentity, read_document
 from venire.review.errors import DocumentError, IncompleteReviewError, RedactionError
-from venire.review.findings import list_warnings
-from venire.review.outputs import OutputPaths, get_output_paths, write_reports
+from venire.review.findings import list_findings, list_warnings
+from venire.review.outputs import OutputPaths, get_output_paths
 from venire.review.redaction import Redaction
 from venire.runtime import run_together
 
@@ -106,13 +106,14 @@ class ReviewBatch:
                     deadline_ms=self._deadline_ms,
                     advance_progress=advance_progress,
                     model=self._model,
-                )
-                findings = await asyncio.to_thread(
-                    write_reports, bundle, output_paths, min_confidence=self._min_confidence
+                    min_confidence=self._min_confidence,
                 )
             except (IncompleteReviewError, InvalidFileError, OSError) as error:
                 self.failures[path] = str(error)
                 continue
+            findings = await asyncio.to_thread(
+                list_findings, bundle, min_confidence=self._min_confidence
+            )
             self.results.append(
                 ReviewResult(
                     report_path=output_paths.report,

@@ -1,7 +1,7 @@
 """The evidence bundle and its verification, as docs/bundle.md specifies them."""
 
-from collections.abc import Callable, Sequence
-from itertools import zip_longest
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Final, Literal, NamedTuple
 
@@ -26,7 +26,9 @@ from venire.review.redaction.replacements import Redaction
 from venire.review.redaction.rules import WORD, ReplacementRules, check_boundaries
 
 # Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
-_MAX_LEGACY_RULES_VERSION: Final = 2
+# The same holds for release 0.3.0 and version 3. Only these certificates allow their weaker rules.
+_MAX_RULES_VERSIONS: Final = {2: 2, 3: 3}
+BUNDLE_VERSION: Final = 4
 
 
 class BatchSummary(NamedTuple):
@@ -44,7 +46,7 @@ class BatchSummary(NamedTuple):
 
 class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     format: Literal["venire-review"]
-    version: Literal[1, 2, 3]
+    version: Literal[1, 2, 3, 4]
     document: DocumentIdentity
     nonce: Hash
     # Since version 3.
@@ -58,7 +60,7 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
         if len({record.epoch for record in self.epochs}) != len(self.epochs):
             raise ValueError("two records in `epochs` have the same epoch")
         if (self.model_id is None) != (self.version < 3):
-            raise ValueError("`model_id` belongs in version 3, and in no earlier version")
+            raise ValueError("`model_id` belongs in versions 3 and 4, and in no earlier version")
         if len(self.clauses) != (expected_count := 0 if self.version == 1 else len(self.replies)):
             raise ValueError(
                 f"`clauses` has {len(self.clauses)} members, expected {expected_count}"
@@ -100,13 +102,17 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
             return hash_fields(
                 "redacted-review", self.nonce, *astuple(self.document), *self.clauses
             )
+        if self.version == 3:
+            return hash_fields(
+                "model-review", self.nonce, self.model_id, *astuple(self.document), *self.clauses
+            )
         return compute_review_id(self.nonce, self.model_id, self.document, self.clauses)
 
 
 def compute_review_id(
     nonce: bytes, model_id: bytes, document: DocumentIdentity, clauses: Sequence[Redaction]
 ) -> bytes:
-    return hash_fields("model-review", nonce, model_id, *astuple(document), *clauses)
+    return hash_fields("review-4", nonce, model_id, *astuple(document), *clauses)
 
 
 def format_request_id(review_id: bytes, clause_index: int) -> str:
@@ -125,7 +131,7 @@ def build_bundle(
     """Return a bundle of `replies` and the epoch records that their verification needs."""
     bundle = Bundle(
         format="venire-review",
-        version=3,
+        version=BUNDLE_VERSION,
         document=document,
         nonce=nonce,
         model_id=model_id,
@@ -150,7 +156,7 @@ def read_bundle(path: Path) -> Bundle:
         return decode_strict_json(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # The cause can quote a member name, which must not control a terminal.
-        message = f"{path} is not a version 1, 2 or 3 review bundle: {str(error)!r:.300}"
+        message = f"{path} is not a version 1 to 4 review bundle: {str(error)!r:.300}"
         raise BundleError("format", message) from error
 
 
@@ -202,18 +208,27 @@ def _verify_model(bundle: Bundle) -> None:
             )
 
 
-def _verify_derivations(bundle: Bundle) -> None:
-    is_legacy = bundle.version < 3 and all(
-        certificate.outcome.header.rules_version <= _MAX_LEGACY_RULES_VERSION
+def _has_earlier_rules(bundle: Bundle, version: int) -> bool:
+    """Return whether the last release that wrote `version` can have written `bundle`."""
+    return bundle.version <= version and all(
+        certificate.outcome.header.rules_version <= _MAX_RULES_VERSIONS[version]
         for certificate in bundle.list_certificates()
     )
+
+
+def _verify_derivations(bundle: Bundle) -> None:
+    is_legacy = _has_earlier_rules(bundle, 2)
     clauses = bundle.list_redactions()
     for number, clause in enumerate(clauses, start=1):
         try:
             check_boundaries(clause, LEGACY_WORD if is_legacy else WORD)
         except ValueError as error:
             raise BundleError("redaction", f"clause {number}: {error}") from error
-    rules = LegacyReplacementRules(clauses) if is_legacy else ReplacementRules(clauses)
+    rules = (
+        LegacyReplacementRules(clauses)
+        if is_legacy
+        else ReplacementRules(clauses, is_version_3=_has_earlier_rules(bundle, 3))
+    )
     for number, (clause, reply) in enumerate(zip(clauses, bundle.replies, strict=True), start=1):
         if violation := next(rules.find_violations(clause), None):
             raise BundleError("redaction", f"clause {number}: {violation}")
@@ -235,13 +250,31 @@ def verify_document(bundle: Bundle, document_path: Path) -> None:
             f"expected {bundle.document.sha256.hex()}",
         )
     expected = read_document(document_path, encoding=bundle.document.encoding).clauses
-    pairs = zip_longest(bundle.list_clauses(), expected)
-    for number, (bundle_clause, document_clause) in enumerate(pairs, start=1):
-        if bundle_clause != document_clause:
-            hint = ". The earlier release that wrote it may have misread the file: review it again"
-            raise BundleError(
-                "document",
-                f"the bundle names {document_path} but holds other clauses: clause {number} is "
-                f"{bundle_clause!r:.200} in the bundle and {document_clause!r:.200} in the file"
-                f"{hint if bundle.version < 3 else ''}",
-            )
+    clauses = bundle.list_clauses()
+    if clauses == expected:
+        return
+    # Anyone with an API key can claim an earlier version, so a difference fails in every version.
+    cause = (
+        f"the bundle names {document_path} but holds other clauses"
+        if bundle.version == BUNDLE_VERSION
+        else f"the clauses are not confirmed. The bundle has the earlier version {bundle.version}, "
+        f"whose release read some files differently, so it may or may not be a faithful review of "
+        f"{document_path}. Review the file again. The differences are"
+    )
+    differences = "\n".join(_list_differences(clauses, expected))
+    raise BundleError("document", f"{cause}: {differences}")
+
+
+def _list_differences(bundle_clauses: list[str], file_clauses: list[str]) -> Iterator[str]:
+    """Describe the clauses that only one side has, or else those that have another number."""
+    sides = [("bundle", bundle_clauses, file_clauses), ("file", file_clauses, bundle_clauses)]
+    if Counter(bundle_clauses) == Counter(file_clauses):
+        for number, pair in enumerate(zip(bundle_clauses, file_clauses, strict=True), start=1):
+            if pair[0] != pair[1]:
+                yield f"clause {number} of the bundle is elsewhere in the file: {pair[0]!r}"
+    for side, clauses, other_clauses in sides:
+        counts = Counter(other_clauses)
+        for number, clause in enumerate(clauses, start=1):
+            counts[clause] -= 1
+            if counts[clause] < 0:
+                yield f"clause {number} of the {side} is only there: {clause!r}"

@@ -5,11 +5,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from random import SystemRandom
 
-import msgspec
-
 from venire.client import AsyncClient
 from venire.client.errors import PrunedError
-from venire.files import write_file_atomically
 from venire.review.bundle import (
     Bundle,
     build_bundle,
@@ -19,9 +16,9 @@ from venire.review.bundle import (
     verify_bundle,
 )
 from venire.review.checkpoint import load_or_create_checkpoint
-from venire.review.document import DocumentIdentity, hash_file
+from venire.review.document import DocumentIdentity
 from venire.review.errors import BundleError, IncompleteReviewError
-from venire.review.outputs import OutputPaths
+from venire.review.outputs import OutputPaths, store_review
 from venire.review.redaction import Redaction
 
 
@@ -34,21 +31,25 @@ async def certify_document(
     deadline_ms: int,
     advance_progress: Callable[[int], None],
     model: str | None = None,
+    min_confidence: float | None = None,
 ) -> Bundle:
-    """Return the verified bundle at `paths.bundle`, creating it unless an earlier run did.
+    """Return the verified bundle, creating it unless an earlier run did, and write its reports.
 
     `advance_progress` receives the number of clauses finished since its last call.
     """
     bundle = await asyncio.to_thread(
         _load_matching_bundle, paths.bundle, document, clauses, client, model
     )
+    is_reused = bundle is not None
     if bundle is None:
         bundle = await _request_bundle(
             client, document, clauses, paths.checkpoint, deadline_ms, advance_progress, model
         )
-        await asyncio.to_thread(_store_bundle, bundle, paths.bundle)
     else:
         advance_progress(len(clauses))
+    await asyncio.to_thread(
+        store_review, bundle, paths, is_reused=is_reused, min_confidence=min_confidence
+    )
     paths.checkpoint.unlink(missing_ok=True)
     return bundle
 
@@ -101,7 +102,7 @@ async def _request_bundle(
             handle_reply=lambda _index, _reply: advance_progress(1),
         )
     except PrunedError as error:
-        checkpoint_path.unlink()
+        checkpoint_path.unlink(missing_ok=True)
         message = "the operator has deleted the interrupted review's answers: run the command again"
         raise IncompleteReviewError(message) from error
     replies = [reply for _, reply in sorted(zip(indices, shuffled_replies, strict=True))]
@@ -130,10 +131,3 @@ async def _resolve_classifier(client: AsyncClient, model: str | None) -> bytes:
         f"the network has no {f'{model=}' if model else 'default model for this tenant'}: "
         f"pass --model with one of {[description.id for description in descriptions]}"
     )
-
-
-def _store_bundle(bundle: Bundle, path: Path) -> None:
-    if path.exists():
-        # It may be the only evidence for an earlier version of the document.
-        path.rename(path.with_suffix(f".{hash_file(path).hex()[:16]}.json"))
-    write_file_atomically(path, msgspec.json.encode(bundle))

@@ -21,11 +21,12 @@ class Checkpoint(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def load_or_create_checkpoint(path: Path) -> Checkpoint:
-    if not path.exists():
-        checkpoint = Checkpoint(1, secrets.token_bytes(HASH_SIZE_BYTES), {})
-        checkpoint.save(path)
-        return checkpoint
     try:
         return read_json(path, Checkpoint)
     except InvalidFileError as error:
-        raise InvalidFileError(f"{error}; delete it to start again") from error
+        # Another review of a file with the same name can delete the checkpoint at any time.
+        if not isinstance(error.__cause__, FileNotFoundError):
+            raise InvalidFileError(f"{error}; delete it to start again") from error
+    checkpoint = Checkpoint(1, secrets.token_bytes(HASH_SIZE_BYTES), {})
+    checkpoint.save(path)
+    return checkpoint

@@ -10,7 +10,7 @@ from venire.review.omissions import list_omissions
 from venire.review.redaction import Redaction
 from venire.review.redaction.rules import ReplacementRules
 from venire.review.sections import assign_sections
-from venire.review.structure import is_heading
+from venire.review.structure import is_title
 
 
 class Finding(NamedTuple):
@@ -23,6 +23,8 @@ class Finding(NamedTuple):
     confidence: float
     # None stands for "no category".
     category: str | None
+    # The category of a heading, which a report shows and does not count.
+    heading_category: str | None
 
 
 def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> list[Finding]:
@@ -37,16 +39,17 @@ def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> lis
         category = output.category or None
         if min_confidence is not None:
             category = select_category(output, min_confidence)
-        is_heading_clause = is_heading(clause.text)
+        is_heading = is_title(clause.text)
         findings.append(
             Finding(
                 clause_number=clause_number,
                 section=section,
                 clause=clause,
-                is_heading=is_heading_clause,
+                is_heading=is_heading,
                 closest_label=output.label,
                 confidence=output.confidence or 0.0,
-                category=None if is_heading_clause else category,
+                category=None if is_heading else category,
+                heading_category=category if is_heading else None,
             )
         )
     return findings
@@ -60,7 +63,7 @@ def list_warnings(findings: Sequence[Finding]) -> list[str]:
         warnings.append(f"Part of the document was not reviewed: {', '.join(omissions)}.")
     if numbers := [str(item.clause_number) for item in findings if item.closest_label is None]:
         warnings.append(f"These clauses are too long for the model: {', '.join(numbers)}.")
-    # Only a version 2 bundle verifies with such replacements.
+    # Only a bundle of an earlier version verifies with such replacements.
     rules = ReplacementRules(finding.clause for finding in findings)
     if numbers := [
         str(item.clause_number) for item in findings if any(rules.find_violations(item.clause))

@@ -1,10 +1,18 @@
-"""The names of a review's output files, and the writing of its reports."""
+"""The names of a review's output files, and their writing."""
 
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
+import msgspec
+
 from venire.files import write_file_atomically
-from venire.review.bundle import Bundle
+from venire.review.bundle import Bundle, read_bundle
+from venire.review.document import hash_file
+from venire.review.errors import BundleError
 from venire.review.findings import Finding, list_findings
 from venire.review.report import render_report
 from venire.review.spreadsheet import render_csv
@@ -33,3 +41,43 @@ def write_reports(
     write_file_atomically(paths.report, report)
     write_file_atomically(paths.spreadsheet, render_csv(findings))
     return findings
+
+
+def store_review(
+    bundle: Bundle, paths: OutputPaths, *, is_reused: bool, min_confidence: float | None
+) -> None:
+    """Write a verified bundle and its reports, and keep the files of any other review at `paths`.
+
+    `is_reused` means that `bundle` was read from `paths`. Another command can have moved it since.
+    """
+    with _lock_directory(paths.bundle.parent):
+        if not (is_reused and _read_review_id(paths.bundle) == bundle.compute_review_id()):
+            _archive_review(paths)
+            write_file_atomically(paths.bundle, msgspec.json.encode(bundle))
+        write_reports(bundle, paths, min_confidence=min_confidence)
+
+
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _read_review_id(bundle_path: Path) -> bytes | None:
+    try:
+        return read_bundle(bundle_path).compute_review_id()
+    except (FileNotFoundError, BundleError):
+        return None
+
+
+def _archive_review(paths: OutputPaths) -> None:
+    """The files may be the only evidence for another document of the same name."""
+    if paths.bundle.exists():
+        infix = hash_file(paths.bundle).hex()[:16]
+        for path in (paths.bundle, paths.report, paths.spreadsheet):
+            with suppress(FileNotFoundError):
+                path.rename(path.with_suffix(f".{infix}{path.suffix}"))

@@ -54,15 +54,15 @@ def render_report(
 
 
 def _select_candidates(findings: Sequence[Finding]) -> dict[str, Finding]:
-    """Return for each label that is no clause's category its most confident clause."""
+    """Return for each label that is no clause's category its best clause, or else a heading."""
     found_labels = {finding.category for finding in findings}
     return {
         finding.closest_label: finding
-        for finding in sorted(findings, key=lambda finding: finding.confidence)
+        for finding in sorted(findings, key=lambda item: (not item.is_heading, item.confidence))
         if finding.confidence >= CATEGORIES.min_candidate_confidence
         and finding.closest_label is not None
         and finding.closest_label not in found_labels
-        and not finding.is_heading
+        and (finding.heading_category or not finding.is_heading)
     }
 
 

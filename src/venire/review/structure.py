@@ -23,6 +23,9 @@ _SECTION_NUMBER: Final = re.compile(
     r"(?:$| (?:[-\u2013\u2014|] |\(\w\) )?[\"\u201c\u2018'\[]?[A-Z])"
 )
 MAX_HEADING_WORD_COUNT: Final = 12
+# More words without a lowercase letter are as likely a sentence, whose verb no list can cover.
+_MAX_TITLE_WORD_COUNT: Final = 4
+_WORD_WITH_LETTER: Final = re.compile("[A-Za-z][^ ]*")
 # Distinguishes a short sentence in capitals from a heading.
 _VERB: Final = re.compile(r"\b(?:shall|will|may|must|is|are|waives?|disclaims?)\b", re.IGNORECASE)
 
@@ -42,3 +45,9 @@ def is_heading(text: str) -> bool:
         and not _VERB.search(text)
         and all(not word[0].islower() or FUNCTION_WORD.fullmatch(word) for word in words)
     )
+
+
+def is_title(text: str) -> bool:
+    """Return whether `text` is a heading so short that a report counts no category for it."""
+    words = _WORD_WITH_LETTER.findall(text, len(parse_section_number(text) or ""))
+    return len(words) <= _MAX_TITLE_WORD_COUNT and is_heading(text)

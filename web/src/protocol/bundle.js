@@ -18,12 +18,14 @@ import { Verifier } from "./verifier.js";
 
 export const MAX_REPLY_COUNT = 20_000;
 // Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
-const MAX_LEGACY_RULES_VERSION = 2;
+// The same holds for release 0.3.0 and version 3. Only these certificates allow their weaker rules.
+const MAX_RULES_VERSIONS = { 2: 2, 3: 3 };
+const REVIEW_ID_TAGS = { 2: "redacted-review", 3: "model-review", 4: "review-4" };
 
 const parseBundleFields = createRecordParser(
   {
     format: createEnumParser("venire-review"),
-    version: createEnumParser(1, 2, 3),
+    version: createEnumParser(1, 2, 3, 4),
     document: createRecordParser({ name: parseString, sha256: parseHash, encoding: parseString }),
     nonce: parseHash,
     model_id: createNullableParser(parseHash),
@@ -39,7 +41,7 @@ export function parseBundle(value, path) {
   checkStep(
     "format",
     (bundle.model_id === null) === bundle.version < 3,
-    `${path}.model_id belongs in version 3, and in no earlier version`,
+    `${path}.model_id belongs in versions 3 and 4, and in no earlier version`,
   );
   const expectedCount = bundle.version === 1 ? 0 : bundle.replies.length;
   checkStep(
@@ -72,7 +74,7 @@ export function verifyBundle(
   const reviewId = bytesToHex(
     version === 1
       ? hashFields("review", [...identity, ...clauses.map(({ text }) => text)])
-      : hashFields(version === 2 ? "redacted-review" : "model-review", [...identity, ...clauses]),
+      : hashFields(REVIEW_ID_TAGS[version], [...identity, ...clauses]),
   );
   replies.forEach(({ request_id }, clauseIndex) => {
     const prefix = `review:${reviewId}:${clauseIndex}:`;
@@ -83,12 +85,13 @@ export function verifyBundle(
       `replies[${clauseIndex}].request_id does not start with ${prefix}`,
     );
   });
-  const isLegacy =
-    version < 3 &&
+  const hasEarlierRules = (earlierVersion) =>
+    version <= earlierVersion &&
     replies.every(
-      ({ certificate }) => !(certificate?.outcome.header.rules_version > MAX_LEGACY_RULES_VERSION),
+      ({ certificate }) =>
+        !(certificate?.outcome.header.rules_version > MAX_RULES_VERSIONS[earlierVersion]),
     );
-  const derivations = verifyDerivations(clauses, replies, isLegacy);
+  const derivations = verifyDerivations(clauses, replies, [2, 3].find(hasEarlierRules) ?? 4);
   replies.forEach(({ status }, clauseIndex) => {
     checkStep("status", status === "certified", `status is ${status}`, { clauseIndex });
   });

@@ -14,6 +14,9 @@ const CLASSES = new Map(
   ]),
 );
 const PERIOD_UNIT = new RegExp(patterns.period_unit.join("|"), "iy");
+const QUALIFIED_PERIOD_UNIT = new RegExp(patterns.qualified_period_unit.join("|"), "iy");
+const CURRENCY_PREFIX = new RegExp(patterns.currency_prefix.join("|"), "i");
+const CURRENCY_PREFIX_LENGTH = 32;
 const LETTER = String.raw`[A-Za-z0-9\u00c0-\u1fff\u2c00-\u{10ffff}]`;
 const APOSTROPHE = `['’](?![sS](?!${LETTER}))`;
 const FULL_STOP =
@@ -51,12 +54,17 @@ function isNameKind(kind) {
  * Return the `words` of each of a clause's consecutive `parts`, with the properties that the rules
  * read. Every replaced part starts at the start of a word.
  */
-function analyzeParts(parts) {
+function analyzeParts(parts, isVersion3) {
   if (parts.length === 1) return [];
   const text = parts.map((part) => part.text).join("");
   const words = Array.from(text.matchAll(WORD), ({ 0: word, index }) => {
-    PERIOD_UNIT.lastIndex = index + word.length;
-    return { word, index, precedesPeriodUnit: PERIOD_UNIT.test(text), isProse: false };
+    return {
+      word,
+      index,
+      precedesPeriodUnit: isPeriod(text, index, index + word.length, isVersion3),
+      isCondition: !isVersion3 && isInClass(word, "condition_word"),
+      isProse: false,
+    };
   });
   markCapitalizedProse(words);
   const hasBirthLabel = words.some(({ word }) => isInClass(word, "birth_label"));
@@ -67,6 +75,14 @@ function analyzeParts(parts) {
     while (wordIndex < words.length && words[wordIndex].index < end) wordIndex += 1;
     return { ...part, hasBirthLabel, words: words.slice(firstIndex, wordIndex) };
   });
+}
+
+function isPeriod(text, start, end, isVersion3) {
+  PERIOD_UNIT.lastIndex = QUALIFIED_PERIOD_UNIT.lastIndex = end;
+  const unit = PERIOD_UNIT.exec(text)?.[0] ?? "";
+  if (isVersion3 || /s$/i.test(unit)) return unit !== "";
+  const prefix = text.slice(Math.max(start - CURRENCY_PREFIX_LENGTH, 0), start);
+  return QUALIFIED_PERIOD_UNIT.test(text) && !CURRENCY_PREFIX.test(prefix);
 }
 
 function isSentence(words) {
@@ -94,9 +110,11 @@ function markCapitalizedProse(words) {
   }
 }
 
-/** Return for each clause its first replaced part that the current rules reject, or undefined. */
-export function findViolations(partsByClause) {
-  const clauses = partsByClause.map((parts) => analyzeParts(parts).filter(({ kind }) => kind));
+/** Return for each clause its first replaced part that the rules reject, or undefined. */
+export function findViolations(partsByClause, { isVersion3 = false } = {}) {
+  const clauses = partsByClause.map((parts) =>
+    analyzeParts(parts, isVersion3).filter(({ kind }) => kind),
+  );
   const nameWords = new Set(
     clauses
       .flat()
@@ -121,10 +139,10 @@ function isReplaceable(part, nameWords) {
 }
 
 function isReplaceableWord(item, { kind, hasBirthLabel }, nameWords) {
-  const { word, precedesPeriodUnit, isProse } = item;
+  const { word, precedesPeriodUnit, isCondition, isProse } = item;
   const hasDigit = /[0-9]/.test(word);
   const isNumber = hasDigit || isInClass(word, "number_word", "scale_word");
-  if (isNumber && precedesPeriodUnit) return false;
+  if (isCondition || (isNumber && precedesPeriodUnit)) return false;
   if (kind === "date") return hasBirthLabel && (hasDigit || isInClass(word, "month"));
   if (isInClass(word, "protected_word", "operative_word")) return false;
   if (kind === "phone") return hasDigit;

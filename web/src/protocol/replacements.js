@@ -18,14 +18,18 @@ export const parseClause = createRecordParser({
 
 /**
  * Fail the step `redaction` unless each clause's replacements are allowed and give its reply's text.
- * Return each clause's `parts`, and `isDoubtful`: whether only the legacy rules allow them.
+ * Return each clause's `parts`, and `isDoubtful`: whether the current rules reject them. `version`
+ * is the bundle version whose rules apply.
  */
-export function verifyDerivations(clauses, replies, isLegacy) {
+export function verifyDerivations(clauses, replies, version) {
+  const isLegacy = version === 2;
   const partsByClause = clauses.map((clause, clauseIndex) =>
     splitClause(clause, isLegacy ? LEGACY_WORD : WORD, clauseIndex),
   );
   const currentViolations = findViolations(partsByClause);
-  const violations = isLegacy ? findLegacyViolations(partsByClause) : currentViolations;
+  let violations = currentViolations;
+  if (isLegacy) violations = findLegacyViolations(partsByClause);
+  if (version === 3) violations = findViolations(partsByClause, { isVersion3: true });
   return partsByClause.map((parts, clauseIndex) => {
     const violation = violations[clauseIndex];
     checkStep(

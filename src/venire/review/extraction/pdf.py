@@ -1,9 +1,12 @@
 """Paragraphs of a PDF file's text layer."""
 
+from collections import Counter
+from collections.abc import Iterator
+
 import pypdfium2
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pagination import separate_running_lines
+from venire.review.extraction.pagination import Page, is_inside_sentence, separate_running_lines
 from venire.review.extraction.pdf_page import PageContent, read_page
 from venire.review.extraction.pdf_streams import has_damaged_stream, save_uniform_copy
 from venire.review.extraction.repagination import separate_embedded_lines
@@ -24,17 +27,40 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     pages, running_lines = separate_running_lines([item.text.splitlines() for item in contents])
     if not any(pages) and (not running_lines or any(item.has_image for item in contents)):
         raise DocumentError("the PDF is damaged or has no text layer: run OCR on a scan first")
-    for page_number, (page, item) in enumerate(zip(pages, contents, strict=True), start=1):
-        omissions = item.omissions
-        if not page and not omissions:
-            # Text drawn as outlines and a missing content stream both read as a blank page.
-            omissions = ["an image" if item.has_image else "blank or unreadable content"]
-        for description in omissions:
-            page.extend(["", format_omission_notice(f"{description} on page {page_number}"), ""])
+    _append_page_notices(pages, contents)
     if any(item.has_struck_text for item in contents):
         notices.append(format_omission_notice("struck text"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
     return unwrap_lines([lines]) + notices + running_lines + embedded_lines
+
+
+def _append_page_notices(pages: list[Page], contents: list[PageContent]) -> None:
+    """A notice ends a clause, so it follows the first page that does not end inside a sentence."""
+    pending_lines = []
+    items = zip(pages, [*pages[1:], []], contents, _describe_graphics(contents), strict=True)
+    for number, (page, next_page, content, graphics) in enumerate(items, start=1):
+        omissions = content.omissions
+        if not (page or omissions or content.graphics):
+            omissions = ["an image" if content.has_image else "blank or unreadable content"]
+        for description in (*(f"{item} on page {number}" for item in omissions), *graphics):
+            pending_lines += ["", format_omission_notice(description), ""]
+        if not (page and next_page and is_inside_sentence(page[-1], next_page[0])):
+            page += pending_lines
+            pending_lines = []
+
+
+def _describe_graphics(contents: list[PageContent]) -> Iterator[list[str]]:
+    """Describe each page's graphics. One that recurs, such as a logo, is named only once."""
+    page_counts = Counter(graphic for content in contents for graphic in content.graphics)
+    for number, content in enumerate(contents, start=1):
+        counts: dict[str, int] = {}
+        for graphic in content.graphics & page_counts.keys():
+            count = page_counts.pop(graphic)
+            counts[graphic.description] = max(count, counts.get(graphic.description, 0))
+        yield [
+            f"{description} on page {number}" + f" and on {count - 1} more" * (count > 1)
+            for description, count in sorted(counts.items())
+        ]
 
 
 def _read_file(content: bytes) -> tuple[list[PageContent], list[str]]:

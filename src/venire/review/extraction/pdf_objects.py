@@ -13,6 +13,7 @@ from pypdfium2 import raw
 
 # Left, bottom, right and top, in the coordinates of the page.
 Bounds: TypeAlias = tuple[float, float, float, float]
+Point: TypeAlias = tuple[float, float]
 
 # PDFium shows the keys of a marked sequence's layer. A file cannot predict and forge this one.
 HIDDEN_LAYER_KEY: Final = f"Hidden{secrets.token_hex(8)}"
@@ -26,6 +27,22 @@ _MAX_DARK_LEVEL: Final = 160
 _MIN_PLAIN_FONT_SIZE_POINTS: Final = 5
 # A ligature's glyph may have no other text than an ActualText: "ffi" in UTF-16, with its BOM.
 _MAX_LIGATURE_SIZE_BYTES: Final = 8
+_HAIRLINE_WIDTH_POINTS: Final = 0.1
+
+
+class Character(NamedTuple):
+    character_index: int
+    is_alphanumeric: bool
+    bounds: Bounds
+    object_address: bytes
+
+
+class Subpath(NamedTuple):
+    points: list[Point]
+    # By point: whether it belongs to a curve.
+    curve_flags: list[bool]
+    # 0 if the subpath is only filled.
+    stroke_width: float
 
 
 class PageObject(NamedTuple):
@@ -103,31 +120,39 @@ def compute_bounds(item: pypdfium2.PdfObject) -> Bounds:
     return _convert_to_page(item.get_bounds(), item)
 
 
-def list_subpath_bounds(path: PageObject) -> list[Bounds]:
-    """Return the bounds of each subpath without curves, or of `path` if it has only one."""
+def list_subpaths(path: PageObject) -> list[Subpath]:
     handle, x, y = path.handle, ctypes.c_float(), ctypes.c_float()
-    subpaths: list[list[raw.FPDF_PATHSEGMENT]] = []
-    for index in range(raw.FPDFPath_CountSegments(handle)):
-        segment = raw.FPDFPath_GetPathSegment(handle, index)
-        if not subpaths or raw.FPDFPathSegment_GetType(segment) == raw.FPDF_SEGMENT_MOVETO:
-            subpaths.append([])
-        subpaths[-1].append(segment)
-    if len(subpaths) <= 1:
-        return [path.bounds]
+    matrix, item = handle.get_matrix(), handle
+    while (item := item.container) is not None:
+        matrix = matrix.multiply(item.get_matrix())
     is_stroked, width = ctypes.c_int(), ctypes.c_float()
     raw.FPDFPath_GetDrawMode(handle, ctypes.c_int(), is_stroked)
     raw.FPDFPageObj_GetStrokeWidth(handle, width)
-    margin, matrix = is_stroked.value * width.value / 2, handle.get_matrix()
-    results = []
-    for segments in subpaths:
-        if raw.FPDF_SEGMENT_BEZIERTO not in map(raw.FPDFPathSegment_GetType, segments):
-            points = [
-                (x.value, y.value) for item in segments if raw.FPDFPathSegment_GetPoint(item, x, y)
-            ]
-            xs, ys = zip(*points, strict=True)
-            bounds = min(xs) - margin, min(ys) - margin, max(xs) + margin, max(ys) + margin
-            results.append(_convert_to_page(matrix.on_rect(*bounds), handle))
-    return results
+    scale = math.sqrt(abs(matrix.a * matrix.d - matrix.b * matrix.c))
+    stroke_width = is_stroked.value * max(width.value * scale, _HAIRLINE_WIDTH_POINTS)
+    subpaths: list[Subpath] = []
+    for index in range(raw.FPDFPath_CountSegments(handle)):
+        segment = raw.FPDFPath_GetPathSegment(handle, index)
+        segment_type = raw.FPDFPathSegment_GetType(segment)
+        if not subpaths or segment_type == raw.FPDF_SEGMENT_MOVETO:
+            subpaths.append(Subpath([], [], stroke_width))
+        raw.FPDFPathSegment_GetPoint(segment, x, y)
+        subpaths[-1].points.append(matrix.on_point(x.value, y.value))
+        subpaths[-1].curve_flags.append(segment_type == raw.FPDF_SEGMENT_BEZIERTO)
+    return subpaths
+
+
+def enclose_points(points: Sequence[Point]) -> Bounds:
+    xs, ys = zip(*points, strict=True)
+    return min(xs), min(ys), max(xs), max(ys)
+
+
+def rotate_point(point: Point, degrees: int) -> Point:
+    """Rotate `point` counterclockwise about the origin."""
+    if degrees == 0:
+        return point
+    (x, y), angle = point, math.radians(degrees)
+    return x * math.cos(angle) - y * math.sin(angle), x * math.sin(angle) + y * math.cos(angle)
 
 
 def _convert_to_page(bounds: Bounds, item: pypdfium2.PdfObject) -> Bounds:

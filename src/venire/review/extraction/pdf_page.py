@@ -1,6 +1,7 @@
 """The text of one PDF page, and the content that this text lacks."""
 
 import ctypes
+import math
 import re
 from collections.abc import Iterator
 from contextlib import closing
@@ -12,11 +13,11 @@ import pypdfium2
 from pypdfium2 import raw
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pdf_objects import Bounds, compute_bounds
+from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
+from venire.review.extraction.pdf_objects import Bounds
 from venire.review.extraction.pdf_visibility import VisibleText
 
-# Images may be a scan without OCR if they cover this share of their page and fewer characters.
-_MIN_SCAN_AREA_RATIO: Final = 0.1
+# With fewer characters of OCR text, a scan may be only partly transcribed.
 _MIN_OCR_CHARACTER_COUNT: Final = 200
 # Bullets and other symbols without a Unicode mapping stay below this share of a page's characters.
 _MAX_UNMAPPED_RATIO: Final = 0.02
@@ -40,12 +41,8 @@ class PageContent(NamedTuple):
     text: str
     has_image: bool
     omissions: list[str]
+    graphics: set[Graphic]
     has_struck_text: bool
-
-
-class _ImageCoverage(NamedTuple):
-    area_ratio: float
-    character_count: int
 
 
 def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
@@ -65,13 +62,8 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
         text_page = visible_text.text_page
         if visible_text.hidden_indices:
             omissions.append("hidden text")
-        images = [
-            _measure_image(image, text_page)
-            for image in page.get_objects(filter=[raw.FPDF_PAGEOBJ_IMAGE])
-        ]
-        # Some scanners store a page as many strips.
-        if _is_scan(images) or any(_is_scan([image]) for image in images):
-            omissions.append("an image")
+        images = visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]
+        graphics = _find_graphics(visible_text, page_area=math.prod(page.get_size()))
         if _has_unmapped_text(text_page):
             omissions.append("text in an unreadable font")
         text = _read_text(text_page, visible_text.hidden_indices | visible_text.struck_indices)
@@ -80,6 +72,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
         text,
         has_image=bool(images),
         omissions=omissions,
+        graphics=graphics,
         has_struck_text=bool(visible_text.struck_indices),
     )
 
@@ -171,17 +164,12 @@ def _has_unmapped_text(text_page: pypdfium2.PdfTextPage) -> bool:
     return bool(unmapped_count > _MAX_UNMAPPED_RATIO * len(indices))
 
 
-def _measure_image(image: pypdfium2.PdfObject, text_page: pypdfium2.PdfTextPage) -> _ImageCoverage:
-    left, bottom, right, top = bounds = compute_bounds(image)
-    page_width, page_height = image.page.get_size()
-    return _ImageCoverage(
-        area_ratio=(right - left) * (top - bottom) / max(page_width * page_height, 1),
-        character_count=len(text_page.get_text_bounded(*bounds)),
-    )
-
-
-def _is_scan(images: list[_ImageCoverage]) -> bool:
-    return (
-        sum(image.area_ratio for image in images) >= _MIN_SCAN_AREA_RATIO
-        and sum(image.character_count for image in images) < _MIN_OCR_CHARACTER_COUNT
-    )
+def _find_graphics(visible_text: VisibleText, *, page_area: float) -> set[Graphic]:
+    """Text that is painted over an image, such as a watermark, does not transcribe it."""
+    if visible_text.transcript_length >= _MIN_OCR_CHARACTER_COUNT:
+        return set()
+    objects, rendering = visible_text.objects, visible_text.rendering
+    return {
+        *find_images(objects[raw.FPDF_PAGEOBJ_IMAGE], rendering, page_area=page_area),
+        *find_drawings(objects[raw.FPDF_PAGEOBJ_PATH], rendering),
+    }

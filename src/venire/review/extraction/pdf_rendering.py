@@ -6,6 +6,7 @@ color, transparency, clipping and the text rendering mode.
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from typing import Final
 
 import pypdfium2
@@ -36,17 +37,27 @@ class PageRendering:
         self._left, _, _, self._top = page.get_bbox()
         area = max(math.prod(page.get_size()), 1)
         self._scale = min(_PIXELS_PER_POINT, math.sqrt(_MAX_PIXEL_COUNT / area))
-        _set_active((item.handle for item in all_texts), is_active=False)
-        self._background = self._render_page()
+        self._all_texts = [item.handle for item in all_texts]
         # By a text object's address: one byte per pixel, nonzero where its group leaves a mark.
         self._masks: dict[bytes, bytes] = {}
+        if not texts:
+            return
+        background = self._background
+        _set_active(self._all_texts, is_active=False)
         for group in self._group_disjoint_texts(texts):
             _set_active(group, is_active=True)
-            difference = ImageChops.difference(self._render_page(), self._background)
+            difference = ImageChops.difference(self._render_page(), background)
             mask = difference.point(_THRESHOLDS).convert("L").tobytes()
             self._masks.update((bytes(item.raw), mask) for item in group)
             _set_active(group, is_active=False)
-        _set_active((item.handle for item in all_texts), is_active=True)
+        _set_active(self._all_texts, is_active=True)
+
+    @cached_property
+    def _background(self) -> Image.Image:
+        _set_active(self._all_texts, is_active=False)
+        background = self._render_page()
+        _set_active(self._all_texts, is_active=True)
+        return background
 
     def has_text_mark(self, address: bytes, bounds: Bounds) -> bool:
         """Return whether the text object at `address` changes a pixel in the middle of `bounds`."""
@@ -58,9 +69,18 @@ class PageRendering:
 
     def has_background_mark(self, bounds: Bounds) -> bool:
         """Return whether images or paths draw anything but one color in the middle of `bounds`."""
-        region = self._background.crop(self._locate_pixels(bounds)).convert("L")
-        levels = region.tobytes()
-        return bool(levels) and max(levels) - min(levels) >= _MIN_SCAN_CONTRAST
+        return _has_detail(self._background.crop(self._locate_pixels(bounds)))
+
+    def has_background_detail(self, bounds: Bounds, *, margin_points: float) -> bool:
+        """As `has_background_mark`, for all of `bounds` and a margin, which can be negative."""
+        return _has_detail(self.crop_background(bounds, margin_points=margin_points))
+
+    def crop_background(self, bounds: Bounds, *, margin_points: float) -> Image.Image:
+        """Return a part of the page as it is rendered without text."""
+        left, bottom, right, top = bounds
+        margin = margin_points
+        bounds = left - margin, bottom - margin, right + margin, top + margin
+        return self._background.crop(self._locate_pixels(bounds, margin_ratio=0))
 
     def _render_page(self) -> Image.Image:
         rotation = -self._page.get_rotation() % 360
@@ -85,16 +105,23 @@ class PageRendering:
             items.append(item)
         return [items for _, items in groups]
 
-    def _locate_pixels(self, bounds: Bounds) -> tuple[int, int, int, int]:
+    def _locate_pixels(
+        self, bounds: Bounds, margin_ratio: float = _MARGIN_RATIO
+    ) -> tuple[int, int, int, int]:
         """Return the left, top, right and bottom of the middle rows of `bounds`."""
         left, bottom, right, top = bounds
-        margin, (width, height) = (top - bottom) * _MARGIN_RATIO, self._background.size
+        margin, (width, height) = (top - bottom) * margin_ratio, self._background.size
         return (
             int(min(max((left - self._left) * self._scale, 0), width)),
             int(min(max((self._top - top + margin) * self._scale, 0), height)),
             int(min(max((right - self._left) * self._scale + 1, 0), width)),
             int(min(max((self._top - bottom - margin) * self._scale + 1, 0), height)),
         )
+
+
+def _has_detail(region: Image.Image) -> bool:
+    levels = [level for level, count in enumerate(region.convert("L").histogram()) if count]
+    return bool(levels) and levels[-1] - levels[0] >= _MIN_SCAN_CONTRAST
 
 
 def _set_active(items: Iterable[pypdfium2.PdfObject], *, is_active: bool) -> None:

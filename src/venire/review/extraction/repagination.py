@@ -8,13 +8,18 @@ from collections import Counter, defaultdict
 from itertools import accumulate, groupby, pairwise
 from typing import Final
 
-from venire.review.extraction.pagination import MAX_RUNNING_LINE_COUNT, parse_page_number
+from venire.review.extraction.pagination import (
+    MAX_RUNNING_LINE_COUNT,
+    MIN_PAGE_NUMBER_COUNT,
+    counts_pages,
+    is_inside_sentence,
+    parse_page_number,
+)
 from venire.review.structure import is_heading, parse_section_number
 
 # The characters of a page of running text.
 _PAGE_LENGTHS: Final = range(1_000, 10_000)
 _MIN_REPEAT_COUNT: Final = 5
-_MIN_PAGE_NUMBER_COUNT: Final = 3
 # A heading or a field of a repeated form does not stand inside this many different sentences.
 _MIN_INTERRUPTION_COUNT: Final = 2
 _SENTENCE_FRAGMENT: Final = re.compile(r"[A-Za-z]+,? [a-z]{2,},?")
@@ -62,7 +67,18 @@ def _find_page_numbers(texts: list[str], offsets: list[int]) -> list[int]:
             sequences.append(sequence := [])
         sequence.append(index)
         sequences_by_last_number[number] = sequence
-    return [index for item in sequences if len(item) >= _MIN_PAGE_NUMBER_COUNT for index in item]
+    return [index for item in sequences if _is_page_sequence(item, texts) for index in item]
+
+
+def _is_page_sequence(indices: list[int], texts: list[str]) -> bool:
+    return len(indices) >= MIN_PAGE_NUMBER_COUNT and counts_pages(
+        [texts[index] for index in indices],
+        has_page_position=any(
+            is_inside_sentence(texts[index - 1], texts[index + 1])
+            for index in indices
+            if 0 < index < len(texts) - 1
+        ),
+    )
 
 
 def _find_repeated_blocks(texts: list[str]) -> dict[tuple[str, ...], list[int]]:

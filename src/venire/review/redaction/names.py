@@ -44,6 +44,7 @@ _REFERENCE: Final = re.compile(
     r"(?i)\b(?:section|clause|article|paragraph|exhibit|schedule|annex|appendix|attachment|form|rule"
     r"|item|phase|part|table)s?\b(?:[ ,]|and|or|\d\w{0,2}+){1,12}$"
 )
+_ENUMERATORS: Final = re.compile(r"(?:(?:\d[\d.]{0,12}|\(?\w{1,4}[.)]|\u2022) ?){1,3}")
 _LAW_PREFIX: Final = re.compile(r"\blaws? of(?: the(?: \w+ of)?)?$")
 # The first term that is defined after a name, or after its description.
 _DEFINITION: Final = re.compile(
@@ -156,6 +157,11 @@ class NameFinder:
         start, stop = indices.start, indices.stop
         while words.is_joined(stop) and words.is_name_word(stop) and _is_ending(words.words[stop]):
             stop += 1
+        if stop - start > 1 and (
+            is_in_class(words.words[start], "condition_word")
+            or (_is_ending(words.words[stop - 1]) and _starts_list_item(words, start))
+        ):
+            start += 1
         keys = words.keys[start:stop]
         self._add_name(keys)
         core = [word.casefold() for word in words.words[start:stop] if not _is_ending(word)]
@@ -170,7 +176,7 @@ class NameFinder:
 
 def _is_uppercase_noun(word: str) -> bool:
     return word.isupper() and not is_in_class(
-        word, "prose_word", "protected_word", "operative_word"
+        word, "prose_word", "protected_word", "operative_word", "condition_word"
     )
 
 
@@ -207,9 +213,20 @@ def _is_prose(words: _Words, index: int) -> bool:
     """Return whether a word's capital may only mark a sentence's start, or a text in capitals."""
     word = words.words[index]
     return (
-        is_in_class(word, "prose_word", "protected_word")
+        is_in_class(word, "prose_word", "protected_word", "condition_word")
         or word.casefold() in ("the", "and", "of", "for", "between", "whereas", "agreement")
         or (index == 0 and is_ordinary_word(word))
+        or _starts_list_item(words, index)
+    )
+
+
+def _starts_list_item(words: _Words, index: int) -> bool:
+    """Tell the verb of "(a) Inform Quillon Ltd" from the name in "(1) Clear Power Ltd"."""
+    word, next_word = words.words[index : index + 2]
+    return (
+        is_ordinary_word(word)
+        and not (is_ordinary_word(next_word) or _LEGAL_FORM.fullmatch(next_word))
+        and _ENUMERATORS.fullmatch(words.text, 0, words.matches[index].start()) is not None
     )
 
 

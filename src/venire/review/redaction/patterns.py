@@ -80,7 +80,9 @@ _CELL_NUMBER: Final = re.compile(r"\d(?:[\d,.]*\d)?")
 _CELL_DATE: Final = re.compile(_DATE)
 _BIRTH_LABEL: Final = re.compile(rf"\b(?i:{PATTERNS['birth_label']})\b")
 _DATE_HEADER: Final = re.compile(rf"\b(?i:dates?)\b|{_BIRTH_LABEL.pattern}")
-_PERIOD_UNIT: Final = re.compile(rf"(?: \([\d,]{{1,12}}(?=\)))?(?i:{PATTERNS['period_unit']})")
+_PERIOD_UNIT: Final = re.compile(
+    rf"(?: \([\d,]{{1,12}}(?=\)))?(?i:{PATTERNS['qualified_period_unit']})"
+)
 _CURRENCY_END: Final = re.compile(rf"(?:{_CURRENCY}) ?$")
 _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1,4}"
 _LABELED_IDENTIFIER: Final = (

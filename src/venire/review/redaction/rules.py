@@ -17,6 +17,8 @@ from venire.review.redaction.replacements import Kind, Redaction
 MAX_REPLACED_LENGTH: Final = 256
 # More ordinary words in capitals are a sentence.
 _MAX_NAME_WORD_COUNT: Final = 6
+# More than the longest `currency_prefix`.
+_CURRENCY_PREFIX_LENGTH: Final = 32
 # A legal form or a street type marks itself and four preceding words as a name or an address.
 _MAX_SUFFIXED_WORD_COUNT: Final = 5
 
@@ -105,7 +107,8 @@ def _is_sentence(words: list[str]) -> bool:
 class ReplacementRules:
     """The rules for the `redactions` of one document."""
 
-    def __init__(self, redactions: Iterable[Redaction]) -> None:
+    def __init__(self, redactions: Iterable[Redaction], *, is_version_3: bool = False) -> None:
+        self._is_version_3 = is_version_3
         # The words that are replaced in a name or an address outside of sentences in capitals.
         self._name_words: set[str] = set()
         for redaction in redactions:
@@ -148,7 +151,9 @@ class ReplacementRules:
         word = match[0]
         has_digit = DIGIT.search(word) is not None
         is_number = has_digit or is_in_class(word, "number_word", "scale_word")
-        if is_number and _CLASSES["period_unit"].match(clause.text, match.end()):
+        if is_number and self._is_period(clause.text, match):
+            return False
+        if not self._is_version_3 and is_in_class(word, "condition_word"):
             return False
         if kind == "date":
             return clause.has_birth_label and (has_digit or is_in_class(word, "month"))
@@ -169,6 +174,18 @@ class ReplacementRules:
         if match.start() in clause.prose_starts:
             return word.lower() in self._name_words
         return not word.islower()
+
+    def _is_period(self, text: str, number: re.Match[str]) -> bool:
+        start, end = number.span()
+        unit = _CLASSES["period_unit"].match(text, end)
+        # "USD 30 days" is a period, and "USD 950 day rate" an amount.
+        if self._is_version_3 or (unit and unit[0][-1] in "sS"):
+            return unit is not None
+        prefix = text[max(start - _CURRENCY_PREFIX_LENGTH, 0) : start]
+        return bool(
+            _CLASSES["qualified_period_unit"].match(text, end)
+            and not _CLASSES["currency_prefix"].search(prefix)
+        )
 
 
 def check_boundaries(redaction: Redaction, word_pattern: re.Pattern[str]) -> None:

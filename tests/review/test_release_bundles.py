@@ -1,0 +1,54 @@
+"""Bundles that release 0.3.0 wrote."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.review.bundles import certify_document
+from tests.support.network import InMemoryNetwork
+from venire.protocol.policy import decode_genesis
+from venire.review.bundle import read_bundle, verify_bundle, verify_document
+from venire.review.document import read_document
+from venire.review.errors import BundleError
+from venire.review.findings import list_findings, list_warnings
+
+RELEASE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "reviews"
+RELEASE_FILE_NAMES = ["plain.txt", "conditions.txt", "amendments.pdf", "duties.docx"]
+
+
+def get_release_bundle_path(name):
+    return RELEASE_DIRECTORY / f"{name}.bundle.json"
+
+
+def verify_release_bundle(name):
+    genesis = decode_genesis((RELEASE_DIRECTORY / "genesis.json").read_bytes())
+    return verify_bundle(read_bundle(get_release_bundle_path(name)), genesis)
+
+
+@pytest.mark.parametrize("name", RELEASE_FILE_NAMES)
+def test_bundle_verifies_and_warns_of_protected_words(name):
+    warnings = list_warnings(list_findings(verify_release_bundle(name)))
+    expected = ["1, 3."] if name == "conditions.txt" else []
+    assert [warning.rpartition(": ")[2] for warning in warnings] == expected
+
+
+def test_file_that_is_read_alike_matches():
+    verify_document(verify_release_bundle("plain.txt"), RELEASE_DIRECTORY / "plain.txt")
+
+
+def test_file_that_is_read_differently_lists_the_differences():
+    with pytest.raises(BundleError, match="the clauses are not confirmed") as error:
+        verify_document(
+            verify_release_bundle("amendments.pdf"), RELEASE_DIRECTORY / "amendments.pdf"
+        )
+    for text in ("Amendment No. 2", "Amendment No. 3", "4 months", "5 months"):
+        assert text in str(error.value)
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_claim_of_earlier_version_confirms_no_other_clauses(version):
+    document = read_document(path := RELEASE_DIRECTORY / "plain.txt")
+    forged_document = document._replace(clauses=document.clauses[:-1])
+    bundle = certify_document(InMemoryNetwork(node_count=5), forged_document, version=version)
+    with pytest.raises(BundleError, match="clause 3 of the file is only there"):
+        verify_document(bundle, path)
