@@ -19,6 +19,16 @@ async def run_together(*coroutines: Coroutine[Any, Any, None]) -> None:
         raise errors.exceptions[0] from None
 
 
+async def run_until_first(*coroutines: Coroutine[Any, Any, Item]) -> Item:
+    """Return the result of the first of `coroutines` to end, once the others are cancelled."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
+    finally:
+        await cancel_tasks(*tasks)
+
+
 async def cancel_tasks(*tasks: asyncio.Task[Any]) -> None:
     """Cancel `tasks`, wait until they have ended, and discard their exceptions."""
     for task in tasks:

@@ -38,7 +38,7 @@ async def test_idle_log_erases_trimmed_records_while_a_minority_is_down(backend,
                 (config.data_directory / f"member/snap/{1:016x}.snap.db").write_bytes(MARKER)
             os.utime(config.state_directory / "last-erasure", (0, 0))
             assert list_files_with_marker(config)
-        cluster.start_members(*indices)
+        cluster.start_members(*indices, arguments=["--trust-data"])
         await wait_until_async(
             lambda: all("erased the trimmed" in cluster.read_output(index) for index in indices),
             timeout_s=240,

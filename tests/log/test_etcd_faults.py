@@ -76,9 +76,9 @@ async def test_cancellation_survives_a_simultaneous_connection_loss(cluster):
         await caller
 
 
-async def test_majority_with_intact_disks_restarts_without_the_rest(cluster):
+async def test_majority_with_trusted_disks_restarts_without_the_rest(cluster):
     await append_without_last_member(cluster)
-    cluster.start_members(1, 2)
+    cluster.start_members(1, 2, arguments=["--trust-data"])
     assert [record.data for record in await read_records(cluster.log)] == PAYLOADS
 
 
@@ -89,7 +89,7 @@ async def test_unfenced_member_with_an_empty_disk_loses_acknowledged_records(clu
     command = build_command(find_or_install_etcd().path, cluster.configs[1])
     cluster.start_process(1, command, build_environment())
     await wait_until_async((cluster.configs[1].data_directory / "member/wal").exists)
-    cluster.start_members(2)
+    cluster.start_members(2, arguments=["--trust-data"])
     assert await read_records(cluster.log) == []
 
 

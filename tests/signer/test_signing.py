@@ -1,3 +1,5 @@
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -50,6 +52,7 @@ def test_three_signers_alone_sign_a_backlog_longer_than_the_signature_lag(cluste
     for _ in range(round_count):
         cluster.log.append_record(encode_record(Sync(bytes(32))))
     for machine in cluster.list_machines("signer")[:3]:
+        machine.run_program = partial(machine.run_program, trust_data=True)
         cluster.start_machine(machine)
     assert cluster.loop.run_until(
         lambda: cluster.read_signed_round("signer-0") >= target_round, timeout_s=5
@@ -112,6 +115,7 @@ def test_logged_readings_confirm_a_clock_when_peers_report_none(cluster):
     cluster.loop.intercept_messages(Status, lambda *link: [replace(link[-1], clock_ms=0)])
     for machine in signers[3:]:
         machine.process.crash()
+    signers[0].run_program = partial(signers[0].run_program, trust_data=True)
     restart_signer(cluster, signers[0], wall_clock_error_s=0)
     cluster.loop.run_for(3)
     assert cluster.read_header().time_ms - start_ms == pytest.approx(3_000, abs=1_000)

@@ -12,14 +12,15 @@ from venire.cli._options import add_config_options
 @click.option(
     "--trust-data",
     is_flag=True,
-    help="Start from the data directory even if it is a copy. Use it once, to restore or move a "
-    "whole log: acknowledged records that the copy lacks are lost.",
+    help="Start from the data directory even if it is old, and without the other members' "
+    "confirmation. Use it to restore a whole log, or while a member is lost permanently: "
+    "acknowledged records that the directory lacks may be lost.",
 )
 def command(config_path: Path, overrides: tuple[str, ...], trust_data: bool) -> None:
     """Run a member of the ordered log.
 
-    The first start of an etcd log waits for all of its members. A member whose data directory is
-    empty or an old copy waits for a quorum of the others and catches up before it votes.
+    An etcd member votes only once the others have confirmed that its data directory is current,
+    or once it has caught up from them. With 3 members, a start needs both others.
     """
     from venire.config import load_config
     from venire.log.config import LogMemberConfig

@@ -9,10 +9,20 @@ from venire.cli._options import add_config_options
 
 @click.command()
 @add_config_options
-def command(config_path: Path, overrides: tuple[str, ...]) -> None:
-    """Run a signer until it receives SIGTERM."""
+@click.option(
+    "--trust-data",
+    is_flag=True,
+    help="Count this signer's own store as current. Use it only while other signers are lost "
+    "permanently: with an old store, the signer may sign a second version of a round.",
+)
+def command(config_path: Path, overrides: tuple[str, ...], trust_data: bool) -> None:
+    """Run a signer until it receives SIGTERM.
+
+    After each start, it signs only once enough other signers, 3 with 5 signers, have confirmed
+    that it lacks none of their rounds.
+    """
     from venire.config import load_config
     from venire.signer.config import SignerConfig
     from venire.signer.main import run_signer
 
-    run_signer(load_config(SignerConfig, config_path, overrides))
+    run_signer(load_config(SignerConfig, config_path, overrides), trust_data=trust_data)

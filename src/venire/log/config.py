@@ -51,7 +51,7 @@ class LogMemberConfig(msgspec.Struct, frozen=True, kw_only=True):
     # The IP address and port on which gateways and signers are accepted.
     listen_address: str
     data_directory: Path
-    # Holds the fencing state. It must be outside `data_directory` and never restored from a copy.
+    # Holds the fencing state. It must be outside `data_directory`.
     state_directory: Path
     tls: TlsFiles
     # Appends fail while the database is larger than this.

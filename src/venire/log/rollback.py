@@ -1,10 +1,7 @@
 """Detection of a data directory that was emptied or replaced with an older copy.
 
-The state directory holds two pieces of evidence about the data directory:
-
-- The change time (ctime) of a marker file. No copying tool can preserve it.
-- A counter that advances in both directories while the member runs, and once more when it stops.
-  It reveals a restore that leaves the marker untouched, such as rsync or a volume snapshot.
+A counter advances in the data and state directories while the member runs, and once more when it
+stops. It cannot reveal a restore of both directories, against which only other members protect.
 """
 
 import asyncio
@@ -12,6 +9,7 @@ import enum
 import fcntl
 import logging
 import os
+import secrets
 import struct
 import time
 from typing import Final
@@ -26,7 +24,7 @@ FORMAT_VERSION: Final = 1
 COUNTER_INTERVAL_S: Final = 1.0
 # The processes of the previous run may take this long to exit.
 _LOCK_TIMEOUT_S: Final = 10.0
-# Format version, marker ctime in nanoseconds, counter. It fits one sector, so a write is atomic.
+# Format version, ID of the database, counter. It fits one sector, so a write is atomic.
 _STAMP: Final = struct.Struct(">BQQ")
 
 
@@ -35,8 +33,7 @@ class DataState(enum.Enum):
     CURRENT = "is current"
     EMPTY = "has lost its database"
     OUTDATED = "is older than the member's last run"
-    COPIED = "was copied, or its ownership or permissions changed"
-    REMOVED = "belongs to a member that the others have removed"
+    UNUSABLE = "is damaged, lacks acknowledged writes, or belongs to a removed member"
     UNVERIFIED = "cannot be verified, because the state directory was lost"
 
 
@@ -45,7 +42,6 @@ class RollbackDetector:
 
     def __init__(self, config: LogMemberConfig, *, database_name: str) -> None:
         self.database_path = config.data_directory / database_name
-        self._marker_path = self.database_path.with_name("marker")
         # The data directory's stamp is written first, so a crash never leaves it behind the other.
         self._stamp_paths = (
             self.database_path.with_name("stamp"),
@@ -65,18 +61,12 @@ class RollbackDetector:
             return DataState.UNVERIFIED
         if data_stamp is None or data_stamp[0] != expected_stamp[0] or data_stamp < expected_stamp:
             return DataState.OUTDATED
-        if not self._marker_path.exists() or self._marker_path.stat().st_ctime_ns != data_stamp[0]:
-            return DataState.COPIED
         return DataState.CURRENT
 
     def mark_current(self) -> None:
         """Record that the data directory is current, which outdates every existing copy."""
         if self.get_state() is not DataState.CURRENT:
-            write_file_atomically(self._marker_path, b"")
-            with self._marker_path.open("rb") as marker:
-                # The rename changed the ctime, which must also survive a power cut.
-                os.fsync(marker.fileno())
-            stamp = _STAMP.pack(FORMAT_VERSION, self._marker_path.stat().st_ctime_ns, 0)
+            stamp = _STAMP.pack(FORMAT_VERSION, secrets.randbits(64), 0)
             for path in self._stamp_paths:
                 write_file_atomically(path, stamp)
         # Writing through descriptors cannot update a copy that replaces the directory later.
@@ -99,9 +89,9 @@ class RollbackDetector:
     def _advance_counter(self) -> None:
         try:
             content = os.pread(self._stamp_descriptors[0], _STAMP.size, 0)
-            version, marker_ctime_ns, counter = _STAMP.unpack(content)
+            version, database_id, counter = _STAMP.unpack(content)
             for descriptor in self._stamp_descriptors:
-                os.pwrite(descriptor, _STAMP.pack(version, marker_ctime_ns, counter + 1), 0)
+                os.pwrite(descriptor, _STAMP.pack(version, database_id, counter + 1), 0)
                 os.fsync(descriptor)
         except OSError as error:
             logger.warning("cannot advance the rollback counter", extra={"error": error})
@@ -109,12 +99,12 @@ class RollbackDetector:
     def _read_stamp(self, index: int) -> tuple[int, int] | None:
         path = self._stamp_paths[index]
         try:
-            version, marker_ctime_ns, counter = _STAMP.unpack(path.read_bytes())
+            version, database_id, counter = _STAMP.unpack(path.read_bytes())
         except (FileNotFoundError, struct.error):
             return None
         if version != FORMAT_VERSION:
             raise LogError(f"{path} has format {version=}, expected {FORMAT_VERSION}")
-        return marker_ctime_ns, counter
+        return database_id, counter
 
 
 def _acquire_lock(config: LogMemberConfig) -> None:

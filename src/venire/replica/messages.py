@@ -8,7 +8,7 @@ from msgspec import Meta
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, StoredRound
 from venire.log.interface import MAX_RECORD_SIZE_BYTES
 from venire.protocol import bls
-from venire.protocol.encoding import Uint
+from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import ChangePolicy, Settle
 from venire.protocol.header import Header
 from venire.protocol.messages import Message
@@ -40,6 +40,8 @@ class Status(Message, frozen=True, kw_only=True):
     rules_version: Uint = 1
     # The wall clock, or log time if that is later.
     clock_ms: Uint = 0
+    # Signers only: the number and the header's hash of the last round that it may have signed.
+    last_round: tuple[Uint, Hash] | None = None
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

@@ -8,12 +8,12 @@ from venire.signer.monitoring import serve_monitoring
 from venire.signer.signer import Signer
 
 
-def run_signer(config: SignerConfig) -> None:
+def run_signer(config: SignerConfig, *, trust_data: bool = False) -> None:
     tune_garbage_collector()
-    run_service(_serve(config, VerifierPools(config)), name=config.name)
+    run_service(_serve(config, VerifierPools(config), trust_data=trust_data), name=config.name)
 
 
-async def _serve(config: SignerConfig, pools: VerifierPools) -> None:
-    signer = Signer(config, pools)
+async def _serve(config: SignerConfig, pools: VerifierPools, *, trust_data: bool) -> None:
+    signer = Signer(config, pools, trust_data=trust_data)
     address = config.monitoring_address
     await signer.serve(*([serve_monitoring(signer, address)] if address else []))

@@ -8,6 +8,8 @@ from contextlib import closing, suppress
 from functools import lru_cache
 from typing import Any, Final, NamedTuple
 
+from msgspec.structs import replace
+
 from venire.config import ConfigError
 from venire.files import InvalidFileError
 from venire.ledger.history import SIGNATURE_LAG_ROUND_COUNT
@@ -17,12 +19,12 @@ from venire.log.interface import LogRecord, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, Settle, Tick, decode_record, restrict_entry
 from venire.protocol.header import Header
-from venire.protocol.threshold import compute_threshold
-from venire.replica.messages import Announcement, Poll, Proposal, Query, Share
+from venire.replica.messages import Announcement, Poll, Proposal, Query, Share, Status
 from venire.replica.peers import SIGNER_POLL_INTERVAL_S, InboundPeer
 from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import RESENT_ROUND_COUNT, SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
+from venire.signer.admission import wait_for_admission
 from venire.signer.clock import append_clock_readings, wait_for_confirmed_offset
 from venire.signer.config import SignerConfig, load_signer_keys
 from venire.signer.guard import HeaderGuard
@@ -53,8 +55,9 @@ class _EncodedShare(NamedTuple):
 class Signer(Replica):
     _poll_interval_s = SIGNER_POLL_INTERVAL_S
 
-    def __init__(self, config: SignerConfig, pools: VerifierPools) -> None:
+    def __init__(self, config: SignerConfig, pools: VerifierPools, *, trust_data: bool) -> None:
         super().__init__(config, pools)
+        self._trust_data = trust_data
         self._keys_path = config.keys_path
         keys = load_signer_keys(config.keys_path)
         self._clock_secret = keys.clock_secret
@@ -81,6 +84,10 @@ class Signer(Replica):
                 vote_for_trims(self),
                 *coroutines,
             )
+
+    def get_status(self) -> Status:
+        header = self.ledger.header
+        return replace(super().get_status(), last_round=(header.round, header.compute_hash()))
 
     def _get_subscription_position(self) -> int:
         # Reading the last applied record again detects a log that was rewound and rewritten.
@@ -160,8 +167,9 @@ class Signer(Replica):
         self._progress_event.set()
 
     async def _start_signing(self) -> None:
-        """Catch up with a threshold of signers and with the log, whatever the disk held."""
-        await self._wait_for_peers()
+        """Catch up with the other signers and with the log, whatever the disk held."""
+        await self._read_end_position()  # With a rewound log, the peers' rounds are unreachable.
+        await wait_for_admission(self, trust_data=self._trust_data)
         end_position = await self._read_end_position()
         # After an outage, the rest of the log may wait for this signer's own shares.
         await self.wait_until(
@@ -198,20 +206,6 @@ class Signer(Replica):
                         self._handle_share(self.name, share.message)
             await self._round_event.wait()
             self._round_event.clear()
-
-    async def _wait_for_peers(self) -> None:
-        targets: dict[str, int] = {}
-
-        def has_reached_peers() -> bool:
-            names = {signer.name for signer in self.get_signers_after(self.signed_header)}
-            for name, (_, status) in self.peers.get_live_peers().items():
-                targets.setdefault(name, status.signed_round)
-            reached = {
-                name for name, target in targets.items() if target <= self.signed_header.round
-            }
-            return len((reached | {self.name}) & names) >= compute_threshold(len(names))
-
-        await self.wait_until(has_reached_peers)
 
     async def _read_end_position(self) -> int:
         header, end_position = self.ledger.header, None

@@ -18,11 +18,36 @@ def build_command(
 
     etcd ignores the `initial-cluster` flags once the data directory has a write-ahead log.
     """
+    return _format_command(executable, _build_flags(config, existing_urls))
+
+
+def build_isolated_command(executable: Path, config: LogMemberConfig) -> list[str]:
+    """This etcd has no certificate, and listens only on sockets in its working directory."""
+    flags = {
+        name: value
+        for name, value in _build_flags(config, None).items()
+        if not name.endswith(("-file", "-cert-auth", "-allowed-cn", "-allowed-hostname"))
+    }
+    flags |= {
+        "listen-client-urls": "unix://localhost:1",
+        "listen-peer-urls": "unix://localhost:2",
+        "log-level": "info",
+    }
+    return _format_command(executable.absolute(), flags)
+
+
+def _format_command(executable: Path, flags: Mapping[str, object]) -> list[str]:
+    return [str(executable), *(f"--{name}={value}" for name, value in flags.items())]
+
+
+def _build_flags(
+    config: LogMemberConfig, existing_urls: Mapping[str, str] | None
+) -> dict[str, object]:
     peer = config.get_own_peer()
     peer_urls = existing_urls or {member.name: get_peer_url(member) for member in config.members}
     flags: dict[str, object] = {
         "name": config.name,
-        "data-dir": config.data_directory,
+        "data-dir": config.data_directory.absolute(),
         "listen-client-urls": f"https://{config.get_etcd_listen_address()}",
         "advertise-client-urls": f"https://{peer.etcd_address}",
         "listen-peer-urls": f"https://{config.get_peer_listen_address()}",
@@ -57,7 +82,7 @@ def build_command(
         flags[f"{prefix or 'client-'}crl-file"] = config.get_etcd_crl_path()
         flags[f"{prefix}cert-file"] = config.tls.certificate_path
         flags[f"{prefix}key-file"] = config.tls.key_path
-    return [str(executable), *(f"--{name}={value}" for name, value in flags.items())]
+    return flags
 
 
 def build_environment() -> dict[str, str]:

@@ -1,6 +1,5 @@
 """Starts etcd, but never as a voter on a data directory that may lack acknowledged writes."""
 
-import asyncio
 import fcntl
 import logging
 import os
@@ -13,15 +12,17 @@ from typing import Final
 from venire.files import write_file_atomically
 from venire.log.config import LogMemberConfig
 from venire.log.etcd import install
+from venire.log.etcd.admission import wait_for_admission
 from venire.log.etcd.bootstrap import wait_for_new_peers
 from venire.log.etcd.command import build_command, build_environment
 from venire.log.etcd.crl import write_crl
 from venire.log.etcd.maintenance import delete_leftover_files
 from venire.log.etcd.monitor import monitor_member
-from venire.log.etcd.rejoin import connect_to_quorum, is_removed_from_cluster, rejoin_cluster
+from venire.log.etcd.raft_log import EMPTY_LOG_END, announce_log_end
+from venire.log.etcd.rejoin import connect_to_quorum, rejoin_cluster
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
-from venire.runtime import cancel_tasks, tune_garbage_collector
+from venire.runtime import run_until_first, tune_garbage_collector
 from venire.service import run_service
 from venire.transport.revocation import RevocationSet
 
@@ -43,7 +44,7 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
 
     async def prepare_member() -> None:
         nonlocal etcd
-        etcd = await _prepare_data_directory(config, state)
+        etcd = await _prepare_data_directory(config, state, trust_data=trust_data)
 
     run_service(prepare_member(), name=config.name)
     if etcd is None:
@@ -75,38 +76,44 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
     os.execve(etcd.path, build_command(etcd.path, config), build_environment())
 
 
-async def _prepare_data_directory(config: LogMemberConfig, state: DataState) -> install.Etcd:
+async def _prepare_data_directory(
+    config: LogMemberConfig, state: DataState, *, trust_data: bool
+) -> install.Etcd:
     version_path = config.state_directory / "etcd-version"
-    version = install.parse_version(version_path.read_text()) if version_path.exists() else None
-    if state is DataState.CURRENT and await is_removed_from_cluster(config):
-        state = DataState.REMOVED
     if state is DataState.CURRENT:
+        version = install.parse_version(version_path.read_text()) if version_path.exists() else None
         etcd = install.select_member_etcd(config, version or install.guess_unrecorded_version())
-    elif state is DataState.NEW and await _is_new_cluster(config):
+        _record_version(version_path, etcd)
+        if not (trust_data or await wait_for_admission(config, etcd.path)):
+            state = DataState.UNUSABLE
+    if state is DataState.NEW and await _is_new_cluster(config):
         etcd = install.select_member_etcd(config)
-    else:
+    elif state is not DataState.CURRENT:
         logger.warning(
             "fenced: waiting for a quorum of the other members to catch up from",
             extra={"reason": f"the data directory {state.value}"},
         )
         etcd = await rejoin_cluster(config)
+    _record_version(version_path, etcd)
     release = install.format_version(etcd.version)
-    if etcd.version != version:
-        write_file_atomically(version_path, release.encode())
     logger.info("starting etcd", extra={"executable": etcd.path, "version": release})
     return etcd
 
 
-async def _is_new_cluster(config: LogMemberConfig) -> bool:
-    async def wait_for_quorum() -> None:
-        (await connect_to_quorum(config)).close()
+def _record_version(path: Path, etcd: install.Etcd) -> None:
+    release = install.format_version(etcd.version)
+    if not path.exists() or path.read_text() != release:
+        write_file_atomically(path, release.encode())
 
-    bootstrap_task = asyncio.create_task(wait_for_new_peers(config))
-    tasks = (bootstrap_task, asyncio.create_task(wait_for_quorum()))
-    try:
-        completed, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        for task in completed:
-            task.result()
-        return bootstrap_task in completed
-    finally:
-        await cancel_tasks(*tasks)
+
+async def _is_new_cluster(config: LogMemberConfig) -> bool:
+    async def wait_for_bootstrap() -> bool:
+        await wait_for_new_peers(config)
+        return True
+
+    async def wait_for_quorum() -> bool:
+        (await connect_to_quorum(config)).close()
+        return False
+
+    async with announce_log_end(config, EMPTY_LOG_END):
+        return await run_until_first(wait_for_bootstrap(), wait_for_quorum())

@@ -8,11 +8,13 @@ import shutil
 import time
 from typing import Any, Final
 
-from venire.log.config import LogMemberConfig, LogPeer
+from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
-from venire.log.etcd.command import build_command, build_environment, get_peer_url
+from venire.log.etcd.child import run_child_etcd
+from venire.log.etcd.command import build_command, get_peer_url
 from venire.log.etcd.install import Etcd, parse_version, select_member_etcd
 from venire.log.etcd.layout import RECORD_KEY
+from venire.log.etcd.raft_log import EMPTY_LOG_END, announce_log_end
 from venire.log.interface import LogError
 
 logger = logging.getLogger(__name__)
@@ -23,8 +25,8 @@ _RETRY_INTERVAL_S: Final = 0.5
 _MAX_LEARNER_START_COUNT: Final = 5
 # In election timeouts, so 15 s by default. A learner with a small database needs 1 to 11 s.
 _LEARNER_TIMEOUT_FACTOR: Final = 75
-# Runs its arguments and kills them if standard input closes without a line: the launcher has died.
-_SUPERVISOR_SCRIPT: Final = 'exec 3<&0; (read -r _ <&3 || kill -KILL $$) & exec "$@"'
+# In election timeouts. A learner without a quorum stops, because a restarted member waits for that.
+_QUORUM_TIMEOUT_FACTOR: Final = 25
 
 
 class _LearnerSlot:
@@ -61,55 +63,31 @@ async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-async def is_removed_from_cluster(config: LogMemberConfig) -> bool:
-    """Return whether a quorum lacks this member, as after a removal that raced its promotion.
-
-    etcd exits on such a member. Peers that do not reply at once are left to the next start.
-    """
-    peer_url, context = get_peer_url(config.get_own_peer()), create_channel_context(config.tls)
-
-    async def is_absent_at_peer(peer: LogPeer) -> bool:
-        channel = MemberChannel(peer.etcd_address, context)
-        with contextlib.closing(channel), contextlib.suppress(*CALL_ERRORS):
-            async with asyncio.timeout(config.election_timeout_ms / 1000):
-                await channel.send_request(messages.RangeRequest(key=RECORD_KEY, count_only=True))
-                response = await channel.send_request(messages.MemberListRequest())
-            return not any(_is_own_member(config, item, peer_url) for item in response.members)
-        return False
-
-    return any(await asyncio.gather(*map(is_absent_at_peer, config.get_other_peers())))
-
-
 async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
     """Return once the data directory belongs to a stopped voting member with a new Raft ID.
 
     The old data is deleted only after a quorum of the other members has removed the old ID.
     """
-    slot = _LearnerSlot(config)
-    for _ in range(_MAX_LEARNER_START_COUNT):
-        member_id, peer_urls = await _register_learner(config, slot)
-        etcd = select_member_etcd(config, parse_version(await _read_cluster_version(config)))
+    slot, exit_count = _LearnerSlot(config), 0
+    while exit_count < _MAX_LEARNER_START_COUNT:
+        async with announce_log_end(config, EMPTY_LOG_END):
+            member_id, peer_urls = await _register_learner(config, slot)
+            version = parse_version(await _read_cluster_version(config))
+        etcd = select_member_etcd(config, version)
         if (member_directory := config.data_directory / "member").exists():
             shutil.rmtree(member_directory)
         command = build_command(etcd.path, config, existing_urls=peer_urls)
-        learner = await asyncio.create_subprocess_exec(
-            *("/bin/sh", "-c", _SUPERVISOR_SCRIPT, "etcd-learner", *command),
-            stdin=asyncio.subprocess.PIPE,
-            env=build_environment(),
-        )
         try:
-            while learner.returncode is None:
-                if await _try_promotion(config, member_id):
-                    logger.info("caught up and promoted", extra={"member_id": f"{member_id:x}"})
-                    return etcd
-                await asyncio.sleep(_POLL_INTERVAL_S)
-        finally:
-            assert learner.stdin is not None
-            if not learner.stdin.is_closing():
-                learner.stdin.write(b"\n")
-            with contextlib.suppress(ProcessLookupError):
-                learner.terminate()
-            await learner.wait()
+            async with run_child_etcd(command) as learner:
+                while learner.returncode is None:
+                    if await _try_promotion(config, member_id):
+                        logger.info("caught up and promoted", extra={"member_id": f"{member_id:x}"})
+                        return etcd
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+        except TimeoutError:
+            logger.warning("stopped the learner, because the other members have no quorum")
+            continue
+        exit_count += 1
         logger.warning("the learner exited", extra={"exit_code": learner.returncode})
         await asyncio.sleep(_RETRY_INTERVAL_S)
     raise LogError(f"etcd exited {_MAX_LEARNER_START_COUNT} times as a learner: see its output")
@@ -157,17 +135,25 @@ async def _register_learner(
 
 
 async def _try_promotion(config: LogMemberConfig, member_id: int) -> bool:
-    """Return whether the local member votes. etcd promotes only a learner that has caught up."""
+    """Return whether the local member votes. etcd promotes only a learner that has caught up.
+
+    Raises TimeoutError if the other members have no quorum.
+    """
+    async with asyncio.timeout(_QUORUM_TIMEOUT_FACTOR * config.election_timeout_ms / 1000):
+        channel = await connect_to_quorum(config)
     context = create_channel_context(config.tls)
     local_channel = MemberChannel(config.get_etcd_listen_address(), context)
-    with contextlib.closing(local_channel), contextlib.suppress(*CALL_ERRORS):
+    with (
+        contextlib.closing(channel),
+        contextlib.closing(local_channel),
+        contextlib.suppress(*CALL_ERRORS),
+    ):
         # etcd answers clients only after it has applied an entry that it proposed at start-up,
         # and with it every write that was acknowledged earlier.
         status = await _call_member(config, local_channel, messages.StatusRequest())
         if status.header.member_id == member_id and not status.isLearner:
             return True
-        with contextlib.closing(await connect_to_quorum(config)) as channel:
-            await _call_member(config, channel, messages.MemberPromoteRequest(ID=member_id))
+        await _call_member(config, channel, messages.MemberPromoteRequest(ID=member_id))
     return False
 
 

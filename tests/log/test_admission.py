@@ -1,0 +1,168 @@
+"""Restarts of etcd members whose disks look current, with real members."""
+
+import asyncio
+import os
+import shutil
+import signal
+
+import pytest
+
+from tests.log.harness import LogCluster, read_records
+from tests.support.waiting import wait_until_async
+from venire.log.etcd.channel import messages
+from venire.log.etcd.command import get_peer_url
+from venire.log.interface import LogUnavailableError
+
+PAYLOADS = [b"%d" % index for index in range(20)]
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with LogCluster(tmp_path, "etcd") as cluster:
+        yield cluster
+
+
+async def append_payloads(cluster):
+    for payload in PAYLOADS:
+        await cluster.log.append(payload)
+
+
+async def read_payloads(cluster, index):
+    log = cluster.open_client(addresses=(cluster.configs[index].listen_address,))
+    return [record.data for record in await read_records(log)]
+
+
+async def take_snapshot(cluster, index):
+    """Return a function that restores both directories in place, as a volume snapshot does."""
+    directory = cluster.configs[index].data_directory.parent
+    cluster.kill_members(index)
+    contents = {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+    cluster.start_members(index)
+    await cluster.wait_for_voters(index)
+
+    def restore_snapshot():
+        for path, content in contents.items():
+            if not path.exists() or path.read_bytes() != content:
+                path.write_bytes(content)
+
+    return restore_snapshot
+
+
+async def prepare_bit_flip(cluster, index):
+    """Return a function that damages the length of the next WAL frame, where etcd then cuts."""
+    [path] = cluster.configs[index].data_directory.glob("member/wal/*.wal")
+    content, offset = path.read_bytes(), 0
+    while size_bytes := int.from_bytes(content[offset : offset + 7], "little"):
+        offset += 8 + size_bytes + (content[offset + 7] & 7)
+
+    def flip_bit():
+        with path.open("r+b") as file:
+            [value] = os.pread(file.fileno(), 1, offset + 2)
+            os.pwrite(file.fileno(), bytes([value ^ 0x40]), offset + 2)
+
+    return flip_bit
+
+
+@pytest.mark.parametrize("prepare_damage", [take_snapshot, prepare_bit_flip])
+async def test_damaged_and_lagging_members_form_no_quorum(cluster, prepare_damage):
+    damage_disk = await prepare_damage(cluster, 0)
+    cluster.kill_members(2)
+    await append_payloads(cluster)
+    cluster.kill_members(0, 1)
+    damage_disk()
+    cluster.start_members(0, 2)
+    await wait_until_async(lambda: cluster.is_etcd_running(0) or cluster.is_etcd_running(2))
+    with pytest.raises(LogUnavailableError):
+        await cluster.open_client(operation_timeout_s=3).get_end_position()
+    cluster.start_members(1)
+    await cluster.wait_for_voters(*cluster.indices)
+    cluster.kill_members(1)
+    assert await read_payloads(cluster, 0) == PAYLOADS
+
+
+async def test_member_that_lacks_what_it_confirmed_to_the_leader_rejoins(cluster):
+    index = (await cluster.find_leader() + 1) % 3
+    restore_snapshot = await take_snapshot(cluster, index)
+    await append_payloads(cluster)
+    assert await read_payloads(cluster, index) == PAYLOADS
+    cluster.kill_members(index)
+    restore_snapshot()
+    cluster.start_members(index)
+    await cluster.wait_for_voters(index)
+    assert await read_payloads(cluster, index) == PAYLOADS
+
+
+async def test_listing_the_alarms_commits_an_entry(cluster):
+    status = await cluster.call_member(0, messages.StatusRequest())
+    await cluster.call_member(0, messages.AlarmRequest(action="GET"))
+    assert (await cluster.call_member(0, messages.StatusRequest())).raftIndex > status.raftIndex
+
+
+async def test_changed_ownership_and_a_crash_of_all_members_need_no_operator(cluster):
+    await append_payloads(cluster)
+    cluster.kill_members(*cluster.indices)
+    for config in cluster.configs:
+        for path in config.data_directory.rglob("*"):
+            os.chown(path, os.getuid(), -1)
+    cluster.start_members(*cluster.indices)
+    await cluster.wait_for_voters(*cluster.indices)
+    assert await read_payloads(cluster, 0) == PAYLOADS
+
+
+async def test_four_of_five_members_restart_without_the_fifth(tmp_path):
+    async with LogCluster(tmp_path, "etcd", member_count=5) as cluster:
+        await append_payloads(cluster)
+        cluster.kill_members(*cluster.indices)
+        cluster.start_members(0, 1, 2, 3)
+        await cluster.wait_for_voters(0, 1, 2, 3)
+        assert await read_payloads(cluster, 0) == PAYLOADS
+
+
+@pytest.mark.parametrize("restarted_indices", [(0,), (0, 1, 2)])
+async def test_database_older_than_the_raft_snapshot_is_replaced(cluster, restarted_indices):
+    """A defragmentation that overlaps a leader's snapshot leaves this state."""
+    directory = cluster.configs[0].data_directory / "member/snap"
+    cluster.signal_members(signal.SIGSTOP, 0)
+    old_database = (directory / "db").read_bytes()
+    cluster.signal_members(signal.SIGCONT, 0)
+    payloads = []
+
+    async def append_until_snapshot(log):
+        while not any(directory.glob("*.snap")):
+            await log.append(b"record")
+            payloads.append(b"record")
+
+    await asyncio.gather(*(append_until_snapshot(cluster.open_client()) for _ in range(8)))
+    await append_payloads(cluster)
+    cluster.kill_members(*restarted_indices)
+    (directory / "db").write_bytes(old_database)
+    cluster.start_members(*restarted_indices)
+    await cluster.wait_for_voters(*cluster.indices)
+    assert "fenced" in cluster.read_output(0)
+    assert await read_payloads(cluster, 0) == payloads + PAYLOADS
+
+
+async def test_removed_member_that_was_killed_after_registering_a_learner_rejoins(cluster):
+    await append_payloads(cluster)
+    cluster.kill_members(0)
+    response = await cluster.call_member(2, messages.MemberListRequest())
+    [member_id] = [member.ID for member in response.members if member.name == "log-0"]
+    await cluster.log.append(b"after the election")
+    await cluster.call_member(2, messages.MemberRemoveRequest(ID=member_id))
+    peer_urls = [get_peer_url(cluster.peers[0])]
+    await cluster.call_member(2, messages.MemberAddRequest(peerURLs=peer_urls, isLearner=True))
+    cluster.start_members(0)
+    await cluster.wait_for_voters(0)
+    assert await read_payloads(cluster, 0) == [*PAYLOADS, b"after the election"]
+
+
+async def test_restart_of_a_voter_while_another_member_is_a_learner(cluster):
+    await append_payloads(cluster)
+    cluster.kill_members(0)
+    shutil.rmtree(cluster.configs[0].data_directory)
+    cluster.start_members(0)
+    await wait_until_async((cluster.configs[0].data_directory / "member/wal").exists)
+    cluster.kill_members(1)
+    cluster.start_members(1)
+    await cluster.wait_for_voters(*cluster.indices)
+    assert await read_payloads(cluster, 0) == PAYLOADS

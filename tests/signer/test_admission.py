@@ -1,0 +1,64 @@
+"""A restarted signer cannot tell whether its disk is current."""
+
+import shutil
+
+from msgspec.structs import replace
+
+from tests.simulation.checks import ShareMonitor
+from venire.replica.messages import Share, Status
+
+
+def crash_machines(cluster, machines):
+    for machine in machines:
+        machine.process.crash()
+    cluster.loop.run_for(0.1)
+
+
+def test_signer_restored_from_a_snapshot_signs_no_second_version_of_a_round(cluster, tmp_path):
+    signers, log = cluster.list_machines("signer"), cluster.log
+    restored, witnesses, lagging = signers[0], signers[1:3], signers[3:]
+    monitor, guard_directory = ShareMonitor(cluster), cluster.directory / "signer-0-data"
+    crash_machines(cluster, [*lagging, *cluster.list_machines("gateway")])
+    store, record_count = restored.store.copy(), len(log.records)
+    shutil.copytree(guard_directory, tmp_path / "snapshot")
+    cluster.loop.run_for(3)
+    crash_machines(cluster, [restored, *witnesses])
+
+    restored.store = store
+    shutil.copytree(tmp_path / "snapshot", guard_directory, dirs_exist_ok=True)
+    del log.records[record_count:]
+    shares = [cluster.loop.record_messages(Share, machine.name) for machine in signers]
+    for machine in (restored, *lagging):
+        cluster.start_machine(machine)
+    cluster.loop.run_for(5)
+    assert not monitor.violations and not any(shares)
+
+
+def test_signer_on_another_fork_confirms_nothing(cluster):
+    def report_other_header(source, destination, status):
+        if source.name in ("signer-1", "signer-2"):
+            status = replace(status, last_round=(status.last_round[0], bytes(32)))
+        return [status]
+
+    cluster.loop.intercept_messages(Status, report_other_header)
+    crash_machines(cluster, [cluster.machines["signer-0"]])
+    shares = cluster.loop.record_messages(Share, "signer-0")
+    cluster.start_machine(cluster.machines["signer-0"])
+    cluster.loop.run_for(5)
+    assert shares == []
+
+
+def test_four_signers_restart_without_the_fifth(cluster, clients):
+    signers = cluster.list_machines("signer")
+    crash_machines(cluster, signers)
+    for machine in signers[:4]:
+        cluster.start_machine(machine)
+    assert clients.wait_for_service(timeout_s=5)
+
+
+def test_signers_of_an_earlier_release_confirm_by_their_signed_rounds(cluster):
+    cluster.loop.intercept_messages(Status, lambda *link: [replace(link[-1], last_round=None)])
+    crash_machines(cluster, [cluster.machines["signer-0"]])
+    shares = cluster.loop.record_messages(Share, "signer-0")
+    cluster.start_machine(cluster.machines["signer-0"])
+    assert cluster.loop.run_until(lambda: shares, timeout_s=5)
