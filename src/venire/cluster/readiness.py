@@ -20,6 +20,9 @@ def wait_until_serving(
     names: Sequence[str],
     timeout_s: float,
 ) -> None:
+    # Importing aiohttp is slow, and most cluster commands do not need it.
+    from venire.deploy.services import is_process_ready
+
     deadline_s = time.monotonic() + timeout_s
     expected_nodes = {name for name in names if processes.get_spec(name).role == "node"}
     config = load_client_config(layout.client_config_path)
@@ -36,10 +39,18 @@ def wait_until_serving(
             expected_nodes.discard(name)
         return report.status in ("active", "suspended")
 
+    def is_ready(name: str) -> bool:
+        # Until a restarted signer signs, the crash of another one can leave it waiting.
+        if processes.get_spec(name).role == "signer" and processes.get_pid(name) is not None:
+            return is_process_ready("signer", layout.get_config_path(name))
+        return is_joined_node(name)
+
     while True:
-        names = [name for name in names if not is_joined_node(name)]
+        names = [name for name in names if not is_ready(name)]
         waiting_nodes = expected_nodes.intersection(names)
         cause = _find_gateway_error(config, len(expected_nodes))
+        if signers := [name for name in names if processes.get_spec(name).role == "signer"]:
+            cause = cause or f"{signers[0]} is not ready"
         if cause is None and not waiting_nodes:
             return
         if time.monotonic() > deadline_s:

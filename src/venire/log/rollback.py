@@ -14,7 +14,7 @@ import struct
 import time
 from typing import Final
 
-from venire.files import sync_directory, write_file_atomically
+from venire.files import create_directory, write_file_atomically
 from venire.log.config import LogMemberConfig
 from venire.log.interface import LogError
 
@@ -49,8 +49,7 @@ class RollbackDetector:
         )
         self._stamp_descriptors: list[int] = []
         for directory in (config.data_directory, self.database_path.parent, config.state_directory):
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            sync_directory(directory.parent)
+            create_directory(directory, mode=0o700)
         _acquire_lock(config)
 
     def get_state(self) -> DataState:
