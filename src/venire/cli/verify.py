@@ -79,11 +79,13 @@ def _verify_answers(
     model: str | None,
 ) -> None:
     from venire.cli._model_summary import ModelSummary
-    from venire.client.public_log import load_verifier
+    from venire.client.public_log import load_model_names, load_verifier
     from venire.client.reply_files import convert_reply, iterate_documents
     from venire.protocol.errors import VerificationError
 
     verifier = load_verifier(log_directory, genesis_path)
+    if model:
+        load_model_names(verifier, log_directory)
     status_counts: dict[bytes, Counter[str]] = {}
     models = ModelSummary(verifier)
     reply_count = failure_count = 0

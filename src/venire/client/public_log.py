@@ -119,6 +119,16 @@ def load_verifier(log_directory: Path, genesis_path: Path) -> Verifier:
     return Verifier(genesis, create_epoch_loader(log_directory))
 
 
+def load_model_names(verifier: Verifier, log_directory: Path) -> None:
+    """Add the names of the export's last round. An export without that round has none."""
+    last_round = read_manifest(log_directory).round
+    index = (last_round - ROUNDS.first_number) % ROUNDS.page_size
+    path = ROUNDS.get_page_path(log_directory, last_round - index)
+    for line in read_page(path)[index : index + 1]:
+        latest = ROUNDS.decode_record(line, last_round, path)
+        verifier.add_model_names(latest.header, latest.signature)
+
+
 def _decode_json(data: bytes, value_type: type[Value], source: object) -> Value:
     try:
         text = data.decode("utf-8-sig")

@@ -10,9 +10,11 @@ from typing import Final
 
 from venire.client.endpoint import Endpoint
 from venire.client.errors import UnavailableError
+from venire.protocol.api import LogHead
 from venire.protocol.certificate import Certificate, Reply
+from venire.protocol.entries import PublicRound
 from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord, list_required_epochs
-from venire.protocol.errors import MissingEpochError, VerificationError
+from venire.protocol.errors import MissingEpochError, ModelMismatchError, VerificationError
 from venire.protocol.policy import Genesis
 from venire.protocol.verifier import Verifier
 
@@ -29,11 +31,18 @@ class OnlineVerifier:
 
     async def verify_reply(self, reply: Reply, *, model: str | None = None) -> Reply:
         try:
-            with suppress(MissingEpochError):
+            with suppress(MissingEpochError, ModelMismatchError):
                 return self._verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
             # The epoch number comes from a header whose signature has been verified.
             assert isinstance(reply.certificate, Certificate)
-            verifier = await self._fetch_records(reply.certificate.draw.header.epoch)
+            epoch = reply.certificate.draw.header.epoch
+            verifier = await self._fetch_records(epoch)
+            with suppress(ModelMismatchError):
+                return verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
+            # The model may have been given the name since the answer.
+            latest = await self._fetch_latest_round()
+            verifier = await self._fetch_records(epoch, latest.header.epoch)
+            verifier.add_model_names(latest.header, latest.signature)
             return verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
         except VerificationError as error:
             self._discard_records()
@@ -58,23 +67,32 @@ class OnlineVerifier:
         self._records: dict[int, EpochRecord] = {}
         self._verifier = Verifier(self._genesis, self._records.get)
 
-    async def _fetch_records(self, epoch: int) -> Verifier:
-        """Return a verifier that holds the records from the last checkpoint up to `epoch`."""
+    async def _fetch_latest_round(self) -> PublicRound:
+        head = await self._endpoint.fetch_value("/v1/log/head", LogHead)
+        path = f"/v1/log/rounds?first={head.round}&count=1"
+        return await self._endpoint.fetch_value(path, PublicRound)
+
+    async def _fetch_records(self, *epochs: int) -> Verifier:
+        """Return a verifier that holds the records from the last checkpoint up to each epoch."""
         async with self._fetch_lock:
             if len(self._records) > _MAX_RECORD_COUNT:
                 self._discard_records()
             records, verifier = self._records, self._verifier
-            numbers = list_required_epochs(epoch)
-            number = next((number for number in numbers if number not in records), None)
-            if number is None:
-                return verifier
-            path = f"/v1/log/epochs?first={number}&count={epoch + 1 - number}"
-            async with aclosing(self._endpoint.stream_lines(path)) as lines:
-                async for line in lines:
-                    if number > epoch:
-                        break
-                    records[number] = self._endpoint.decode_value(line, EpochRecord)
-                    number += 1
-            if number <= epoch:
-                raise UnavailableError(f"{self._endpoint.url} has no record of epoch {number}")
+            for epoch in epochs:
+                await self._add_records(records, epoch)
             return verifier
+
+    async def _add_records(self, records: dict[int, EpochRecord], epoch: int) -> None:
+        numbers = list_required_epochs(epoch)
+        number = next((number for number in numbers if number not in records), None)
+        if number is None:
+            return
+        path = f"/v1/log/epochs?first={number}&count={epoch + 1 - number}"
+        async with aclosing(self._endpoint.stream_lines(path)) as lines:
+            async for line in lines:
+                if number > epoch:
+                    break
+                records[number] = self._endpoint.decode_value(line, EpochRecord)
+                number += 1
+        if number <= epoch:
+            raise UnavailableError(f"{self._endpoint.url} has no record of epoch {number}")

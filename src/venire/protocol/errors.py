@@ -34,6 +34,10 @@ class MissingEpochError(VerificationError):
         self.epoch = epoch
 
 
+class ModelMismatchError(VerificationError):
+    """An answer is from another model than the expected one."""
+
+
 class InsufficientQuorumError(VerificationError):
     """The signers of a segment are not a quorum of its committee."""
 

@@ -15,7 +15,7 @@ from venire.protocol.certificate import (
     Reply,
 )
 from venire.protocol.epochs import EpochHistory, EpochRecord
-from venire.protocol.errors import VerificationError
+from venire.protocol.errors import ModelMismatchError, VerificationError
 from venire.protocol.evidence import Evidence, compute_commitment_leaf, resolve_statements
 from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest
@@ -44,6 +44,15 @@ class Verifier:
         self._epochs = EpochHistory(load_epoch_record)
         self._verify_header_once = lru_cache(2 * _CACHED_BATCH_COUNT)(self._verify_header)
         self._verify_evidence_once = lru_cache(_CACHED_BATCH_COUNT)(self._verify_evidence)
+        # By model ID in hex and name: the last round at which the model is known to have the name.
+        self._named_rounds: dict[tuple[str, str | None], int] = {}
+
+    def add_model_names(self, header: Header, signature: bytes) -> None:
+        """Accept the names that the models have at `header` for their earlier answers too."""
+        self._verify_header_once(header, signature)
+        for settings in self._epochs.get_pinned_epoch(header).policy.model_settings:
+            key = settings.model_id.hex(), settings.name
+            self._named_rounds[key] = max(self._named_rounds.get(key, 0), header.round)
 
     def verify_reply(
         self, reply: Reply, *, tenant_id: bytes | None = None, model: str | None = None
@@ -53,7 +62,8 @@ class Verifier:
         The caller compares `reply.request_id` and `reply.text` with what it submitted. The result
         is `reply` with the confidence and category that a version 1 answer omits.
 
-        `model` pins an answer's model, by its ID in hex or by its name at the time of the draw.
+        `model` pins an answer's model, by its ID in hex, by its name at the time of the draw, or by
+        a later name that `add_model_names` has proven.
         """
         proof = reply.certificate
         if proof is None:
@@ -91,8 +101,9 @@ class Verifier:
             )
             reply = replace(reply, output=output)
             model_id, name = proof.evidence.model_id.hex(), self.verify_evidence(proof).model_name
-            if model not in (None, model_id, name):
-                raise VerificationError(
+            has_later_name = self._named_rounds.get((model_id, model), 0) > proof.draw.header.round
+            if model not in (None, model_id, name) and not has_later_name:
+                raise ModelMismatchError(
                     f"the answer is from model {name or model_id}, expected {model}"
                 )
         if not is_valid_path(
