@@ -1,5 +1,6 @@
 """Resolves the names and IDs by which requests choose a model."""
 
+import re
 from typing import Final
 
 from venire.gateway.errors import UnavailableError
@@ -26,6 +27,12 @@ class ModelCatalog:
 
     def is_explicit(self, reference: str | None) -> bool:
         return reference in self._model_ids
+
+    @staticmethod
+    def parse_model_id(reference: str | None) -> bytes | None:
+        """Return the ID that `reference` spells out, whether or not the policy lists it."""
+        match = re.fullmatch("[0-9a-f]{64}", reference or "")
+        return bytes.fromhex(match[0]) if match else None
 
     def find_model_id(self, reference: str | None, tenant: Tenant) -> bytes:
         """Return the model with the name or hex ID `reference`, or else the tenant's default."""

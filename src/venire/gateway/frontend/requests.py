@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.errors import VenireError
-from venire.gateway.errors import UnavailableError
+from venire.gateway.errors import UnavailableError, UnknownRequestError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
+from venire.gateway.frontend.models import UnknownModelError
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.messages import Answer, EraseRequest, Failure, Read, Submit
 from venire.gateway.tenants import Tenant
@@ -42,6 +43,10 @@ class _Item(NamedTuple):
     request_id: str
     text: str | None
     call: Submit | Read
+    timeout_ms: int | None = None  # None unless the item is a submission.
+    # For a submission that can only be a retry: its result if the ID is not bound. `call` then
+    # lacks the text until the ID is known to be bound.
+    unbound_error: VenireError | None = None
 
     def get_read(self) -> Read:
         return self.call.read if isinstance(self.call, Submit) else self.call
@@ -65,8 +70,8 @@ class _Exchange:
         call_id = item.get_read().call_id
         self.items[call_id] = item
         self._backend.send_call(call_id, item.call, self._mailbox)
-        if self._waits_for_deadline and isinstance(item.call, Submit):
-            self._wait_ms = max(self._wait_ms, item.call.timeout_ms + _REFUSAL_GRACE_MS)
+        if self._waits_for_deadline and item.timeout_ms is not None:
+            self._wait_ms = max(self._wait_ms, item.timeout_ms + _REFUSAL_GRACE_MS)
 
     async def receive_results(self) -> ItemResults:
         """Return the next slice of results, which may be empty."""
@@ -82,13 +87,24 @@ class _Exchange:
         finished: ItemResults = []
         for result in results:
             assert isinstance(result, Answer | Failure)
-            if self._waits_for_deadline and isinstance(result, Answer) and result.remaining_ms > 0:
+            item = self.items[result.call_id]
+            if item.unbound_error and isinstance(result, Answer):
+                self._compare_retry(item)
+            elif (
+                self._waits_for_deadline and isinstance(result, Answer) and result.remaining_ms > 0
+            ):
                 self._next_waits_ms.append(result.remaining_ms + _REFUSAL_GRACE_MS)
             else:
                 finished.append(self._finish_item(self.items.pop(result.call_id), result))
         if self.items and len(self._next_waits_ms) == len(self.items):
             self._start_phase(max(self._next_waits_ms))
         return finished
+
+    def _compare_retry(self, item: _Item) -> None:
+        text, is_waiting = (item.text or "").encode(), self._wait_ms > 0
+        read = replace(item.get_read(), text=text, is_waiting=is_waiting, is_repeated=True)
+        self.items[read.call_id] = item._replace(call=read, unbound_error=None)
+        self._backend.send_call(read.call_id, read, self._mailbox)
 
     def _start_phase(self, wait_ms: int) -> None:
         self._start_time_s = asyncio.get_running_loop().time()
@@ -105,7 +121,10 @@ class _Exchange:
             return item.item_index, build_reply(
                 result, tenant_id=tenant_id, request_id=item.request_id, text=item.text
             )
-        return item.item_index, result.to_error()
+        error = result.to_error()
+        if item.unbound_error and isinstance(error, UnknownRequestError):
+            return item.item_index, item.unbound_error
+        return item.item_index, error
 
 
 class RequestClient:
@@ -181,15 +200,21 @@ class RequestClient:
             read = Read(call_id, tenant_id, compute_request_key(tenant_id, value), is_waiting)
             return _Item(index, value, None, read)
         value.check_limits()
-        model_id = self._backend.models.find_model_id(value.model, tenant)
-        key = compute_request_key(tenant_id, value.request_id)
-        named_model_id = model_id if self._backend.models.is_explicit(value.model) else None
-        read = Read(call_id, tenant_id, key, is_waiting, value.text.encode(), named_model_id)
+        models, key = self._backend.models, compute_request_key(tenant_id, value.request_id)
         timeout_ms = value.deadline_ms or (
             DEFAULT_BULK_DEADLINE_MS if options.is_bulk else DEFAULT_DEADLINE_MS
         )
+        try:
+            model_id = models.find_model_id(value.model, tenant)
+        except UnknownModelError as error:
+            # The ID may have been bound before its model was retired or renamed.
+            read = Read(call_id, tenant_id, key, False, None, models.parse_model_id(value.model))
+            rejection = error.with_traceback(None)
+            return _Item(index, value.request_id, value.text, read, timeout_ms, rejection)
+        named_model_id = model_id if models.is_explicit(value.model) else None
+        read = Read(call_id, tenant_id, key, is_waiting, value.text.encode(), named_model_id)
         submit = Submit(read, model_id, timeout_ms, *options)
-        return _Item(index, value.request_id, value.text, submit)
+        return _Item(index, value.request_id, value.text, submit, timeout_ms)
 
 
 async def _take_reply(results: AsyncGenerator[ItemResults, None]) -> Reply:
