@@ -9,6 +9,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 
 from venire.deploy.errors import DeploymentError
+from venire.deploy.ownership import create_service_directory, transfer_to_owner
 from venire.files import write_file_atomically
 from venire.transport.authority import generate_key_and_request, is_issued_by
 from venire.transport.revocation import RevocationSet
@@ -17,6 +18,7 @@ from venire.transport.tls import RELOAD_INTERVAL_S
 
 class TlsDirectory:
     def __init__(self, directory: Path) -> None:
+        self._directory = directory
         self.request_path = directory / "request.pem"
         self._ca_path = directory / "ca.pem"
         self._certificate_path = directory / "certificate.pem"
@@ -30,8 +32,10 @@ class TlsDirectory:
         """Generate the next key, unless one is awaiting its certificate."""
         if not (self._next_key_path.exists() and self.request_path.exists()):
             key_pem, request_pem = generate_key_and_request()
+            create_service_directory(self._directory)
             write_file_atomically(self._next_key_path, key_pem.encode())
             write_file_atomically(self.request_path, request_pem.encode(), mode=0o644)
+            transfer_to_owner([self._next_key_path, self.request_path], self._directory)
 
     def install_chain(self, chain_path: Path) -> x509.Certificate:
         """Switch to the next key and its certificate, and revoke the earlier certificates.
@@ -65,12 +69,14 @@ class TlsDirectory:
             _write_certificates(self._ca_path, authority)
         write_file_atomically(self._key_path, key_pem)
         _write_certificates(self._certificate_path, certificate, *cross_certificates)
+        transfer_to_owner([self._ca_path, self._key_path, self._certificate_path], self._directory)
         if crl_pem := "".join(chain_path.read_text().partition("-----BEGIN X509 CRL")[1:]):
             # The process must have the new certificate when its connections are aborted.
             time.sleep(2 * RELOAD_INTERVAL_S)
             revocations = RevocationSet(self._ca_path)
             revocations.merge_pem(crl_pem)
             revocations.synchronize_file()
+            transfer_to_owner([self._directory / "revocations.pem"], self._directory)
         self.request_path.unlink(missing_ok=True)
         self._next_key_path.unlink()
         return certificate

@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path
 
 from venire.deploy.errors import DeploymentError
+from venire.deploy.ownership import create_service_directory, transfer_to_owner
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
@@ -22,13 +23,14 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
     if destination.exists():
         raise DeploymentError(f"{destination} exists; stop {config.name} and move it away first")
     genesis = decode_genesis(config.genesis_path.read_bytes())
-    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_service_directory(config.data_directory, mode=0o700)
     with tempfile.TemporaryDirectory(dir=config.data_directory) as staging_directory:
         copy = Path(staging_directory) / STORE_DIRECTORY_NAME
         copy_verified_store(backup_directory, copy)
         with closing(RocksStore(copy)) as store:
             last_round = Ledger(genesis, store).header.round
             store.sync()
+        transfer_to_owner([*copy.rglob("*"), copy], config.data_directory)
         copy.rename(destination)
     sync_directory(config.data_directory)
     return last_round

@@ -1,0 +1,25 @@
+"""Lets a command that root runs create files that a service's user can open."""
+
+import os
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from venire.files import create_directory
+
+
+def create_service_directory(directory: Path, *, mode: int = 0o777) -> None:
+    """Create `directory` for the owner of its nearest ancestor that exists."""
+    if not directory.exists():
+        create_service_directory(directory.parent)
+        create_directory(directory, mode=mode)
+        transfer_to_owner([directory], directory.parent)
+
+
+def transfer_to_owner(paths: Iterable[Path], directory: Path) -> None:
+    """If root runs this, give those of `paths` that exist to the owner of `directory`."""
+    status = directory.stat()
+    if os.geteuid() == 0 != status.st_uid:
+        for path in paths:
+            with suppress(FileNotFoundError):
+                os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)

@@ -1,0 +1,45 @@
+"""Commands that root runs in the directory of a service's user."""
+
+import os
+
+import pytest
+
+from tests.system.helpers import run_command
+
+SERVICE_ID = 61_234
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can change an owner")
+
+
+@pytest.fixture
+def service_directory(tmp_path):
+    (directory := tmp_path / "service").mkdir()
+    os.chown(directory, SERVICE_ID, SERVICE_ID)
+    return directory
+
+
+def list_owners(directory):
+    return {(path.stat().st_uid, path.stat().st_gid) for path in directory.rglob("*")}
+
+
+def test_restored_store_belongs_to_the_service(shared_cluster, service_directory, tmp_path):
+    config_path = shared_cluster.layout.get_config_path("gateway-0")
+    arguments = f"gateway {tmp_path}/backup --config {config_path}"
+    run_command(f"admin backup {arguments}")
+    run_command(f"admin restore {arguments} --set data_directory={service_directory}/data")
+    assert (service_directory / "data/store/CURRENT").exists()
+    assert list_owners(service_directory) == {(SERVICE_ID, SERVICE_ID)}
+
+
+def test_installed_certificate_belongs_to_the_service(service_directory, tmp_path):
+    tls, operator = service_directory / "tls", f"--operator {tmp_path}/operator"
+    run_command(f"admin init {operator}")
+    for _ in range(2):
+        run_command(f"admin certificate request --tls {tls}")
+        run_command(
+            f"admin certificate issue {tls}/request.pem {operator} --role signer --name signer-0 "
+            f"--output {tmp_path}/chain.pem"
+        )
+        run_command(f"admin certificate install {tmp_path}/chain.pem --tls {tls}")
+    assert (tls / "revocations.pem").exists()
+    assert list_owners(service_directory) == {(SERVICE_ID, SERVICE_ID)}
