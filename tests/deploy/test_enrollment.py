@@ -64,3 +64,22 @@ def test_token_opens_one_mailbox_of_one_server():
     assert [mailbox.received for mailbox in mailboxes] == [{}, {"request": b"first"}]
     with pytest.raises(DeploymentError, match="the token is incomplete"):
         EnrollmentClient(tokens[0][:-10])
+
+
+def test_token_admits_only_its_first_user_even_if_that_sends_nothing(tmp_path):
+    def create_client(directory_name):
+        client = EnrollmentClient(token)
+        client.persist_claim(tmp_path / directory_name / "claim")
+        return client
+
+    address, mailbox = allocate_address(), Mailbox()
+    server = EnrollmentServer(address)
+    token, mailbox.sent["secrets"] = server.create_token(mailbox), b"sealed"
+    with server.serve_in_thread(address):
+        assert create_client("first").receive_file("secrets") == b"sealed"
+        with pytest.raises(DeploymentError, match="has used this token"):
+            create_client("second").send_file("request-gateway", b"request")
+        with pytest.raises(DeploymentError, match="has used this token"):
+            create_client("second").receive_file("secrets")
+        assert create_client("first").receive_file("secrets") == b"sealed"
+    assert mailbox.received == {}

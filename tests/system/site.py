@@ -2,7 +2,9 @@
 
 import contextlib
 import re
+import shlex
 import subprocess
+import sys
 import threading
 
 import msgspec
@@ -14,6 +16,18 @@ from tests.system.helpers import (
     start_command,
 )
 from venire.cluster.launcher import LocalCluster
+
+# Runs `venire`, which exits as soon as the method that the first argument names has returned.
+INTERRUPTING_PROGRAM = """
+import os, pkgutil, sys
+from venire.cli.main import main
+
+class_name, _, method_name = sys.argv.pop(1).rpartition(".")
+owner = pkgutil.resolve_name(f"venire.deploy.{class_name}")
+method = getattr(owner, method_name)
+setattr(owner, method_name, lambda *arguments: [method(*arguments), os._exit(130)])
+main()
+"""
 
 
 class Site:
@@ -48,8 +62,7 @@ class Site:
 
         With `interruption_path`, kill them all as soon as that file exists.
         """
-        path, outputs, threads = self.directory / "inventory.toml", {}, []
-        path.write_bytes(msgspec.toml.encode(self.inventory))
+        path, outputs, threads = self.write_inventory(), {}, []
         operator = start_command(f"deploy apply {path} --operator {path.parent}/operator {options}")
         self.commands = [operator]
         for line in operator.stdout:
@@ -69,6 +82,28 @@ class Site:
         exit_codes = [command.wait() for command in self.commands]
         assert interruption_path or not any(exit_codes), outputs
         return {name: "".join(lines) for name, lines in outputs.items()}
+
+    def interrupt_apply(self, last_method, options=""):
+        """Kill every command once the operator's has completed `last_method`."""
+        path, threads = self.write_inventory(), []
+        arguments = f"{last_method} deploy apply {path} --operator {path.parent}/operator {options}"
+        command = [sys.executable, "-c", INTERRUPTING_PROGRAM, *shlex.split(arguments)]
+        self.commands = [operator := subprocess.Popen(command, stdout=subprocess.PIPE, text=True)]
+        for line in operator.stdout:
+            if match := re.fullmatch(r"  (\S+): venire (deploy join \S+)\n", line):
+                arguments = (*match.groups(), [])
+                threads.append(threading.Thread(target=self._join_machine, args=arguments))
+                threads[-1].start()
+        assert operator.wait() == 130
+        for command in self.commands:
+            command.kill()
+        for thread in threads:
+            thread.join()
+
+    def write_inventory(self):
+        path = self.directory / "inventory.toml"
+        path.write_bytes(msgspec.toml.encode(self.inventory))
+        return path
 
     def start_nodes(self):
         options = f"--config {self.config_path} --invites {self.directory}/operator/invites.txt"

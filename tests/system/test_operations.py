@@ -170,7 +170,10 @@ def test_operator_key_is_rotated(network, tmp_path):
     secret = OperatorDirectory(network.directory / "operator").read_keys().operator_secret
     OperatorDirectory(old_directory).next_secret_path.write_bytes(secret)
     network.run_admin(f"rotate operator-key --operator {old_directory}")
-    assert OperatorDirectory(old_directory).read_keys().operator_secret == secret
+    # That key may have leaked with the directory, so the repetition replaces it too.
+    network.run_admin("policy set-planned-size 7", expected_error="not signed by")
+    assert OperatorDirectory(old_directory).read_keys().operator_secret != secret
+    shutil.copy(old_directory / "operator-keys.json", network.directory / "operator")
     network.run_admin("rotate operator-key")
     # Nodes connect again with invites that the first key signed.
     network.stop_process("gateway-1")

@@ -50,20 +50,20 @@ def apply_inventory(
     Run it on the operator's machine. It prints one command for each machine that is affected, and
     waits for them.
     """
-    from venire.deploy.rollout import Rollout, check_configs
+    from venire.deploy import rollout
 
     inventory = load_config(Inventory, inventory_path)
-    check_configs(inventory)
+    rollout.check_configs(inventory)
     operator.create_directory()
     _options.lock_directory(operator)
-    rollout = Rollout(
+    rollout.apply_inventory(
         inventory,
         operator,
         click.echo,
+        listen_address=listen_address or inventory.enrollment_address,
         renewed_machines=renewed_machines,
         reshares_key=reshares_key,
     )
-    rollout.run(listen_address or inventory.enrollment_address)
 
 
 @command.command("join")

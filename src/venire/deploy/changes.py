@@ -3,13 +3,16 @@
 A signature cannot be withdrawn, so each change is checked before it is signed.
 """
 
+import time
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from hashlib import sha256
 from typing import Any, Final
 
 import msgspec
 from msgspec.structs import asdict, replace
 
+from venire.client.errors import ConflictError
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.errors import DeploymentError
 from venire.deploy.invites import issue_invites
@@ -17,6 +20,7 @@ from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.deploy.rotation import check_secret_rotation, rotate_gateway_secret
 from venire.deploy.tenants import TenantAdministrator
+from venire.files import sync_directory, write_file_atomically
 from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
@@ -38,16 +42,23 @@ class Administrator:
     def __init__(self, operator: OperatorDirectory, network: RemoteNetwork) -> None:
         self.operator = operator
         self.network = network
-        self._operator_secret = operator.read_keys().operator_secret
+
+    @property
+    def _operator_secret(self) -> bytes:
+        return self.operator.read_keys().operator_secret
 
     @property
     def tenants(self) -> TenantAdministrator:
         return TenantAdministrator(self.operator, self.network)
 
+    @contextmanager
     def issue_invites(
         self, count: int, *, validity_s: float, replaced_invites: Sequence[str] = ()
-    ) -> Iterator[str]:
-        """Yield each invite once the log has given it an index."""
+    ) -> Iterator[Iterator[str]]:
+        """Provide each invite once the log has given it an index.
+
+        Until the block completes, the invites are on disk, and an equal call provides the same.
+        """
         policy = self.network.fetch_policy()
         replaced_keys = list(map(self._decode_invite_key, replaced_invites))
         if len(set(replaced_keys)) < len(replaced_keys):
@@ -56,22 +67,35 @@ class Administrator:
             raise DeploymentError(
                 "reissuing needs rules version 2; run `venire admin policy upgrade`"
             )
-        for indices in split_chunks(range(count), MAX_ISSUED_INVITE_COUNT):
+        arguments = msgspec.msgpack.encode([count, validity_s, replaced_keys])
+        path = self.operator.pending_invites_directory / f"{sha256(arguments).hexdigest()}.txt"
+        invites = path.read_text().split() if path.exists() else []
+        if not invites or decode_invitation(invites[0]).invite.expiry_ms < time.time() * 1000:
             invites = issue_invites(
                 self.operator,
                 policy,
-                count=len(indices),
+                count=count,
                 validity_s=validity_s,
-                replaced_keys=replaced_keys[indices[0] : indices[-1] + 1],
+                replaced_keys=replaced_keys,
             )
-            if policy.rules_version > 1:
-                entry = sign_issue(
-                    [decode_invitation(invite).invite for invite in invites],
-                    network_id=self.network.network_id,
-                    operator_secret=self._operator_secret,
-                )
-                self.network.submit_entry(entry)
-            yield from invites
+            write_file_atomically(path, "\n".join(invites).encode())
+        try:
+            yield self._log_invites(invites) if policy.rules_version > 1 else iter(invites)
+        except ConflictError:
+            path.unlink()
+            raise
+        path.unlink()
+        sync_directory(path.parent)  # Otherwise a later call could provide delivered invites.
+
+    def _log_invites(self, invites: Sequence[str]) -> Iterator[str]:
+        for chunk in split_chunks(invites, MAX_ISSUED_INVITE_COUNT):
+            entry = sign_issue(
+                [decode_invitation(invite).invite for invite in chunk],
+                network_id=self.network.network_id,
+                operator_secret=self._operator_secret,
+            )
+            self.network.submit_entry(entry)
+            yield from chunk
 
     def _decode_invite_key(self, invite: str) -> bytes:
         """`invite` may also be its key as the public log writes it."""
@@ -121,7 +145,10 @@ class Administrator:
         """Set fields of `ModelSettings`, for the default model if `model_id` is None."""
         policy = self.network.fetch_policy()
         manifest = _find_manifest(policy, model_id) if model_id else policy.models[0]
-        changed = replace(policy.get_model_settings(manifest.compute_model_id()), **changes)
+        previous = policy.get_model_settings(manifest.compute_model_id())
+        changed = replace(previous, **changes)
+        if previous.name not in (None, changed.name):
+            self._require_no_tenant_default(policy, previous.name)
         settings = {item.model_id: item for item in (*policy.model_settings, changed)}
         return self.change_policy(policy, model_settings=tuple(settings.values()))
 
@@ -144,6 +171,12 @@ class Administrator:
                 f"`venire admin certificate revoke --role {role} --name {name}`"
             )
 
+    def revoke_removed_process(self, *, role: str, name: str) -> None:
+        """Like `revoke_certificates`, but a new CA may have ended all of them already."""
+        is_known = self.operator.is_known_process(role=role, name=name)
+        if not is_known or self.operator.issue_revocations(role=role, name=name):
+            self.revoke_certificates(role=role, name=name)
+
     def set_planned_size(self, planned_size: int) -> Policy:
         policy = self.network.fetch_policy()
         member_count = min(status.member_count for status in self.network.fetch_statuses())
@@ -161,22 +194,24 @@ class Administrator:
         return self.change_policy(policy, gateways=tuple(gateways.values()))
 
     def retire_gateway(self, name: str) -> Policy:
+        """If an interrupted call has unlisted the gateway, complete the other steps."""
         policy = self.network.fetch_policy()
         gateways = {gateway.name: gateway for gateway in policy.gateways}
-        if gateways.pop(name, None) is None:
+        is_listed = gateways.pop(name, None) is not None
+        if not (is_listed or self.operator.is_known_process(role="gateway", name=name)):
             raise DeploymentError(f"{name=} is not one of the gateways: {', '.join(gateways)}")
         statuses = self.network.fetch_statuses()
-        if not any(
+        if is_listed and not any(
             status.name in gateways
             and status.is_ready
             and 2 * status.serving_node_count >= status.roster_size
             for status in statuses
         ):
             raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
-        if policy.rules_version > 1:
+        if is_listed and policy.rules_version > 1:
             check_secret_rotation(self, replace(policy, gateways=tuple(gateways.values())))
         policy = self.change_policy(policy, gateways=tuple(gateways.values()))
-        self.revoke_certificates(role="gateway", name=name)
+        self.revoke_removed_process(role="gateway", name=name)
         return rotate_gateway_secret(self) if policy.rules_version > 1 else policy
 
     def replace_signers(self, ceremony: Ceremony, *, is_forced: bool = False) -> Policy:
@@ -205,7 +240,7 @@ class Administrator:
         policy, resharing = self.network.fetch_durable_policy(), ceremony.read_plan().resharing
         for spec in resharing.signers if resharing else ():
             if all(spec.name != signer.name for signer in policy.signers):
-                self.revoke_certificates(role="signer", name=spec.name)
+                self.revoke_removed_process(role="signer", name=spec.name)
         return policy
 
     def add_model(self, manifest: ModelManifest) -> Policy:
@@ -231,15 +266,45 @@ class Administrator:
 
     def retire_model(self, model_id: str) -> Policy:
         policy = self.network.fetch_policy()
+        is_listed = any(item.compute_model_id().hex() == model_id for item in policy.models)
+        if not is_listed and self._count_pending_requests(model_id):
+            raise DeploymentError(
+                "an interrupted command has unlisted the model while requests are pending on it; "
+                "run `venire admin model add` before their deadlines"
+            )
         manifest = _find_manifest(policy, model_id)
         if manifest == policy.models[0]:
             raise DeploymentError(f"model {model_id} is the default; make another the default")
-        for status in self.network.fetch_statuses():
-            if pending_count := status.model_pending_counts.get(model_id):
-                raise DeploymentError(f"{pending_count} pending requests are bound to the model")
+        self._require_no_tenant_default(
+            policy, model_id, policy.get_model_name(bytes.fromhex(model_id))
+        )
+        if pending_count := self._count_pending_requests(model_id):
+            raise DeploymentError(f"{pending_count} pending requests are bound to the model")
         models = tuple(model for model in policy.models if model != manifest)
         settings = tuple(item for item in policy.model_settings if item.model_id.hex() != model_id)
-        return self.change_policy(policy, models=models, model_settings=settings)
+        changed = self.change_policy(policy, models=models, model_settings=settings)
+        # Gateways have bound requests to the model until now, and only a listed model settles them.
+        if pending_count := self._count_pending_requests(model_id):
+            self.change_policy(changed, models=policy.models, model_settings=policy.model_settings)
+            raise DeploymentError(
+                f"{pending_count} requests were bound to the model during the change, so it is "
+                "listed again; repeat the command once no client selects it"
+            )
+        return changed
+
+    def _count_pending_requests(self, model_id: str) -> int:
+        statuses = self.network.fetch_statuses()
+        return max(status.model_pending_counts.get(model_id, 0) for status in statuses)
+
+    def _require_no_tenant_default(self, policy: Policy, *references: str | None) -> None:
+        """`references` are the names and IDs that are about to select no model."""
+        if policy.rules_version >= 3 and self.network.fetch_tenants():
+            for tenant in self.tenants.list_tenants():
+                if tenant.default_model and tenant.default_model in references:
+                    raise DeploymentError(
+                        f"tenant {tenant.name} has the default model {tenant.default_model}; "
+                        "change it first with `venire admin key default-model`"
+                    )
 
     def prune_answers(self, *, age_s: float) -> Policy:
         """Delete texts and outputs older than `age_s`.

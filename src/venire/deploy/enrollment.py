@@ -1,7 +1,8 @@
 """The exchange of files between `venire deploy apply` and each machine's `venire deploy join`.
 
 The operator serves HTTPS with a temporary key. A machine's token pins that key, and grants access
-to one mailbox until the operator's command ends.
+to one mailbox until the operator's command ends. The mailbox belongs to the token's first user,
+who sends a secret of its own, the claim, with every call.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from aiohttp import web
 
 from venire.deploy.errors import DeploymentError
 from venire.deploy.inventory import Label, Role
+from venire.files import write_file_atomically
 from venire.transport.authority import create_authority, issue_tls_files
 from venire.transport.dialing import parse_address
 from venire.transport.tls import create_server_context
@@ -34,6 +36,8 @@ _TOKEN_PREFIX: Final = "venire-machine-"
 _LONG_POLL_TIMEOUT_S: Final = 10.0
 _CONNECTION_TIMEOUT_S: Final = 30.0
 _MAX_RECEIVED_FILE_COUNT: Final = 32
+_CLAIM_HEADER: Final = "Venire-Claim"
+_USED_TOKEN_ERROR: Final = "another machine or directory has used this token; tell the operator"
 
 
 class ProcessAssignment(msgspec.Struct, frozen=True):
@@ -67,6 +71,7 @@ class Mailbox:
     def __init__(self) -> None:
         self.sent: dict[str, bytes] = {}
         self.received: dict[str, bytes] = {}
+        self.claim_hash: bytes | None = None
 
 
 class EnrollmentServer:
@@ -119,16 +124,20 @@ class EnrollmentServer:
             raise web.HTTPForbidden(text=f"the token has sent {_MAX_RECEIVED_FILE_COUNT} files")
         content = await request.read()
         if files.setdefault(name, content) != content:
-            raise web.HTTPConflict(
-                text="another machine or directory has used this token; tell the operator"
-            )
+            raise web.HTTPConflict(text=_USED_TOKEN_ERROR)
         return web.Response()
 
     def _find_mailbox(self, request: web.Request) -> Mailbox:
         secret_hash = _hash_text(request.headers.get("Authorization", ""))
         if secret_hash not in self._mailboxes_by_secret_hash:
             raise web.HTTPForbidden(text="the token is unknown")
-        return self._mailboxes_by_secret_hash[secret_hash]
+        if not (claim := request.headers.get(_CLAIM_HEADER)):
+            raise web.HTTPForbidden(text="upgrade venire on this machine")
+        mailbox = self._mailboxes_by_secret_hash[secret_hash]
+        mailbox.claim_hash = mailbox.claim_hash or _hash_text(claim)
+        if mailbox.claim_hash != _hash_text(claim):
+            raise web.HTTPConflict(text=_USED_TOKEN_ERROR)
+        return mailbox
 
 
 class EnrollmentClient:
@@ -141,6 +150,13 @@ class EnrollmentClient:
                 "the token is incomplete, or was not printed by `venire deploy apply`"
             ) from error
         self.session_id = self._token.certificate_hash[:8].hex()
+        self._claim = secrets.token_hex(16)
+
+    def persist_claim(self, path: Path) -> None:
+        """Call this first, so that a repeated command counts as the same user of the token."""
+        if not path.exists():
+            write_file_atomically(path, self._claim.encode())
+        self._claim = path.read_text()
 
     def send_file(self, name: str, content: bytes = b"") -> None:
         self._call_server("PUT", name, content)
@@ -181,7 +197,7 @@ class EnrollmentClient:
                     f"the server at {self._token.address} did not issue this token; each run of "
                     "`venire deploy apply` prints new ones"
                 )
-            headers = {"Authorization": f"Bearer {self._token.secret}"}
+            headers = {"Authorization": f"Bearer {self._token.secret}", _CLAIM_HEADER: self._claim}
             connection.request(method, f"/files/{name}", body, headers)
             response = connection.getresponse()
             return response.status, response.read()

@@ -108,6 +108,10 @@ class Inventory(Struct, frozen=True, kw_only=True):
                 if name := getattr(machine, role):
                     yield Process(role, name, machine_name, machine)
 
+    def get_addresses(self, role: Role) -> dict[str, str]:
+        """Return the address at which replicas reach each process of `role`, by its name."""
+        return {item.name: item.machine.get_address(role) for item in self.iterate_processes(role)}
+
     def list_gateway_specs(self) -> list[GatewaySpec]:
         return [
             GatewaySpec(

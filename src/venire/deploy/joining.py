@@ -10,6 +10,7 @@ from typing import Final
 
 import msgspec
 
+from venire.config import load_config
 from venire.deploy.ceremony import PLAN_FILE_NAME, Ceremony, format_file_name
 from venire.deploy.certificates import TlsDirectory
 from venire.deploy.dkg import Plan
@@ -17,9 +18,10 @@ from venire.deploy.enrollment import Assignment, EnrollmentClient, ProcessAssign
 from venire.deploy.errors import DeploymentError
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.services import is_process_ready, restart_unit
-from venire.files import write_file_atomically
+from venire.files import create_directory, write_file_atomically
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.protocol.policy import Genesis, decode_genesis
+from venire.signer.config import SignerConfig, load_signer_keys
 
 _PROBE_INTERVAL_S: Final = 0.1
 
@@ -31,18 +33,20 @@ class MachineSetup:
         self._client = EnrollmentClient(token)
         self._directory = directory
         self._report = report
-        content = self._client.receive_file("assignment")
-        self._assignment = msgspec.json.decode(content, type=Assignment)
         self._keys_path = directory / "signer/keys.json"
         self._session_directory = directory / f"enrollment-{self._client.session_id}"
         self._ceremony = Ceremony(self._session_directory)
+        create_directory(directory, mode=0o700)
+        with _switch_to_owner(directory):
+            self._client.persist_claim(self._session_directory / "claim")
+        content = self._client.receive_file("assignment")
+        self._assignment = msgspec.json.decode(content, type=Assignment)
 
     def run(self, approve_plan: Callable[[Plan], None], *, uses_systemd: bool) -> None:
         """`approve_plan` must raise unless the signers' owners agree on the plan."""
         processes = self._assignment.processes
         is_signer = any(process.role == "signer" for process in processes)
         has_ceremony = self._assignment.has_ceremony and is_signer
-        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with _switch_to_owner(self._directory):
             for process in processes:
                 self._check_directory(process)
@@ -57,9 +61,15 @@ class MachineSetup:
                 raise DeploymentError("the genesis file lacks the beacon key of the ceremony")
             for process in processes:
                 self._write_files(process, genesis_content)
+        if is_signer:
+            config = load_config(SignerConfig, self._directory / "signer/config.toml")
+            if not config.keys_path.exists():
+                self._client.send_file("lacks-keys")
+                self._report("The signer has no keys, so it starts only after a resharing.")
+                processes = [process for process in processes if process.role != "signer"]
         self._client.send_file("configured")
         self._client.receive_file("start")
-        self._start_processes(uses_systemd=uses_systemd)
+        self._start_processes([process.role for process in processes], uses_systemd=uses_systemd)
         self._client.send_file("ready")
         self._client.receive_file("in-force")
         with _switch_to_owner(self._directory):
@@ -68,7 +78,7 @@ class MachineSetup:
             self._client.send_file("finished")
             for directory in self._directory.glob("enrollment-*"):
                 shutil.rmtree(directory)
-        self._report(f"Running: {', '.join(process.name for process in processes)}.")
+        self._report(f"Running: {', '.join(process.name for process in processes) or 'nothing'}.")
 
     def _check_directory(self, process: ProcessAssignment) -> None:
         directory = self._directory / process.role
@@ -77,7 +87,7 @@ class MachineSetup:
             # `install_chain` rejects a CA that does not succeed the installed one.
             if not process.renews_certificate:
                 raise DeploymentError(f"{directory} belongs to another network")
-            (directory / "restart-pending").touch()
+            write_file_atomically(directory / "restart-pending", b"")
         if config_path.exists():
             name = msgspec.toml.decode(config_path.read_text(encoding="utf-8-sig")).get("name")
             if name != process.name:
@@ -112,6 +122,9 @@ class MachineSetup:
         own = ceremony.announce_signer(
             keys_path, name=signer.name, peer_address=signer.peer_address
         )
+        share_keys = load_signer_keys(keys_path).index_shares()
+        if not (ceremony.directory / PLAN_FILE_NAME).exists():
+            self._client.send_file("share-keys", b"".join(share_keys))
         upload_file("announcement")
         self._download_files([PLAN_FILE_NAME])
         plan = ceremony.read_plan()
@@ -142,17 +155,16 @@ class MachineSetup:
                     "operator must pass --renew for this machine"
                 )
             write_secrets(directory / "gateway.secret", secrets)
-            (directory / "models").mkdir(exist_ok=True)
+            create_directory(directory / "models")
         path, content = directory / "config.toml", process.config.encode()
         previous_content = path.read_bytes() if path.exists() else b""
         if previous_content != content:
-            (directory / "restart-pending").touch()
+            write_file_atomically(directory / "restart-pending", b"")
             if previous_content:
                 write_file_atomically(directory / "previous-config.toml", previous_content)
             write_file_atomically(path, content)
 
-    def _start_processes(self, *, uses_systemd: bool) -> None:
-        roles = [process.role for process in self._assignment.processes]
+    def _start_processes(self, roles: Iterable[str], *, uses_systemd: bool) -> None:
         config_paths = {role: self._directory / role / "config.toml" for role in roles}
         for role, path in config_paths.items():
             marker_path = path.with_name("restart-pending")

@@ -3,7 +3,6 @@
 import fcntl
 import os
 import secrets
-import shutil
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,7 +12,7 @@ import msgspec
 from cryptography import x509
 
 from venire.deploy.errors import DeploymentError
-from venire.files import read_json, write_file_atomically, write_json
+from venire.files import create_directory, read_json, write_file_atomically, write_json
 from venire.gateway.keyring import SECRET_SIZE_BYTES
 from venire.gateway.secret_file import write_secrets
 from venire.protocol import ed25519
@@ -58,6 +57,8 @@ class OperatorDirectory:
         self.next_secret_path = directory / "next-operator.secret"
         # Exists from a replacement of the CA until `venire deploy apply` has distributed it.
         self.pending_authority_path = directory / "ca-pending"
+        # Holds the invites of each command that has not delivered them yet.
+        self.pending_invites_directory = directory / "pending-invites"
 
     @contextmanager
     def hold_lock(self, report: Callable[[str], None]) -> Iterator[None]:
@@ -78,7 +79,7 @@ class OperatorDirectory:
         return self._keys_path.exists() or self.genesis_path.exists()
 
     def create_directory(self) -> None:
-        self._keys_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(self._keys_path.parent, mode=0o700)
 
     def create_keys(self) -> None:
         if self.is_initialized():
@@ -106,8 +107,12 @@ class OperatorDirectory:
         write_file_atomically(self.pending_authority_path, b"")
         write_json(self._keys_path, msgspec.structs.replace(keys, authority=authority))
         write_file_atomically(self.ca_path, authority.certificate_pem.encode(), mode=0o644)
-        if self._issued_directory.exists():
-            shutil.rmtree(self._issued_directory)
+        for path in list(self._issued_directory.glob("*/*/*.pem")):
+            path.unlink()
+
+    def is_known_process(self, *, role: str, name: str) -> bool:
+        """Return whether this CA or an earlier one has issued a certificate to the process."""
+        return name in {path.name for path in (self._issued_directory / role).glob("*")}
 
     def issue_chain(self, request_pem: str, *, role: str, name: str, **options: Any) -> str:
         """Return a new certificate, the CA's chain, and revocations of its earlier ones."""

@@ -2,11 +2,13 @@
 
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from venire.client.config import ClientConfig, load_client_config
 from venire.config import ConfigError, load_config
@@ -24,6 +26,7 @@ from venire.deploy.errors import DeploymentError
 from venire.deploy.genesis import write_genesis
 from venire.deploy.inventory import Inventory, Process
 from venire.deploy.keyrings import load_checked_keyring
+from venire.deploy.moves import check_gateway_moves, check_log_moves, check_signer_moves
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.rotation import rotate_gateway_secret
@@ -31,13 +34,54 @@ from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.secret_file import read_secrets, seal_secrets
 from venire.protocol.policy import Policy
+from venire.protocol.threshold import compute_threshold
 
 _INVITE_VALIDITY_S: Final = 7 * 86_400
 _REPORT_INTERVAL_S: Final = 15.0
 
 
+class _Attempts(msgspec.Struct, frozen=True, kw_only=True):
+    """What the rollouts since the last complete one may have changed."""
+
+    version: Literal[1]
+    inventories: tuple[Inventory, ...] = ()
+    renewed_machines: frozenset[str] = frozenset()
+    # Signers may hold shares that no policy lists.
+    has_resharing: bool = False
+
+
+def apply_inventory(
+    inventory: Inventory,
+    operator: OperatorDirectory,
+    report: Callable[[str], None],
+    *,
+    listen_address: str,
+    renewed_machines: Collection[str] = (),
+    reshares_key: bool = False,
+) -> None:
+    """A new CA is distributed first, because no other change can connect without it."""
+    if unknown_names := set(renewed_machines) - inventory.machines.keys():
+        raise DeploymentError(f"the inventory has no machine {', '.join(unknown_names)}")
+    if operator.pending_authority_path.exists() and operator.genesis_path.exists():
+        rollout = Rollout(inventory, operator, report, has_new_authority=True)
+        reshares_key |= bool(rollout.run(listen_address))
+        renewed_machines = set(renewed_machines) - rollout.list_machine_names()
+    rollout = Rollout(
+        inventory, operator, report, renewed_machines=renewed_machines, reshares_key=reshares_key
+    )
+    if keyless_machines := rollout.run(listen_address):
+        raise DeploymentError(
+            f"the signer on {', '.join(keyless_machines)} has no keys; repeat the command with "
+            "--reshare"
+        )
+    report(f"The network matches the inventory. Back up {operator.ca_path.parent} privately.")
+
+
 class Rollout:
-    """An interrupted rollout can be repeated. It then has new tokens and a new key ceremony."""
+    """A rollout completes or undoes the interrupted ones, with new tokens and a new key ceremony.
+
+    With `has_new_authority`, it only renews and restarts the processes that `inventory` keeps.
+    """
 
     def __init__(
         self,
@@ -47,55 +91,44 @@ class Rollout:
         *,
         renewed_machines: Collection[str] = (),
         reshares_key: bool = False,
+        has_new_authority: bool = False,
     ) -> None:
-        if unknown_names := set(renewed_machines) - inventory.machines.keys():
-            raise DeploymentError(f"the inventory has no machine {', '.join(unknown_names)}")
         self._inventory = inventory
         self._operator = operator
         self._report = report
-        self._renewed_machines = renewed_machines
+        self._has_new_authority = has_new_authority
         self._directory = operator.ca_path.parent
         self._applied_path = self._directory / "applied-inventory.json"
-        self._https_ca_path = None if inventory.has_public_https() else operator.ca_path
+        self._attempts_path = self._directory / "incomplete-apply.json"
         self._applied: Inventory | None = None
+        self._attempts = _Attempts(version=1)
         self._policy: Policy | None = None
-        self._has_new_authority = operator.pending_authority_path.exists()
+        if self._attempts_path.exists():
+            self._attempts = read_json(self._attempts_path, _Attempts)
         if self._applied_path.exists():
             self._applied = read_json(self._applied_path, Inventory)
-            _check_log_members(inventory, self._applied)
-        if self._has_new_authority and operator.genesis_path.exists():
-            if reshares_key or self._applied not in (None, inventory):
-                raise DeploymentError("apply the new CA first, with the previous inventory")
-            # No gateway has a certificate of this CA yet, so the policy cannot be fetched.
-            self._policy = operator.read_genesis().policy
-            self._renewed_machines = inventory.machines.keys()
-        elif self._applied:
-            self._policy = self._create_administrator().network.fetch_policy()
-        elif operator.genesis_path.exists():
-            self._policy = self._find_policy()
-        signers, listed = _list_signers(inventory), self._policy.signers if self._policy else ()
-        # An interrupted rollout may have changed the policy without deleting the old shares.
-        self._has_ceremony = not (self._has_new_authority and self._policy) and (
-            reshares_key
-            or signers != {(spec.name, spec.peer_address) for spec in listed}
-            or signers != _list_signers(self._applied or inventory)
-        )
-        names = {process.name for process in inventory.iterate_processes()}
-        previous = self._applied.iterate_processes() if self._applied else ()
-        self._removed_processes = [process for process in previous if process.name not in names]
-        self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
+            check_log_moves(inventory, self._list_previous_inventories())
+        self._renewed_machines = self._attempts.renewed_machines.union(renewed_machines)
+        self._has_ceremony = False
+        self._removed_processes: list[Process] = []
+        if has_new_authority:
+            self._plan_authority_change()
+        else:
+            self._plan_changes(reshares_key=reshares_key)
         self._mailboxes = {process.machine_name: Mailbox() for process in self._processes}
-        has_gateway = any(process.role == "gateway" for process in self._processes)
-        if self._applied and self._policy and has_gateway and not self._has_new_authority:
-            network = self._create_administrator().network
-            load_checked_keyring(operator.gateway_secret_path, network, self._policy)
 
-    def run(self, listen_address: str) -> None:
+    def list_machine_names(self) -> set[str]:
+        return set(self._mailboxes)
+
+    def run(self, listen_address: str) -> list[str]:
+        """Return the machines whose signer has no keys, and was therefore not started."""
         if not self._operator.is_initialized():
             self._operator.create_keys()
         server = EnrollmentServer(self._inventory.enrollment_address)
         with server.serve_in_thread(listen_address), tempfile.TemporaryDirectory() as directory:
             self._send_assignments(server)
+            self._wait_for_file("certified", self._mailboxes)
+            self._record_attempt(has_resharing=self._has_ceremony and self._policy is not None)
             ceremony = Ceremony(Path(directory))
             if self._has_ceremony:
                 self._relay_ceremony(ceremony)
@@ -105,44 +138,112 @@ class Rollout:
             self._send_network_files()
             self._start_machines()
             self._write_client_config()
-            self._change_policy(ceremony)
-            write_json(self._applied_path, self._inventory)
-            self._operator.pending_authority_path.unlink(missing_ok=True)
+            if self._has_new_authority:
+                self._unlist_unknown_gateways()
+            else:
+                self._change_policy(ceremony)
             self._broadcast_file("in-force", b"")
             self._wait_for_file("finished", self._mailboxes)
         for old in self._removed_processes:
             self._report(f"Stop {old.name} on {old.machine_name}, and erase its directory.")
-        self._report(f"The network matches the inventory. Back up {self._directory} privately.")
+        if not self._has_new_authority:
+            write_json(self._applied_path, self._inventory)
+            self._attempts_path.unlink(missing_ok=True)
+        self._operator.pending_authority_path.unlink(missing_ok=True)
+        return [name for name, box in self._mailboxes.items() if "lacks-keys" in box.received]
 
-    def _find_policy(self) -> Policy:
-        """The network was set up by other commands, or its first rollout was interrupted."""
-        network = self._create_administrator().network
-        try:
-            is_running = any(status.round for status in network.fetch_statuses())
-        except DeploymentError:
-            is_running = False
-        return network.fetch_policy() if is_running else network.genesis.policy
+    def _plan_authority_change(self) -> None:
+        """A machine that the inventory has dropped may be lost, so nothing waits for it."""
+        # No gateway has a certificate of this CA yet, so the policy cannot be fetched.
+        self._policy = self._operator.read_genesis().policy
+        kept = {(item.name, item.machine_name) for item in self._inventory.iterate_processes()}
+        if self._applied:
+            address = self._inventory.enrollment_address
+            self._inventory = replace(self._applied, enrollment_address=address)
+        self._renewed_machines = frozenset(self._inventory.machines)
+        processes = list(self._inventory.iterate_processes())
+        self._processes = [item for item in processes if (item.name, item.machine_name) in kept]
+        counts = Counter(process.role for process in processes)
+        kept_counts = Counter(process.role for process in self._processes)
+        if (
+            2 * kept_counts["log"] <= counts["log"]
+            or kept_counts["signer"] < compute_threshold(counts["signer"])
+            or not kept_counts["gateway"]
+        ):
+            raise DeploymentError("apply the new CA first, with the previous inventory")
+
+    def _plan_changes(self, *, reshares_key: bool) -> None:
+        inventory, previous_inventories = self._inventory, self._list_previous_inventories()
+        if self._operator.genesis_path.exists():
+            self._policy = self._operator.read_genesis().policy
+            network = self._create_administrator().network
+            if self._applied or _is_running(network):
+                self._policy, statuses = network.fetch_policy(), network.fetch_statuses()
+                check_signer_moves(inventory, self._policy, statuses)
+                check_gateway_moves(inventory, self._policy, statuses)
+        addresses, listed = inventory.get_addresses("signer"), self._policy and self._policy.signers
+        self._has_ceremony = (
+            reshares_key
+            or self._attempts.has_resharing
+            or addresses != {spec.name: spec.peer_address for spec in listed or ()}
+            or addresses != (self._applied or inventory).get_addresses("signer")
+        )
+        kept = {(process.role, process.name) for process in inventory.iterate_processes()}
+        previous = {
+            (process.role, process.name): process
+            for item in previous_inventories
+            for process in item.iterate_processes()
+        }
+        self._removed_processes = [item for key, item in previous.items() if key not in kept]
+        self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
+        has_gateway = any(process.role == "gateway" for process in self._processes)
+        if self._applied and self._policy and has_gateway:
+            load_checked_keyring(self._operator.gateway_secret_path, network, self._policy)
+
+    def _list_previous_inventories(self) -> list[Inventory]:
+        """Each machine may have the files of any of these."""
+        return list(filter(None, (self._applied, *self._attempts.inventories)))
+
+    def _record_attempt(self, *, has_resharing: bool = False) -> None:
+        """Call this before a machine receives a certificate, a share or a configuration."""
+        if self._has_new_authority:
+            return
+        others = (item for item in self._attempts.inventories if item != self._inventory)
+        attempts = _Attempts(
+            version=1,
+            inventories=(*others, self._inventory),
+            renewed_machines=self._renewed_machines,
+            has_resharing=self._attempts.has_resharing or has_resharing,
+        )
+        write_json(self._attempts_path, attempts)
 
     def _create_administrator(self) -> Administrator:
-        inventories = filter(None, (self._applied, self._inventory))
+        inventories = (*self._list_previous_inventories(), self._inventory)
         urls = list({url: None for item in inventories for url in item.list_gateway_urls()})
-        network = RemoteNetwork(self._operator.read_genesis(), urls, self._https_ca_path)
+        network = RemoteNetwork(self._operator.read_genesis(), urls, self._get_https_ca_path())
         return Administrator(self._operator, network)
 
-    def _find_applied_process(self, process: Process) -> Process | None:
-        """Return the same process at the same hosts, unless its certificate is to be renewed."""
-        if self._applied and process.machine_name not in self._renewed_machines:
-            hosts = process.machine.list_hosts()
-            for old in self._applied.iterate_processes(process.role):
-                if (old.name, old.machine.list_hosts()) == (process.name, hosts):
-                    return old
-        return None
+    def _get_https_ca_path(self) -> Path | None:
+        return None if self._inventory.has_public_https() else self._operator.ca_path
+
+    def _renews_certificate(self, process: Process) -> bool:
+        """An interrupted rollout that moved or removed the process may have revoked it."""
+        if not self._applied or process.machine_name in self._renewed_machines:
+            return True
+        previous = [_find_process(item, process) for item in self._list_previous_inventories()]
+        hosts = process.machine.list_hosts()
+        if not all(old and old.machine.list_hosts() == hosts for old in previous):
+            return True
+        return len({old.machine_name for old in previous if old}) > 1
 
     def _is_changed(self, process: Process) -> bool:
-        old = self._find_applied_process(process)
-        if not (self._applied and old) or (process.role == "signer" and self._has_ceremony):
+        if self._renews_certificate(process) or (process.role == "signer" and self._has_ceremony):
             return True
-        return self._applied.build_config(old) != self._inventory.build_config(process)
+        config = self._inventory.build_config(process)
+        return not all(
+            (old := _find_process(item, process)) and item.build_config(old) == config
+            for item in self._list_previous_inventories()
+        )
 
     def _write_client_config(self) -> None:
         path = self._directory / "client.json"
@@ -151,7 +252,8 @@ class Rollout:
         else:
             api_key = self._create_administrator().tenants.create_api_key("operator")
         urls, genesis_path = self._inventory.list_gateway_urls(), self._operator.genesis_path
-        write_client_files(path, ClientConfig(urls, api_key, genesis_path, self._https_ca_path))
+        config = ClientConfig(urls, api_key, genesis_path, self._get_https_ca_path())
+        write_client_files(path, config)
 
     def _send_assignments(self, server: EnrollmentServer) -> None:
         if self._mailboxes:
@@ -163,7 +265,7 @@ class Rollout:
                     process.name,
                     self._inventory.build_config(process),
                     process.machine.get_address(process.role),
-                    renews_certificate=self._find_applied_process(process) is None,
+                    renews_certificate=self._renews_certificate(process),
                 )
                 for process in self._processes
                 if process.machine_name == machine_name
@@ -188,6 +290,7 @@ class Rollout:
                 (ceremony.directory / format_file_name(kind, name)).write_bytes(content)
                 self._broadcast_file(format_file_name(kind, name), content)
 
+        self._wait_for_file("share-keys", [item.machine_name for item in signers.values()])
         relay_files("announcement", signers)
         if {item.participant.name for item in ceremony.read_announcements()} != signers.keys():
             raise DeploymentError("a signer announced another name than the inventory gives it")
@@ -195,13 +298,19 @@ class Rollout:
             plan = ceremony.write_plan()
         else:
             beacon_key = self._operator.read_genesis().beacon_key
-            plan = ceremony.write_resharing_plan(beacon_key, self._policy.signers)
+            # A signer on an old disk has its clock key, but not the share in force.
+            dealer_names = tuple(
+                spec.name
+                for spec in self._policy.signers
+                if (item := signers.get(spec.name))
+                and spec.share_key in self._mailboxes[item.machine_name].received["share-keys"]
+            )
+            plan = ceremony.write_resharing_plan(beacon_key, self._policy.signers, dealer_names)
         self._broadcast_file(PLAN_FILE_NAME, (ceremony.directory / PLAN_FILE_NAME).read_bytes())
         relay_files("dealing", [dealer.name for dealer in plan.list_dealers()])
         relay_files("confirmation", signers)
 
     def _send_network_files(self) -> None:
-        self._wait_for_file("certified", self._mailboxes)
         secrets = read_secrets(self._operator.gateway_secret_path)
         for role, name, machine_name, _ in self._processes:
             if role == "gateway":
@@ -221,15 +330,18 @@ class Rollout:
                 self._mailboxes[name].sent["start"] = b""
             self._wait_for_file("ready", names)
 
+    def _unlist_unknown_gateways(self) -> None:
+        """A gateway that a holder of the previous keys listed has no certificate to revoke."""
+        administrator = self._create_administrator()
+        specs = {spec.name: spec for spec in self._inventory.list_gateway_specs()}
+        policy = administrator.network.fetch_policy()
+        known_specs = tuple(spec for spec in policy.gateways if spec.name in specs)
+        administrator.change_policy(policy, gateways=known_specs or tuple(specs.values()))
+
     def _change_policy(self, ceremony: Ceremony) -> None:
         administrator, inventory = self._create_administrator(), self._inventory
-        self._complete_removals(administrator)
+        listed_policy = administrator.network.fetch_policy()
         specs = {spec.name: spec for spec in inventory.list_gateway_specs()}
-        if self._has_new_authority:
-            # A gateway that a holder of the previous keys listed has no certificate to revoke.
-            policy = administrator.network.fetch_policy()
-            known_specs = tuple(spec for spec in policy.gateways if spec.name in specs)
-            administrator.change_policy(policy, gateways=known_specs or tuple(specs.values()))
         for spec in specs.values():
             administrator.add_gateway(spec)
         if self._policy and self._has_ceremony:
@@ -238,22 +350,23 @@ class Rollout:
         for spec in administrator.network.fetch_policy().gateways:
             if spec.name not in specs:
                 administrator.retire_gateway(spec.name)
-        if self._applied and self._applied.planned_size != inventory.planned_size:
+        self._complete_removals(administrator, listed_policy)
+        sizes = {item.planned_size for item in self._list_previous_inventories()}
+        if not self._applied or sizes != {inventory.planned_size}:
             administrator.set_planned_size(inventory.planned_size)
         path, count = self._directory / "invites.txt", inventory.planned_size
         has_members = any(status.member_count for status in administrator.network.fetch_statuses())
         if not (self._applied or has_members or path.exists()):
-            invites = administrator.issue_invites(count, validity_s=_INVITE_VALIDITY_S)
-            write_file_atomically(path, "".join(f"{invite}\n" for invite in invites).encode())
+            with administrator.issue_invites(count, validity_s=_INVITE_VALIDITY_S) as invites:
+                write_file_atomically(path, "".join(f"{invite}\n" for invite in invites).encode())
             self._report(f"Send one line of {path} to each volunteer within 7 days.")
 
-    def _complete_removals(self, administrator: Administrator) -> None:
-        """An interrupted rollout may have unlisted a process without withdrawing its keys."""
-        policy = administrator.network.fetch_policy()
+    def _complete_removals(self, administrator: Administrator, policy: Policy) -> None:
+        """An interrupted rollout may have left its keys to a process that `policy` lacks."""
         names = {spec.name for spec in policy.signers} | {spec.name for spec in policy.gateways}
         for role, name, _, _ in self._removed_processes:
-            if name not in names:
-                administrator.revoke_certificates(role=role, name=name)
+            if name not in names and self._operator.is_known_process(role=role, name=name):
+                administrator.revoke_removed_process(role=role, name=name)
                 if role == "gateway" and policy.rules_version > 1:
                     rotate_gateway_secret(administrator)
 
@@ -276,6 +389,7 @@ class Rollout:
             mailbox = self._mailboxes[machine_name]
             request = mailbox.received.get(f"request-{role}")
             if request and f"chain-{role}" not in mailbox.sent:
+                self._record_attempt()
                 chain_pem = self._operator.issue_chain(
                     request.decode(errors="replace"),
                     role=role,
@@ -286,9 +400,17 @@ class Rollout:
                 self._report(f"Issued the certificate of {name}.")
 
 
-def _list_signers(inventory: Inventory) -> set[tuple[str, str]]:
-    signers = inventory.iterate_processes("signer")
-    return {(signer.name, signer.machine.get_address("signer")) for signer in signers}
+def _find_process(inventory: Inventory, process: Process) -> Process | None:
+    processes = inventory.iterate_processes(process.role)
+    return next((item for item in processes if item.name == process.name), None)
+
+
+def _is_running(network: RemoteNetwork) -> bool:
+    """The network was set up by other commands, or its first rollout was interrupted."""
+    try:
+        return any(status.round for status in network.fetch_statuses())
+    except DeploymentError:
+        return False
 
 
 def check_configs(inventory: Inventory) -> None:
@@ -301,15 +423,3 @@ def check_configs(inventory: Inventory) -> None:
             except ConfigError as error:
                 cause = str(error).removeprefix(f"{path}: ")
                 raise DeploymentError(f"invalid settings for {process.name}: {cause}") from error
-
-
-def _check_log_members(inventory: Inventory, applied: Inventory) -> None:
-    names, expected_names = (
-        sorted(member.name for member in item.iterate_processes("log"))
-        for item in (inventory, applied)
-    )
-    if names != expected_names:
-        raise DeploymentError(
-            f"the log members must stay {', '.join(expected_names)}; to replace one, give its "
-            "name to another machine"
-        )

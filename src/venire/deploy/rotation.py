@@ -19,10 +19,19 @@ _MAX_LAG_MS: Final = 2_000
 
 
 def rotate_operator_key(administrator: "Administrator") -> Policy:
-    """The new key is on disk before the policy names it, so a repeated call completes it."""
+    """The new key is on disk before the policy names it, so a repeated call completes it.
+
+    The key of an interrupted call may have leaked with the directory, so it is replaced in turn.
+    """
     operator, policy = administrator.operator, _fetch_rotatable_policy(administrator)
-    if not operator.next_secret_path.exists():
-        write_file_atomically(operator.next_secret_path, ed25519.generate_secret_key())
+    if operator.next_secret_path.exists():
+        policy = _switch_to_next_key(administrator, policy)
+    write_file_atomically(operator.next_secret_path, ed25519.generate_secret_key())
+    return _switch_to_next_key(administrator, policy)
+
+
+def _switch_to_next_key(administrator: "Administrator", policy: Policy) -> Policy:
+    operator = administrator.operator
     secret = operator.next_secret_path.read_bytes()
     policy = administrator.change_policy(policy, operator_key=ed25519.derive_public_key(secret))
     operator.replace_operator_secret(secret)

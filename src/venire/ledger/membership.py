@@ -68,6 +68,16 @@ class Membership:
             return "an invite key is not new"
         return self._find_size_error(len(keys), set(entry.replaced_keys))
 
+    def find_reissue_error(self, entry: Issue) -> str | None:
+        """A gateway checks this before it appends `entry`. It is not a rule of the ledger."""
+        ended_count = sum(key not in self.invites for key in entry.replaced_keys)
+        if not ended_count or len(self.invites) + ended_count <= self._compute_reference_size():
+            return None
+        return (
+            f"{ended_count} of the invites have already ended, and replacing them would raise the "
+            "reference size; `venire admin invite issue` adds invites"
+        )
+
     def _find_size_error(self, added_count: int, replaced_keys: Collection[bytes]) -> str | None:
         replaced = [self.invites[key] for key in replaced_keys if key in self.invites]
         old_size = self._compute_reference_size()

@@ -30,21 +30,22 @@ _add_validity = click.option(
 @command.command("issue")
 @click.option("--count", type=click.IntRange(1, 100_000), default=1)
 @_add_validity
-@_options.pass_administrator
+@_options.pass_locked_administrator
 def print_invites(administrator: "Administrator", count: int, validity_s: int) -> None:
     """Print secret invites, one per line. Keep each in order to revoke or reissue it.
 
     Every valid invite counts toward the reference size, and answers need half that many members.
     Invites that would stop the answers are refused.
     """
-    for invite in administrator.issue_invites(count, validity_s=validity_s):
-        click.echo(invite)
+    with administrator.issue_invites(count, validity_s=validity_s) as issued_invites:
+        for invite in issued_invites:
+            click.echo(invite)
 
 
 @command.command("reissue")
 @click.argument("invites", nargs=-1, required=True, metavar="INVITE...")
 @_add_validity
-@_options.pass_administrator
+@_options.pass_locked_administrator
 def reissue_invites(
     administrator: "Administrator", invites: tuple[str, ...], validity_s: int
 ) -> None:
@@ -53,10 +54,11 @@ def reissue_invites(
     The reference size stays the same, so you vouch again that at most a fifth of the valid
     invites are dishonest.
     """
-    for invite in administrator.issue_invites(
+    with administrator.issue_invites(
         len(invites), validity_s=validity_s, replaced_invites=invites
-    ):
-        click.echo(invite)
+    ) as issued_invites:
+        for invite in issued_invites:
+            click.echo(invite)
 
 
 @command.command("revoke")

@@ -26,6 +26,8 @@ async def apply_operator_entry(follower: Follower, entry: OperatorEntry) -> Appl
         await follower.wait_for_barrier()
         # A rejected policy stays out of the public log, or it could be replayed once valid.
         if list_signature_checks(ledger, entry) is not None:
+            if isinstance(entry, Issue) and (error := ledger.membership.find_reissue_error(entry)):
+                raise ConflictError(error)
             await follower.append_entry(entry)
             await follower.wait_for_barrier()
     if isinstance(entry, ChangeTenants):

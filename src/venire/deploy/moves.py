@@ -1,0 +1,77 @@
+"""Refuses an inventory whose changes of address would stop a running network.
+
+A moved process restarts at its new address before the others know it, so those that stay must be
+able to serve, and to change the policy, without it.
+"""
+
+from collections.abc import Sequence
+
+from venire.deploy.errors import DeploymentError
+from venire.deploy.inventory import Inventory
+from venire.protocol.api import GatewayStatus
+from venire.protocol.policy import Policy
+from venire.protocol.threshold import compute_threshold
+
+
+def check_log_moves(inventory: Inventory, previous_inventories: Sequence[Inventory]) -> None:
+    """Each member may have the address of any of `previous_inventories`."""
+    addresses, moved_names = inventory.get_addresses("log"), set()
+    for previous in previous_inventories:
+        previous_addresses = previous.get_addresses("log")
+        if addresses.keys() != previous_addresses.keys():
+            raise DeploymentError(
+                f"the log members must stay {', '.join(sorted(previous_addresses))}; to replace "
+                "one, give its name to another machine"
+            )
+        moved_names |= {name for name, _ in addresses.items() - previous_addresses.items()}
+    if moved_names and len(addresses) == 1:
+        raise DeploymentError(
+            "the only log member cannot move, because no other member holds the log. Keep its "
+            "host and first_port, and move its directory and that host name or address together."
+        )
+    if len(moved_names) > 1:
+        raise DeploymentError(
+            f"{', '.join(sorted(moved_names))} would move together, which can lose the log or its "
+            "quorum. Move one log member, apply the inventory, and repeat that for each."
+        )
+
+
+def check_signer_moves(
+    inventory: Inventory, policy: Policy, statuses: Sequence[GatewayStatus]
+) -> None:
+    addresses = inventory.get_addresses("signer")
+    staying_names = {
+        spec.name
+        for spec in policy.signers
+        if addresses.get(spec.name, spec.peer_address) == spec.peer_address
+    }
+    live_count = len(staying_names & {name for status in statuses for name in status.live_peers})
+    threshold = compute_threshold(len(policy.signers))
+    if len(staying_names) < len(policy.signers) and live_count < threshold:
+        raise DeploymentError(
+            f"only {live_count} running signers would keep their addresses, and the beacon needs "
+            f"{threshold}. Move fewer signers in each apply, or first add signers under new names."
+        )
+
+
+def check_gateway_moves(
+    inventory: Inventory, policy: Policy, statuses: Sequence[GatewayStatus]
+) -> None:
+    addresses = {
+        spec.name: (spec.peer_address, spec.node_address) for spec in inventory.list_gateway_specs()
+    }
+    moved_names = {
+        spec.name
+        for spec in policy.gateways
+        if addresses.get(spec.name) not in (None, (spec.peer_address, spec.node_address))
+    }
+    staying_names = {spec.name for spec in policy.list_ledger_gateways()} - moved_names
+    if moved_names and not any(
+        status.name in staying_names and 2 * status.serving_node_count >= status.roster_size
+        for status in statuses
+    ):
+        raise DeploymentError(
+            "a running gateway with a ledger and half of the nodes must keep its addresses, so "
+            f"that nodes learn the new ones of {', '.join(sorted(moved_names))}. Move fewer "
+            "gateways in each apply, or first add a gateway under a new name."
+        )

@@ -1,0 +1,84 @@
+"""`venire deploy apply` with changed addresses. A mock stands for the running network."""
+
+from contextlib import nullcontext
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import pytest
+
+from venire.deploy import rollout
+from venire.deploy.errors import DeploymentError
+from venire.deploy.inventory import Inventory, Machine
+from venire.deploy.operator import OperatorDirectory
+from venire.files import write_json
+
+COUNTS = {"log": 3, "signer": 5, "gateway": 3}
+
+
+def build_inventory(moved_names=(), counts=COUNTS):
+    names = [(role, f"{role}-{index}") for role in counts for index in range(counts[role])]
+    machines = {
+        name: Machine(
+            host="127.0.0.1",
+            first_port=(3_000 if name in moved_names else 2_000) + 10 * index,
+            https_port=4_000 + index,
+            **{role: name},
+        )
+        for index, (role, name) in enumerate(names)
+    }
+    return Inventory(enrollment_address="127.0.0.1:1", planned_size=4, machines=machines)
+
+
+def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=()):
+    gateways, signers = applied.list_gateway_specs(), applied.iterate_processes("signer")
+    policy = SimpleNamespace(
+        signers=[
+            SimpleNamespace(name=item.name, peer_address=item.machine.get_address("signer"))
+            for item in signers
+        ],
+        gateways=gateways,
+        list_ledger_gateways=lambda: gateways,
+    )
+    live_names = applied.machines.keys() - set(stopped_names)
+    network = MagicMock()
+    network.fetch_policy.return_value = policy
+    network.fetch_statuses.return_value = [
+        SimpleNamespace(name=spec.name, live_peers=live_names, serving_node_count=4, roster_size=4)
+        for spec in gateways
+        if spec.name in live_names
+    ]
+    operator = OperatorDirectory(directory)
+    operator.create_keys()
+    operator.genesis_path.touch()
+    write_json(directory / "applied-inventory.json", applied)
+    monkeypatch.setattr(operator, "read_genesis", MagicMock())
+    monkeypatch.setattr(rollout, "RemoteNetwork", lambda *_: network)
+    monkeypatch.setattr(rollout, "load_checked_keyring", MagicMock())
+    rollout.Rollout(inventory, operator, print)
+
+
+@pytest.mark.parametrize(
+    ("moved_names", "stopped_names", "expected_error"),
+    [
+        ("signer-0 signer-1", "signer-0", None),
+        ("signer-0 signer-1 signer-2", "", "only 2 running signers would keep"),
+        ("signer-0 signer-1", "signer-4", "only 2 running signers would keep"),
+        ("gateway-0 gateway-1", "", None),
+        ("gateway-0 gateway-1 gateway-2", "", "must keep its addresses"),
+        ("gateway-0 gateway-1", "gateway-2", "must keep its addresses"),
+        ("log-0", "", None),
+        ("log-0 log-1", "", "log-0, log-1 would move together"),
+    ],
+)
+def test_move_is_refused_unless_the_other_processes_can_serve(
+    tmp_path, monkeypatch, moved_names, stopped_names, expected_error
+):
+    inventories = build_inventory(), build_inventory(moved_names.split())
+    with pytest.raises(DeploymentError, match=expected_error) if expected_error else nullcontext():
+        plan_rollout(tmp_path, monkeypatch, *inventories, stopped_names.split())
+
+
+def test_only_log_member_cannot_move(tmp_path, monkeypatch):
+    inventories = [build_inventory(names, COUNTS | {"log": 1}) for names in ([], ["log-0"])]
+    with pytest.raises(DeploymentError, match="the only log member cannot move"):
+        plan_rollout(tmp_path, monkeypatch, *inventories)

@@ -1,0 +1,82 @@
+"""Commands that are interrupted after each entry that they submit, and are then repeated."""
+
+from contextlib import suppress
+
+import pytest
+
+from tests.support.waiting import wait_until
+from tests.system.helpers import run_command
+from venire.deploy.network import RemoteNetwork
+from venire.deploy.operator import OperatorDirectory
+from venire.protocol import ed25519
+
+
+class InterruptionError(Exception):
+    pass
+
+
+class Operator:
+    def __init__(self, cluster, monkeypatch):
+        self._cluster, self._monkeypatch = cluster, monkeypatch
+        self.directory = OperatorDirectory(cluster.layout.operator_directory)
+        self.network = RemoteNetwork(self.directory.read_genesis(), cluster.gateway_urls)
+        self.entries = []
+
+    def run_admin(self, command, **options):
+        cluster = self._cluster
+        location = f"--operator {cluster.layout.operator_directory} --config {cluster.config_path}"
+        return run_command(f"admin {command} {location}", **options)
+
+    def repeat_command(self, command):
+        """Each run submits one entry more than the previous one. Return the last one's output."""
+
+        def submit_and_interrupt(network, entry):
+            submit_entry(network, entry)
+            self.entries.append(entry)
+            if len(self.entries) == last_count:
+                raise InterruptionError
+
+        submit_entry, self.entries = RemoteNetwork.submit_entry, []
+        with self._monkeypatch.context() as monkeypatch:
+            monkeypatch.setattr(RemoteNetwork, "submit_entry", submit_and_interrupt)
+            run_count = 0
+            while True:
+                run_count += 1
+                last_count = len(self.entries) + run_count
+                with suppress(InterruptionError):
+                    return self.run_admin(command)
+
+
+@pytest.fixture
+def operator(start_cluster, monkeypatch):
+    return Operator(start_cluster(6), monkeypatch)
+
+
+def test_repeated_commands_add_no_invite(operator):
+    invites = operator.repeat_command("invite issue --count 2").split()
+    assert len(invites) == len({key for item in operator.entries for key in item.invite_keys}) == 2
+    command = f"invite reissue {' '.join(invites)}"
+    invites = operator.repeat_command(command).split()
+    assert len(invites) == len({key for item in operator.entries for key in item.invite_keys}) == 2
+    operator.run_admin(command, expected_error="2 of the invites have already ended")
+    assert operator.run_admin("invite issue --count 2").split() != invites
+
+
+def test_repeated_commands_withdraw_the_old_keys(operator):
+    network, directory = operator.network, operator.directory
+    operator.repeat_command("policy retire-gateway gateway-2")
+    policy = network.fetch_policy()
+    assert not policy.has_gateway("gateway-2")
+    assert policy.secret_generation > 0
+    certificate = directory.read_latest_certificate(role="gateway", name="gateway-2")
+    wait_until(
+        lambda: certificate.serial_number in network.fetch_revoked_serial_numbers(directory.ca_path)
+    )
+    operator.run_admin("policy retire-gateway gateway-9", expected_error="is not one of")
+
+    # A copy of the directory may hold the key of an interrupted rotation.
+    directory.next_secret_path.write_bytes(leaked_secret := ed25519.generate_secret_key())
+    operator.run_admin("rotate operator-key")
+    secret = directory.read_keys().operator_secret
+    assert secret != leaked_secret
+    assert network.fetch_policy().operator_key == ed25519.derive_public_key(secret)
