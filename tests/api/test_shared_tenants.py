@@ -50,11 +50,10 @@ def pause_gateway(cluster, name):
 
 def read_after_pause(cluster, caller, name, arguments):
     """Run a command while `name` is paused, and return the status of a read queued afterward."""
-    with pause_gateway(cluster, name):
-        run_admin_command(cluster, *arguments)
-        connection = caller.open_socket()
-        connection.sendall(caller.format_head("GET /v1/requests/a", {}))
-    with closing(connection):
+    with closing(caller.open_socket()) as connection:
+        with pause_gateway(cluster, name):
+            run_admin_command(cluster, *arguments)
+            connection.sendall(caller.format_head("GET /v1/requests/a", {}))
         status = read_response(connection).status
     cluster.wait_until_serving([])
     return status

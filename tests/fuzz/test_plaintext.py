@@ -5,10 +5,10 @@ from random import Random
 import msgspec
 import pytest
 
-from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
+from tests.fuzz.mutation import _VALUES, SEEDS, mutate_bytes, mutate_message
 from tests.gateway.test_hostile_plaintext import append_accept, encrypt_encoded_items
 from tests.gateway.test_light import call_gateway
-from tests.gateway.test_tenant_directory import start_network, store_tenant
+from tests.gateway.test_tenant_directory import publish_file, start_network, store_tenant
 from tests.simulation.clients import TENANT
 from venire.gateway.compression import compress_item
 from venire.gateway.keyring import Keyring
@@ -20,10 +20,17 @@ from venire.protocol.entries import PutRecord, encode_record
 pytestmark = pytest.mark.parametrize("seed", SEEDS)
 
 RECORDS = (
-    *[RateRecord(1.5)] * 2,
+    RateRecord(1.5),
     UsageRecord("2030-01", {TENANT.tenant_id: (1, 2)}),
     TenantsRecord("gateway-1", [FileTenant("a", TENANT.tenant_id, [], requests_per_minute=600)]),
 )
+
+
+def generate_records(random):
+    for value in _VALUES:
+        yield msgspec.msgpack.encode(RateRecord(value))
+    for record in random.choices(RECORDS, k=40):
+        yield mutate_message(msgspec.msgpack.encode(record), random)
 
 
 @pytest.mark.parametrize("rules_version", [2, 3])
@@ -33,12 +40,13 @@ def test_mutated_records_stop_no_gateway(seed, rules_version):
         first, _, light = cluster.list_machines("gateway")
         keyring = Keyring(cluster.keys.gateway_secret, random.randbytes)
         key = keyring.derive_record_key(b"rate/" + TENANT.tenant_id)
-        for step in range(60):
-            if rules_version == 3 and step == 0:
-                # Without a reserve of tokens, every request reads the record.
-                store_tenant(cluster, requests_per_minute=50)
+        # Without a reserve of tokens, every request reads the record.
+        if rules_version == 3:
+            store_tenant(cluster, requests_per_minute=50)
+        else:
+            publish_file(cluster, "gateway-0", [], requests_per_minute=50)
+        for step, plaintext in enumerate(generate_records(random)):
             stored = cluster.gateways[first.process].follower.get_records().get(key)
-            plaintext = mutate_message(msgspec.msgpack.encode(random.choice(RECORDS)), random)
             entry = PutRecord(
                 gateway="gateway-1",
                 key=key,

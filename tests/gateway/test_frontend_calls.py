@@ -5,7 +5,9 @@ import asyncio
 from tests.simulation.clients import TENANT
 from venire.gateway.messages import GetLogHead
 from venire.gateway.requests import RequestService
+from venire.gateway.store.lease import LEASE_WAIT_S
 from venire.gateway.store.public_log import PublicLog
+from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.protocol.messages import Task
 
 
@@ -61,3 +63,29 @@ def test_submission_that_waited_out_its_deadline_is_shed(cluster, clients, monke
     ]
     clients.wait_for_results(operations)
     assert [item.get_status() for item in operations] == ["OverloadedError", "certified"]
+
+
+def test_defect_in_an_admission_fails_only_that_call(cluster, clients, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(RateLimits, "take_submission_token", lambda *arguments: 1 // 0)
+        operation = clients.start_operation(cluster.machines["gateway-0"], "id", "text")
+        clients.wait_for_results([operation])
+    assert operation.get_status() == "UnavailableError"
+    assert "ZeroDivisionError" in cluster.loop.errors.pop()
+    assert clients.wait_for_service(timeout_s=1)
+
+
+def test_concurrent_erasures_wait_for_a_lease_together(cluster, clients):
+    first, _, third = cluster.list_machines("gateway")
+    request_ids = list(map(str, range(300)))
+    clients.wait_for_results([clients.start_operation(first, item, "text") for item in request_ids])
+    third.process.crash()
+    frontend = cluster.frontends[first.process]
+    calls = [first.process.start_task(frontend.erase_request(TENANT, item)) for item in request_ids]
+    cluster.loop.run_for(LEASE_WAIT_S - 0.1)
+    assert not any(call.done() for call in calls)
+    cluster.loop.run_for(1)
+    assert [call.result() for call in calls] == [None] * len(request_ids)
+    reads = [clients.start_operation(first, item, wait_ms=0) for item in request_ids]
+    clients.wait_for_results(reads)
+    assert {read.get_status() for read in reads} == {"PrunedError"}

@@ -70,6 +70,27 @@ def test_acknowledged_retries_at_every_gateway_are_checked_by_one_gateway(cluste
     assert len(checking_gateways) == 1
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a waiting request is bound only with its settlement, so each gateway executes it",
+)
+def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, clients):
+    def record_task(source, _, task):
+        if task.draw:
+            checking_gateways.add(source.name)
+        return [task]
+
+    checking_gateways, gateways = set(), cluster.list_machines("gateway")
+    cluster.loop.run_for(1)
+    cluster.loop.intercept_messages(Task, record_task)
+    retries = [clients.start_operation(gateway, "id", "text") for gateway in gateways]
+    clients.wait_for_results(retries)
+    cluster.loop.run_for(1)
+    assert {retry.get_status() for retry in retries} == {"certified"}
+    assert len(checking_gateways) == 1
+
+
 def submit_without_tasks(cluster, clients, gateway, *, deadline_ms=10_000):
     """Bind 12 requests in separate entries at a gateway whose tasks are lost."""
     cluster.loop.intercept_messages(

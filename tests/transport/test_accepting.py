@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import select
 import socket
+import time
 
 import pytest
 
@@ -129,3 +130,13 @@ async def test_exception_in_a_handshake_task_ends_only_its_connection(
         async with open_connection(port, create_client_context(client_files)) as connection:
             await assert_echo(connection)
     assert "IndexError" in caplog.text
+
+
+async def test_pause_of_the_listener_ends_no_handshake(server_files, client_files):
+    async with (
+        start_listener(server_files, handshake_timeout_s=3) as (port, _),
+        open_connection(port, create_client_context(client_files)) as connection,
+    ):
+        time.sleep(3.1)
+        await asyncio.sleep(0.01)
+        await assert_echo(connection)

@@ -25,7 +25,7 @@ from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.failure_reports import ReportExchange
 from venire.gateway.frontend_connection import FrontendConnection
 from venire.gateway.health import Health
-from venire.gateway.messages import Settings
+from venire.gateway.messages import CallHandler, Settings
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
@@ -138,9 +138,11 @@ class Gateway(ABC):
         )
         self._router = CallRouter(self._requests, operations)
         self._relays = {RelayConnection(self.driver): end for end in children.relay_sockets}
-        self._frontends = {
-            FrontendConnection(self._router): end for end in children.frontend_sockets
-        }
+        handler = self._create_frontend_handler()
+        self._frontends = {FrontendConnection(handler): end for end in children.frontend_sockets}
+
+    def _create_frontend_handler(self) -> CallHandler:
+        return self._router
 
     @abstractmethod
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...

@@ -121,7 +121,7 @@ class RequestService:
                 self._start_read(caller, read)
             else:
                 self._start_lease(read.tenant_id)[caller, read.call_id] = submit
-        except errors.RequestError as error:
+        except Exception as error:  # A defect must not let one call end every gateway.
             caller.send_result(Failure.from_error(read.call_id, error))
 
     def _admit_request(self, caller: Caller, submit: Submit) -> bool:
@@ -203,7 +203,7 @@ class RequestService:
     async def _finish_lease(self, tenant_id: bytes) -> None:
         try:
             await self._rate_limits.lease_tokens(tenant_id, len(self._leases[tenant_id]))
-        except errors.UnavailableError as error:
+        except Exception as error:
             for caller, call_id in self._leases.pop(tenant_id):
                 caller.send_result(Failure.from_error(call_id, error))
         else:

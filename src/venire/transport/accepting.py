@@ -21,6 +21,9 @@ logger = logging.getLogger(__name__)
 
 BACKLOG_SIZE: Final = 4096
 _ACCEPT_RETRY_S: Final = 0.1
+# A handshake's timeout is counted in this many ticks of the loop. A pause of this process counts as
+# one tick at most, so it ends no connection whose peer is waiting.
+_TIMEOUT_TICK_COUNT: Final = 10
 # More would lengthen loop iterations, and so delay the established connections, for little gain.
 _ACCEPTS_PER_ITERATION: Final = 4
 # Without the key exchange, a connection costs the loop about a tenth as much.
@@ -76,12 +79,25 @@ class Listener:
         self._tasks = BackgroundTasks()
         self._hosts: dict[asyncio.Task[Any], str] = {}
         self._host_counts: Counter[str] = Counter()
+        self._tick_counts: dict[asyncio.Task[Any], int] = {}
 
     async def serve_sockets(self, sockets: Iterable[socket.socket]) -> None:
         """Accept from `sockets` until cancelled, and then close them."""
         with ExitStack() as stack:
             server_sockets = [stack.enter_context(item) for item in sockets]
-            await run_together(self._tasks.run(), *map(self._accept_connections, server_sockets))
+            await run_together(
+                self._tasks.run(),
+                self._expire_handshakes(),
+                *map(self._accept_connections, server_sockets),
+            )
+
+    async def _expire_handshakes(self) -> None:
+        while True:
+            await asyncio.sleep(self._handshake_timeout_s / _TIMEOUT_TICK_COUNT)
+            for task in self._tick_counts:
+                self._tick_counts[task] += 1
+                if self._tick_counts[task] == _TIMEOUT_TICK_COUNT:
+                    task.cancel()
 
     async def _accept_connections(self, server_socket: socket.socket) -> None:
         while True:
@@ -104,13 +120,12 @@ class Listener:
         self._add_handshake(asyncio.current_task(), host)
         connection = self._create_connection()
         try:
-            async with asyncio.timeout(self._handshake_timeout_s):
-                if self._ssl_context is None:
-                    await self._loop.connect_accepted_socket(lambda: connection, peer_socket)
-                else:
-                    await self._accept_tls(connection, peer_socket, self._ssl_context)
-                if isinstance(connection, AnonymousConnection):
-                    await connection.wait_for_authentication()
+            if self._ssl_context is None:
+                await self._loop.connect_accepted_socket(lambda: connection, peer_socket)
+            else:
+                await self._accept_tls(connection, peer_socket, self._ssl_context)
+            if isinstance(connection, AnonymousConnection):
+                await connection.wait_for_authentication()
         except OSError as error:
             logger.debug("handshake failed", extra={"error": error})
         except Exception:
@@ -126,11 +141,12 @@ class Listener:
             evicted = max(candidates, key=lambda other: self._host_counts[self._hosts[other]])
             self._remove_handshake(evicted)
             evicted.cancel()
-        self._hosts[task] = host
+        self._hosts[task], self._tick_counts[task] = host, 0
         self._host_counts[host] += 1
 
     def _remove_handshake(self, task: asyncio.Task[Any] | None) -> None:
         if task and (host := self._hosts.pop(task, None)) is not None:
+            del self._tick_counts[task]
             self._host_counts[host] -= 1
             if not self._host_counts[host]:
                 del self._host_counts[host]

@@ -74,8 +74,8 @@ class Backend(ProcessConnection[_Incoming]):
         self._mailboxes: dict[int, Mailbox] = {}
         self._sender = BatchSender(self)
         self._flush_time_s = 0.0
-        self._operation_queues: defaultdict[tuple[type, bytes, bytes], _OperationQueue] = (
-            defaultdict(_OperationQueue)
+        self._operation_queues: defaultdict[tuple[type, bytes], _OperationQueue] = defaultdict(
+            _OperationQueue
         )
 
     def create_call_id(self) -> int:
@@ -95,10 +95,12 @@ class Backend(ProcessConnection[_Incoming]):
         Callers that wait for an equal operation share its next execution, so the main process's
         work does not grow with their number.
         """
-        # An erasure mostly waits for the log, so up to 256 run together.
-        shard = operation.request_key[:1] if isinstance(operation, messages.EraseRequest) else b""
+        if isinstance(operation, messages.EraseRequest):
+            # An erasure mostly waits, and the main process groups concurrent ones.
+            erasure = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
+            return messages.get_body(await self._fetch_result(erasure))
         queue, arrival_id = (
-            self._operation_queues[type(operation), tenant_id, shard],
+            self._operation_queues[type(operation), tenant_id],
             self.create_call_id(),
         )
         async with queue.lock:
@@ -135,9 +137,11 @@ class Backend(ProcessConnection[_Incoming]):
     async def _fetch_result(self, call: messages.Perform) -> messages.Result:
         mailbox = Mailbox()
         self.send_call(call.call_id, call, mailbox)
-        if results := await mailbox.take_results(self._loop.time() + CALL_TIMEOUT_S):
-            return results[0]
-        self._mailboxes.pop(call.call_id, None)
+        try:
+            if results := await mailbox.take_results(self._loop.time() + CALL_TIMEOUT_S):
+                return results[0]
+        finally:
+            self._mailboxes.pop(call.call_id, None)
         return messages.Failure.from_error(call.call_id, UnavailableError(TIMEOUT_DETAIL))
 
     def _queue_call(self, call: messages.Call) -> None:

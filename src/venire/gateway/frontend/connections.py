@@ -78,8 +78,9 @@ class HttpServer:
 
     async def _close_idle_connections(self) -> None:
         while True:
-            await asyncio.sleep(_IDLE_CHECK_INTERVAL_S)
+            # The time precedes the sleep, so requests that arrived during a pause are read first.
             expiry_time_s = asyncio.get_running_loop().time() - _IDLE_TIMEOUT_S
+            await asyncio.sleep(_IDLE_CHECK_INTERVAL_S)
             for connection in (*self.tenant_budget, *self.anonymous_budget):
                 if connection.idle_time_s <= expiry_time_s:
                     connection.abort()

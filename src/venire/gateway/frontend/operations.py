@@ -160,14 +160,18 @@ class OperationRoutes:
         first = calls.parse_integer(query, "first", default=start, minimum=start, maximum=2**53)
         stop = first + calls.parse_integer(query, "count", default=max_count, maximum=max_count)
 
-        async def generate_chunks() -> AsyncGenerator[bytes, None]:
+        async def fetch_lines(number: int) -> bytes:
+            if number >= stop:
+                return b""
+            operation = messages.ReadLog(kind, number, stop, not call.is_auditor)
+            return await self._backend.perform_operation(operation, call.tenant.tenant_id)
+
+        async def generate_chunks(lines: bytes) -> AsyncGenerator[bytes, None]:
             number = first
-            while number < stop:
-                operation = messages.ReadLog(kind, number, stop, not call.is_auditor)
-                lines = await self._backend.perform_operation(operation, call.tenant.tenant_id)
-                if not lines:
-                    return
+            while lines:
                 number += lines.count(b"\n")
                 yield lines
+                lines = await fetch_lines(number)
 
-        return await calls.stream_lines(call, generate_chunks())
+        # The first chunk precedes the response's head, so that its error is the response.
+        return await calls.stream_lines(call, generate_chunks(await fetch_lines(first)))

@@ -36,12 +36,14 @@ class RemoteCalls:
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
         self._connection: SourceConnection | None = None
+        self._has_source = False
         self._call_ids = count()
         self._calls: dict[int, _ForwardedCall] = {}
         self._forwarded_ids: dict[CallKey, int] = {}
 
     def is_bound(self, request_key: bytes) -> bool:
-        return False
+        source = self._sources.selected
+        return source is not None and request_key in source.bound_keys
 
     def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
         self.cancel_read(caller, read)
@@ -74,16 +76,19 @@ class RemoteCalls:
         while True:
             for result in await self._sources.results.get():
                 self._finish_call(result)
-            if self._connection is not self._sources.selected:
-                self._connection = self._sources.selected
-                for forwarded in list(self._calls.values()):
+            target, has_source = self._sources.call_target, self._sources.selected is not None
+            is_new_target = target is not self._connection
+            has_lost_source = self._has_source and not has_source
+            self._connection, self._has_source = target, has_source
+            for forwarded in list(self._calls.values()) if is_new_target or has_lost_source else ():
+                if is_new_target or isinstance(forwarded.call, Read):
                     self._add_call(forwarded)
 
     def _add_call(self, forwarded: _ForwardedCall) -> None:
         call = forwarded.call
         self._calls[call.call_id] = forwarded
         self._forwarded_ids[forwarded.caller, forwarded.original_call_id] = call.call_id
-        if self._connection is None:
+        if self._connection is None or (isinstance(call, Read) and not self._has_source):
             error = UnavailableError("no gateway with a current ledger is reachable")
             self._finish_call(messages.Failure.from_error(call.call_id, error))
         else:

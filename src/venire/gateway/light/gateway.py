@@ -9,9 +9,11 @@ from prometheus_client import ProcessCollector
 from venire.gateway.config import GatewayConfig
 from venire.gateway.gateway import ChildProcesses, Gateway
 from venire.gateway.light.calls import RemoteCalls
+from venire.gateway.light.lookups import BindingLookups
 from venire.gateway.light.registrar import RosterRegistrar
 from venire.gateway.light.sources import Sources
 from venire.gateway.light.store import RemoteStore
+from venire.gateway.messages import CallHandler
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.interface import RoundUpdate
 from venire.protocol.entries import Accept
@@ -45,6 +47,9 @@ class LightGateway(Gateway):
             peers=self._peers,
         )
         ProcessCollector(registry=self._registry)
+
+    def _create_frontend_handler(self) -> CallHandler:
+        return BindingLookups(self._sources, self._router)
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
         return [self._calls.run(), self._peers.run(), self._maintain_requests()]

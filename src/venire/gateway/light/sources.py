@@ -1,6 +1,8 @@
 """A light gateway's connections to the ledger gateways, one of which is its source at a time."""
 
 import asyncio
+from collections import OrderedDict
+from collections.abc import Callable
 from typing import Final
 
 import msgspec
@@ -23,6 +25,8 @@ from venire.transport.revocation import RevocationSet
 _PENALTY_S: Final = 60.0
 # Holds a new source's replayed rounds twice. A source that sends more unread messages is dropped.
 _MAX_QUEUE_LENGTH: Final = 2 * feed.REPLAYED_ROUND_COUNT
+# More than the bulk items that one tenant can queue at a frontend.
+_MAX_BOUND_KEY_COUNT: Final = 2**17
 
 
 class SourceConnection(MessageConnection[feed.LedgerMessage]):
@@ -35,9 +39,13 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         self.name = name
         self.sender = BatchSender(self)
         self.heartbeat = feed.LedgerHeartbeat(False, [])
-        self.silent_interval_count = 0
+        # It is not live before its first message.
+        self.silent_interval_count = feed.MAX_SILENT_INTERVAL_COUNT + 1
         # Per source, so that no record that one source made up outlasts its selection.
         self.records: dict[bytes, SharedRecord] = {}
+        # The latest results of lookups, and by ID what to call after each outstanding one.
+        self.bound_keys: OrderedDict[bytes, None] = OrderedDict()
+        self.lookup_handlers: dict[int, Callable[[], None]] = {}
 
     def is_live(self) -> bool:
         return self.is_open and self.silent_interval_count <= feed.MAX_SILENT_INTERVAL_COUNT
@@ -53,14 +61,25 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
         self.silent_interval_count = 0
         if isinstance(message, feed.LedgerHeartbeat):
             self.heartbeat = message
+        elif isinstance(message, feed.BoundKeys):
+            self._finish_lookup(message)
         elif self._sources.rounds.full() or self._sources.results.full():
             raise PeerError(f"the source exceeded {_MAX_QUEUE_LENGTH=}")
         elif isinstance(message, feed.FeedRound):
             self.records |= message.records
             if self is self._sources.selected:
                 self._sources.rounds.put_nowait((self, message))
-        elif self is self._sources.selected:
+        elif self is self._sources.call_target:
             self._sources.results.put_nowait(message.results)
+
+    def _finish_lookup(self, message: feed.BoundKeys) -> None:
+        for key in message.request_keys:
+            self.bound_keys[key] = None
+            self.bound_keys.move_to_end(key)
+        while len(self.bound_keys) > _MAX_BOUND_KEY_COUNT:
+            self.bound_keys.popitem(last=False)
+        if handle_lookup := self.lookup_handlers.get(message.lookup_id):
+            handle_lookup()
 
 
 class Sources:
@@ -73,6 +92,9 @@ class Sources:
         self._penalty_ends_s: dict[str, float] = {}
         self.revocations = RevocationSet(config.tls.ca_path)
         self.selected: SourceConnection | None = None
+        # Without a source, a ledger gateway that is not current still serves its public log and
+        # its status.
+        self.call_target: SourceConnection | None = None
         self.latest_round = 0  # A new source continues after it.
         # What the selected source has sent.
         self.rounds: asyncio.Queue[tuple[SourceConnection, feed.FeedRound]] = asyncio.Queue(
@@ -115,16 +137,17 @@ class Sources:
         offset = sum(name < self._config.name for name in light_names) % len(addresses)
         names, now_s = [*addresses][offset:] + [*addresses][:offset], self._loop.time()
         names.sort(key=lambda name: max(self._penalty_ends_s.get(name, 0), now_s))
-        connections = filter(None, map(self._connections.get, names))
+        connections = list(filter(None, map(self._connections.get, names)))
         selected = next(filter(SourceConnection.is_usable, connections), None)
+        call_target = selected or next(filter(SourceConnection.is_live, connections), None)
         if selected is not self.selected:
             if self.selected:
                 self.selected.send_message(feed.Subscribe(None))
             if selected:
                 selected.send_message(feed.Subscribe(self.latest_round))
-            self.selected = selected
-            if self.results.empty():
-                self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
+        if (selected, call_target) != (self.selected, self.call_target) and self.results.empty():
+            self.results.put_nowait([])  # Its consumer repeats the unanswered calls.
+        self.selected, self.call_target = selected, call_target
 
     async def _dial_source(self, name: str, address: str) -> None:
         def create_connection() -> SourceConnection:

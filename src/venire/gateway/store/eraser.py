@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import filterfalse, islice
@@ -28,6 +29,7 @@ from venire.protocol.entries import (
     hash_payload,
 )
 from venire.protocol.payloads import encode_mask, hash_items
+from venire.runtime import split_chunks
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +39,8 @@ _DELAY_PER_GATEWAY_S: Final = 3.0
 # A replica's loop applies an entry for this many payloads within about 10 ms.
 _PAYLOADS_PER_STEP: Final = 128
 _RESEALS_PER_STEP: Final = 16
+# How long the erasure of one request lets others join its group.
+_GROUP_DELAY_S: Final = 0.005
 
 
 class ErasureUnsupportedError(ConflictError):
@@ -81,19 +85,33 @@ class Eraser:
         self.erased_round = 0
         # A hostile gateway can append any number, so each is tried only once.
         self._unreadable_positions: set[int] = set()
+        # The task that erases the next group of single requests, and their masks by position.
+        self._group: asyncio.Task[None] | None = None
+        self._group_masks: defaultdict[int, int] = defaultdict(int)
 
     async def erase_request(self, request_key: bytes) -> None:
         """Return once a signed round has erased the request, and no gateway can still serve it."""
         follower, state = self._follower, self._ledger.requests.get_state(request_key)
         if state is None:
             raise UnknownRequestError("no request has been acknowledged under this ID")
-        if targets := self._select_targets([(state.accept_position, 1 << state.accept_index)]):
-            if follower.signed_header.rules_version == 1:
-                raise ErasureUnsupportedError(
-                    "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
-                )
-            await self._erase_targets(targets)
-        await follower.wait_out_leases()
+        masks = [(state.accept_position, 1 << state.accept_index)]
+        if follower.signed_header.rules_version == 1 and self._select_targets(masks):
+            raise ErasureUnsupportedError(
+                "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
+            )
+        if self._group is None:
+            self._group = asyncio.create_task(self._erase_group())
+        self._group_masks[state.accept_position] |= 1 << state.accept_index
+        await asyncio.shield(self._group)
+
+    async def _erase_group(self) -> None:
+        """Concurrent erasures share their entries and their wait for the leases."""
+        await asyncio.sleep(_GROUP_DELAY_S)
+        masks, self._group = sorted(self._group_masks.items()), None
+        self._group_masks.clear()
+        for chunk in split_chunks(self._select_targets(masks), _PAYLOADS_PER_STEP):
+            await self._erase_targets(tuple(chunk))
+        await self._follower.wait_out_leases()
 
     async def _wait_for_sweep(self) -> None:
         while True:

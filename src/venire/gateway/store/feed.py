@@ -95,6 +95,7 @@ class FeedServer:
                 names,
                 follower.find_peer_errors(),
                 follower.get_outcome_counts(),
+                supports_lookups=True,
             )
             for name, connection in self._connections.items():
                 connection.send_message(heartbeat)
@@ -171,6 +172,9 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                 server.reads.start_read(self, read, is_appended=True)
             for call in message.calls:
                 server.handler.handle_call(self, call)
+        elif isinstance(message, feed.LookUpKeys):
+            keys = self._list_bound_keys(message.request_keys)
+            self._send_or_abort(feed.BoundKeys(message.lookup_id, keys))
         elif isinstance(message, feed.Subscribe):
             self._round, self._epoch = message.after_round, None
             rounds = list(server.rounds)
@@ -219,6 +223,16 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                     key: records[key] for key in (indexed.record_keys if previous else records)
                 },
             )
+        )
+
+    def _list_bound_keys(self, keys: tuple[bytes, ...]) -> tuple[bytes, ...]:
+        """The subscriber may have lost its own pending requests, which a retry then restores."""
+        ledger = self._follower.ledger
+        pending, outcomes = ledger.requests.pending, ledger.tables.outcomes.get_many(keys)
+        return tuple(
+            key
+            for key, outcome in zip(keys, outcomes, strict=True)
+            if outcome is not None or (key in pending and pending[key].gateway != self._name)
         )
 
     def _list_unbound_keys(self, entries: list[LoggedEntry]) -> list[bytes]:

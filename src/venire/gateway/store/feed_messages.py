@@ -7,7 +7,7 @@ from msgspec import Meta, field
 from venire.gateway.messages import Cancel, Perform, Read, Results
 from venire.gateway.store.interface import OutcomeCounts
 from venire.ledger.schema import SharedRecord
-from venire.protocol.encoding import Uint
+from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import LoggedEntry
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import SignedHeader
@@ -22,6 +22,10 @@ RECONNECT_INTERVAL_COUNT: Final = 30
 # that the ledger cuts.
 REPLAYED_ROUND_COUNT: Final = 1024
 MAX_FEED_BUFFER_SIZE_BYTES: Final = 128 * 1024 * 1024
+# The source's loop looks up this many keys within a few milliseconds.
+MAX_LOOKUP_KEY_COUNT: Final = 1024
+
+_LookupKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_LOOKUP_KEY_COUNT)]
 
 
 class LightHeartbeat(Message, frozen=True):
@@ -43,6 +47,20 @@ class Calls(Message, frozen=True):
     appended_reads: list[Read]
 
 
+class LookUpKeys(Message, frozen=True):
+    """Asks for `BoundKeys`."""
+
+    lookup_id: Uint
+    request_keys: _LookupKeys
+
+
+class BoundKeys(Message, frozen=True):
+    """Those of the keys that have an outcome, or that another gateway has bound."""
+
+    lookup_id: Uint
+    request_keys: _LookupKeys
+
+
 class LedgerHeartbeat(Message, frozen=True):
     is_current: bool
     serving_names: list[str]
@@ -51,6 +69,8 @@ class LedgerHeartbeat(Message, frozen=True):
         default_factory=dict
     )
     outcome_counts: OutcomeCounts | None = None
+    # Releases up to 0.3.0 close the connection on `LookUpKeys`.
+    supports_lookups: bool = False
 
 
 class FeedRound(Message, frozen=True, kw_only=True):
@@ -71,5 +91,5 @@ class FeedRound(Message, frozen=True, kw_only=True):
     records: dict[bytes, SharedRecord]
 
 
-LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls
-LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results
+LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys
+LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results | BoundKeys

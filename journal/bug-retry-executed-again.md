@@ -1,0 +1,22 @@
+# A retry was executed again
+
+**Found by** the project's own documents and tests. A model's independent test of the clients then
+repeated a finished job of 1,000 requests at light gateways, and all 1,000 were executed again.
+
+**Cause.** A light gateway has no ledger, so it took every ID for a new one.
+
+**Fix.** It asks its source which keys are bound before it admits a submission. A lookup in parallel with
+the execution would lose the race on an idle gateway. A source announces that it understands lookups, so
+one of 0.3.0 gets none. Lookups end after 0.5 s and are limited per tenant, so that a flood stays away from
+the source. A retry without a lookup is executed, as before.
+
+**Test.** `tests/gateway/test_light_calls.py`. Reproduction: `clients/light_gateways_repeat_finished_work`.
+
+**Cost.** One more round trip to the source for each submission, and one key lookup there.
+
+**Still open.** A waiting request is bound only with its settlement, so its retry at a second gateway is
+executed there too. Both get the same outcome. Binding it with its `Commit` would let the other gateways
+drop it before their checks, but was rejected without a trial: overload after the commit would then
+refuse the ID instead of answering 429, and a hedged call would wait for a takeover instead of running.
+`test_retries_that_precede_the_binding_are_checked_by_one_gateway` in `tests/gateway/test_takeover.py` is
+the original test, and is expected to fail.

@@ -1,0 +1,96 @@
+"""A light gateway answers retries and the public routes as a ledger gateway does."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway import test_light
+from tests.gateway.test_light import call_gateway
+from tests.simulation.clients import TENANT
+from venire.gateway import messages
+from venire.gateway.errors import UnavailableError
+from venire.gateway.frontend.operations import OperationRoutes
+from venire.gateway.store.feed import _FeedConnection
+from venire.gateway.store.feed_messages import BoundKeys, LedgerHeartbeat, LookUpKeys
+from venire.protocol.api import GatewayStatus, LogHead
+from venire.protocol.messages import Task
+
+cluster = test_light.cluster
+
+
+@pytest.fixture
+def light(cluster, clients):
+    return cluster.machines["gateway-2"]
+
+
+def await_result(cluster, machine, coroutine):
+    task = machine.process.start_task(coroutine)
+    assert cluster.loop.run_until(task.done, timeout_s=20)
+    return task.result()
+
+
+@pytest.mark.parametrize("first_name", ["gateway-1", "gateway-2"])
+@pytest.mark.parametrize("wait_ms", [0, None], ids=["async", "waiting"])
+def test_retry_of_a_finished_request_is_not_executed(cluster, clients, light, first_name, wait_ms):
+    reply = call_gateway(clients, cluster.machines[first_name], "id", "text").reply
+    cluster.loop.run_for(1)
+    tasks = cluster.loop.record_messages(Task, light.name)
+    assert call_gateway(clients, light, "id", "text", wait_ms=wait_ms).reply == reply
+    cluster.loop.run_for(1)
+    assert tasks == []
+
+
+def test_cancellation_does_not_overtake_its_delayed_submission(cluster, clients, light):
+    cluster.loop.intercept_messages(BoundKeys, lambda *_: [])
+    clients.start_operation(light, "id", "text")
+    cluster.loop.run_for(0.1)
+    clients._calls[-1].cancel()
+    cluster.loop.run_for(2)
+    assert call_gateway(clients, light, "id", wait_ms=0).get_status() == "UnknownRequestError"
+    assert call_gateway(clients, light, "id", "other").get_status() == "certified"
+
+
+def test_source_of_an_earlier_release_gets_no_lookup(cluster, clients, light, monkeypatch):
+    def send_old_heartbeat(connection, message):
+        if isinstance(message, LedgerHeartbeat):
+            message = replace(message, supports_lookups=False)
+        return send_message(connection, message)
+
+    send_message = _FeedConnection.send_message
+    monkeypatch.setattr(_FeedConnection, "send_message", send_old_heartbeat)
+    cluster.loop.run_for(1)
+    lookups = cluster.loop.record_messages(LookUpKeys, light.name)
+    assert call_gateway(clients, light, "id", "text").get_status() == "certified"
+    assert lookups == []
+
+
+def test_public_log_and_status_are_served_while_the_beacon_is_down(cluster, clients, light):
+    def perform_operation(operation):
+        return await_result(cluster, light, backend.perform_operation(operation, b""))
+
+    backend = cluster.frontends[light.process]._backend
+    log = cluster.gateways[light.process]._store.log
+    log.find_member_errors, log.latest_error = lambda: {"log-0": None}, None
+    for signer in cluster.list_machines("signer")[:3]:
+        signer.process.is_paused = True
+    cluster.loop.run_for(6)
+    head = msgspec.json.decode(perform_operation(messages.GetLogHead()), type=LogHead)
+    assert not head.is_current
+    assert perform_operation(messages.ReadLog("rounds", head.round, head.round + 1, True))
+    status = msgspec.json.decode(perform_operation(messages.GetStatus()), type=GatewayStatus)
+    assert not status.is_ready
+    assert "2 of 5 signers work" in " ".join(status.diagnosis.causes)
+    assert call_gateway(clients, light, "id", wait_ms=0).get_status() == "UnavailableError"
+
+
+def test_log_route_fails_before_its_response_starts(cluster, light):
+    for source in cluster.list_machines("gateway")[:2]:
+        source.process.is_paused = True
+    cluster.loop.run_for(2)
+    routes = OperationRoutes(cluster.frontends[light.process]._backend)
+    # This request cannot start a response.
+    call = SimpleNamespace(request=SimpleNamespace(query={}), tenant=TENANT, is_auditor=False)
+    with pytest.raises(UnavailableError):
+        await_result(cluster, light, routes._stream_page("rounds", call))
