@@ -5,6 +5,8 @@ import json
 import pytest
 
 from tests.support.commands import invoke_command
+from venire.client import Client
+from venire.files import write_file_atomically
 
 TEXTS = [
     "This Agreement shall be governed by the laws of the State of Oregon.",
@@ -99,3 +101,41 @@ def test_text_outside_every_category_has_none(run_infer):
     result = run_infer("The sky is blue.")
     assert json.loads(result.stdout)["output"]["category"] is None
     assert "No category" in result.stderr
+
+
+def test_last_line_without_a_newline_is_dropped_only_if_this_job_wrote_it(run_infer, tmp_path):
+    (tmp_path / "in.csv").write_text("request_id,text\nlast-line/1,Clause.\n")
+    own_reply = run_infer("Clause.", "--request-id", "last-line/1").stdout.strip()
+    other_reply = run_infer("Another clause.").stdout.strip()
+    for content in (
+        other_reply * 2,
+        own_reply + other_reply,
+        other_reply[:-1],
+        '{"request_id":7,"note":"unfinished',
+    ):
+        (tmp_path / "out.jsonl").write_text(content)
+        result = run_infer("--file", "in.csv", "--output", "out.jsonl")
+        assert (result.exit_code, "choose another output file" in result.stderr) == (1, True)
+        assert (tmp_path / "out.jsonl").read_text() == content
+
+
+@pytest.mark.parametrize("length", [5, 20, 100, -2])
+def test_job_resumes_after_a_crash_within_its_first_reply(run_infer, tmp_path, length):
+    (tmp_path / "in.jsonl").write_text(JSON_LINES)
+    run_infer("--file", "in.jsonl", "--output", "out.jsonl")
+    first_line = (tmp_path / "out.jsonl").read_text().splitlines()[0]
+    (tmp_path / "out.jsonl").write_text(first_line[:length])
+    assert run_infer("--file", "in.jsonl", "--output", "out.jsonl").exit_code == 0
+    assert [reply["text"] for reply in read_replies(tmp_path / "out.jsonl")] == TEXTS
+
+
+@pytest.mark.parametrize("method", ["verify_replies", "infer_many"])
+def test_output_that_another_job_writes_meanwhile_is_kept(run_infer, tmp_path, monkeypatch, method):
+    def replace_output(*arguments, **options):
+        write_file_atomically(tmp_path / "out.jsonl", b"other replies\n")
+
+    monkeypatch.setattr(Client, method, replace_output)
+    (tmp_path / "in.jsonl").write_text(JSON_LINES)
+    result = run_infer("--file", "in.jsonl", "--output", "out.jsonl")
+    assert (result.exit_code, "another process" in result.stderr) == (1, True)
+    assert (tmp_path / "out.jsonl").read_text() == "other replies\n"

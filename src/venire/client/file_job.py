@@ -1,7 +1,10 @@
 """Certifies every record of a file. The output file is also the state from which a job resumes."""
 
+import json
+import os
+import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final
 
@@ -18,7 +21,9 @@ from venire.protocol.encoding import hash_fields
 from venire.protocol.errors import VerificationError
 
 _GENERATED_ID_PREFIX: Final = "file-"
-_REPLY_PREFIX: Final = b'{"request_id":'
+_REPLY_PREFIX: Final = b'{"request_id":"'
+# The start of a reply, through its request ID or through the end of a truncated one.
+_REPLY_HEAD: Final = re.compile(re.escape(_REPLY_PREFIX) + rb'(?:[^"\\]|\\.)*+(?:(")|\\?\Z)')
 # How many resubmissions of one record are recognized in an output file.
 _MAX_ATTEMPT_COUNT: Final = 64
 
@@ -39,15 +44,21 @@ class RequestRecord(TextRecord):
 class FileJob:
     def __init__(self, input_path: Path, output_path: Path) -> None:
         self._output_path = output_path
-        stored = _read_stored_replies(output_path)
-        self.submissions = _read_submissions(input_path, _choose_id_prefix(stored))
+        self._output_version = _read_file_version(output_path)
+        stored, truncated_id = _read_stored_replies(output_path)
+        self.submissions = _read_submissions(input_path, _choose_id_prefix(stored, truncated_id))
         # By record index.
         self.replies: dict[int, Reply] = {}
         stored_texts = {reply.text for reply in stored.values()}
         for index, submission in enumerate(self.submissions):
             if submission.text in stored_texts and (reply := _find_reply(submission, stored)):
                 self.replies[index] = reply
-        if foreign_ids := stored.keys() - {reply.request_id for reply in self.replies.values()}:
+        foreign_ids = stored.keys() - {reply.request_id for reply in self.replies.values()}
+        if truncated_id is not None and not any(
+            truncated_id in _iterate_attempt_ids(item.request_id) for item in self.submissions
+        ):
+            foreign_ids.add(truncated_id)
+        if foreign_ids:
             raise ForeignOutputError(
                 f"{output_path} has a reply to {min(foreign_ids)!r}, which matches no record of "
                 f"{input_path}; choose another output file"
@@ -78,6 +89,7 @@ class FileJob:
                     advance_progress(indices[submission_index] not in self.replies)
                     self.replies[indices[submission_index]] = reply
                     file.write(msgspec.json.encode(reply) + b"\n")
+                    self._output_version = _read_file_version(file.fileno())
 
                 client.infer_many(
                     [self.submissions[index].text for index in indices],
@@ -90,43 +102,76 @@ class FileJob:
             self._write_ordered_replies()
 
     def _write_ordered_replies(self) -> None:
+        if _read_file_version(self._output_path) != self._output_version:
+            raise ForeignOutputError(
+                f"another process has changed {self._output_path}; choose another output file"
+            )
         replies = [self.replies[index] for index in sorted(self.replies)]
         write_file_atomically(self._output_path, msgspec.json.Encoder().encode_lines(replies))
+        self._output_version = _read_file_version(self._output_path)
 
 
-def _read_stored_replies(output_path: Path) -> dict[str, Reply]:
-    """Return the latest attempts by request ID, without a last line that a crash truncated."""
+def _read_file_version(file: Path | int) -> tuple[int, int] | None:
+    """Return the inode and the size, one of which a replacement or an append changes."""
+    try:
+        status = os.stat(file)
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_size
+
+
+def _read_stored_replies(output_path: Path) -> tuple[dict[str, Reply], str | None]:
+    """Return the latest attempts by request ID, and the ID of a reply that a crash truncated."""
     if not output_path.exists():
-        return {}
+        return {}, None
     if not output_path.is_file():
         raise ForeignOutputError(f"{output_path} is not a regular file")
-    replies = {}
+    replies, truncated_id = {}, None
     with output_path.open("rb") as file:
         for line_number, line in enumerate(file, start=1):
             try:
                 reply = decode_reply(line)
                 replies[reply.request_id] = reply
             except VerificationError as error:
-                is_truncated = not line.endswith(b"\n") and _REPLY_PREFIX.startswith(
-                    line[: len(_REPLY_PREFIX)]
-                )
-                if line.strip() and not is_truncated:
+                try:
+                    truncated_id = _parse_truncated_id(line) if line.strip() else None
+                except ValueError:
                     raise ForeignOutputError(
                         f"{output_path}, line {line_number}: {error}; choose another output file"
                     ) from error
-    return {
+    latest_replies = {
         request_id: reply
         for request_id, reply in replies.items()
         if reply.status == "certified"
         or not _find_reply(Submission(derive_request_id(request_id), reply.text), replies)
     }
+    return latest_replies, truncated_id
 
 
-def _choose_id_prefix(stored: dict[str, Reply]) -> str:
+def _parse_truncated_id(line: bytes) -> str | None:
+    """Return the request ID, or None if `line` ends before the ID does.
+
+    Raise ValueError unless `line` is the beginning of a single reply, and has no newline.
+    """
+    if _REPLY_PREFIX.startswith(line):
+        return None
+    head = _REPLY_HEAD.match(line)
+    if head is None or line.endswith(b"\n"):
+        raise ValueError("the line is not a truncated reply")
+    try:
+        json.JSONDecoder().raw_decode(line.decode(errors="replace"))
+    except (json.JSONDecodeError, RecursionError):
+        return json.loads(head[0] + b"}")["request_id"] if head[1] else None
+    raise ValueError("the line starts with a complete JSON value")
+
+
+def _choose_id_prefix(stored: dict[str, Reply], truncated_id: str | None) -> str:
     for request_id, reply in stored.items():
         prefix = request_id.partition("/")[0]
         if request_id.startswith(_generate_request_id(prefix, reply.text)):
             return prefix
+    if truncated_id and truncated_id.startswith(_GENERATED_ID_PREFIX):
+        return truncated_id.partition("/")[0]
     return _GENERATED_ID_PREFIX + secrets.token_hex(8)
 
 
@@ -157,9 +202,13 @@ def _read_submissions(input_path: Path, id_prefix: str) -> list[Submission]:
 
 def _find_reply(submission: Submission, stored: dict[str, Reply]) -> Reply | None:
     """Return the reply to `submission` or to one of its resubmissions."""
-    request_id = submission.request_id
-    for _ in range(_MAX_ATTEMPT_COUNT):
+    for request_id in _iterate_attempt_ids(submission.request_id):
         if (reply := stored.get(request_id)) and reply.text == submission.text:
             return reply
-        request_id = derive_request_id(request_id)
     return None
+
+
+def _iterate_attempt_ids(request_id: str) -> Iterator[str]:
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        yield request_id
+        request_id = derive_request_id(request_id)
