@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from tests.model.samples import CLAUSES
 from venire.cli.main import main
+from venire.model.training.trainer import train_model
 from venire.model.weights import load_model
 
 TRAINING_CSV = """text,label
@@ -77,3 +78,14 @@ def test_engine_benchmark_runs():
     script = Path(__file__).parents[2] / "benchmarks" / "engine.py"
     output = subprocess.check_output([sys.executable, script, "texts.jsonl", "--repeat-count=1"])
     assert b"cold segment 5" in output
+
+
+def test_file_that_appears_during_training_is_kept(tmp_path, monkeypatch):
+    def create_file_and_train(*arguments, **options):
+        (tmp_path / "my.model").write_text("another model")
+        return train_model(*arguments, **options)
+
+    monkeypatch.setattr("venire.model.training.trainer.train_model", create_file_and_train)
+    result = invoke_command("train train.csv --epochs 1 --output my.model")
+    assert (result.exit_code, "already exists" in result.stderr) == (1, True)
+    assert (tmp_path / "my.model").read_text() == "another model"

@@ -1,10 +1,9 @@
 """`venire model`: run, train or import a model on this machine."""
 
 import itertools
-import tempfile
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 import click
 import msgspec
@@ -19,6 +18,9 @@ from venire.model.datasets import (
     read_validation_examples,
 )
 from venire.protocol.manifest import DEFAULT_MIN_CONFIDENCE_PERCENT
+
+if TYPE_CHECKING:
+    from venire.model.weights import Model
 
 RUN_BATCH_SIZE: Final = 64
 
@@ -101,7 +103,6 @@ def create_model(
     """
     from venire.model.training.evaluation import count_correct_labels
     from venire.model.training.trainer import train_model
-    from venire.model.weights import save_model
 
     _check_output_path(output_path)
     examples = list(read_records(examples_path, Example))
@@ -112,7 +113,7 @@ def create_model(
     model = train_model(
         examples, epoch_count=epoch_count, seed=seed, report_progress=report_progress
     )
-    save_model(model, output_path)
+    _save_new_model(model, output_path)
     if validation:
         accuracy = count_correct_labels(model, validation) / len(validation)
         report_progress(f"validation accuracy: {accuracy:.2%} of {len(validation)} examples")
@@ -151,7 +152,6 @@ def import_model(
             f"`venire model import` needs the module {error.name}. "
             "In venire's source directory, run: pip install '.[node,import]'"
         ) from error
-    from venire.model.weights import save_model
 
     _check_output_path(output_path)
     texts = read_default_samples()
@@ -163,7 +163,7 @@ def import_model(
         min_confidence_percent=round(100 * min_confidence),
         temporary_directory=output_path.parent,
     )
-    save_model(model, output_path)
+    _save_new_model(model, output_path)
 
     report_progress = partial(click.echo, err=True)
     profile = model.manifest.profile
@@ -185,7 +185,25 @@ def import_model(
 
 def _check_output_path(path: Path) -> None:
     """Fail before minutes of work if the model could not be written afterward."""
-    if path.exists():
-        raise VenireError(f"{path} already exists: delete it or choose another --output")
+    _create_empty_file(path)
+    path.unlink()
+
+
+def _save_new_model(model: "Model", path: Path) -> None:
+    from venire.model.weights import save_model
+
+    _create_empty_file(path)
+    try:
+        save_model(model, path)
+    except BaseException:
+        path.unlink()
+        raise
+
+
+def _create_empty_file(path: Path) -> None:
+    """Of several processes that create one `path`, only one succeeds."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    tempfile.TemporaryFile(dir=path.parent).close()
+    try:
+        path.touch(exist_ok=False)
+    except FileExistsError:
+        raise VenireError(f"{path} already exists: delete it or choose another --output") from None
