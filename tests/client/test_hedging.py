@@ -3,6 +3,8 @@
 import asyncio
 import math
 import selectors
+from functools import partial
+from random import Random
 
 import pytest
 
@@ -175,3 +177,47 @@ def test_hedges_exceed_the_budget_only_while_another_gateway_answers_promptly(
     if latency_s is not None:
         policy.record_latency(latency_s, 100.0)
     assert sum(policy.claim_attempt(["silent"], 100.1) for _ in range(100)) == expected_count
+
+
+class VariableEndpoint(FakeEndpoint):
+    def __init__(self, draw_latency_s):
+        super().__init__(0)
+        self._draw_latency_s = draw_latency_s
+
+    async def fetch_value(self, *arguments):
+        await asyncio.sleep(self._draw_latency_s())
+
+
+@pytest.mark.parametrize("mean_latency_s", [1, 2, 4, 8])
+def test_hedges_on_a_congested_network_are_a_small_share_of_the_calls(mean_latency_s):
+    random = Random(1)
+    draw_latency_s = partial(random.uniform, 0.25 * mean_latency_s, 1.75 * mean_latency_s)
+    endpoints = [VariableEndpoint(lambda: 0.1) for _ in range(12)]
+
+    async def run_calls():
+        pool = GatewayPool(endpoints)
+        await measure_latencies_s(pool, 12)
+        for endpoint in endpoints:
+            endpoint._draw_latency_s, endpoint.call_count = draw_latency_s, 0
+        await measure_latencies_s(pool, 1000)
+
+    run_in_virtual_time(run_calls())
+    assert sum(endpoint.call_count for endpoint in endpoints) < 1.2 * 1000
+
+
+def test_lone_caller_keeps_leaving_a_gateway_that_is_ready_but_answers_no_call():
+    class StalledEndpoint(FakeEndpoint):
+        async def handle_call(self):
+            await asyncio.Event().wait()
+
+    async def run_calls():
+        pool, latencies_s = GatewayPool([StalledEndpoint(0), FakeEndpoint(0.05)]), []
+        loop = asyncio.get_running_loop()
+        for _ in range(300):
+            start_time_s = loop.time()
+            await HedgedCall(pool, lambda endpoint: endpoint.handle_call()).run(20)
+            latencies_s.append(loop.time() - start_time_s)
+            await asyncio.sleep(0.6)
+        return latencies_s
+
+    assert max(run_in_virtual_time(run_calls())) < 2.5

@@ -11,12 +11,17 @@ Gateway = TypeVar("Gateway")
 # Another gateway is called after this much silence. By then a live gateway that is not
 # overloaded has answered, so the hedge causes no second execution.
 SILENCE_TIMEOUT_S: Final = 0.5
-# A gateway that answers other calls may have a stalled frontend. A call waits at most this long.
+# A gateway that answers other calls may have a stalled frontend. Until the latency is known, a
+# call waits this long for it.
 HEDGE_DELAY_S: Final = 1.5
 # A hedge needs another connection, and so often a TLS handshake that costs a gateway more than a
 # request. Without a limit, a network that is slow as a whole never recovers.
 _HEDGES_PER_SECOND: Final = 10
 _HEDGE_BURST_SIZE: Final = 32
+# A hedge to a live gateway is executed too, so hedges are also limited to this share of the
+# answered calls. The minimum rate lets a client without answers reach every gateway.
+_HEDGES_PER_ANSWER: Final = 0.05
+_MIN_HEDGES_PER_SECOND: Final = 0.5
 # A call is not late until it has taken this multiple of the fastest call so far, within these
 # bounds. The lower one keeps a call within one tick of the clock from resetting the minimum.
 _LATENESS_FACTOR: Final = 3
@@ -40,14 +45,19 @@ class HedgePolicy(Generic[Gateway]):
         self._lateness_s = self._mean_latency_s = 0.0
         self._prompt_answer_time_s = -math.inf
         self._budget = TokenBucket(tokens_per_second=_HEDGES_PER_SECOND, capacity=_HEDGE_BURST_SIZE)
+        self._load_budget = TokenBucket(
+            tokens_per_second=_MIN_HEDGES_PER_SECOND, capacity=_HEDGE_BURST_SIZE
+        )
 
     def record_response(self, gateway: Gateway, now_s: float) -> None:
         """Call for an answer, and for HTTP 429: a gateway that sheds load is not silent."""
         self._response_times_s[gateway] = now_s
 
     def record_latency(self, latency_s: float, now_s: float) -> None:
-        if latency_s < max(self._hedge_delay_s, self._lateness_s):
+        # A congested network answers a few calls promptly too.
+        if max(latency_s, self._mean_latency_s) < max(self._hedge_delay_s, self._lateness_s):
             self._prompt_answer_time_s = now_s
+        self._load_budget.token_count += _HEDGES_PER_ANSWER
         self._mean_latency_s += _LATENCY_GAIN * (latency_s - self._mean_latency_s)
         lateness_s = max(_LATENESS_FACTOR * latency_s, _MIN_LATENESS_S)
         self._lateness_s = min(lateness_s, self._lateness_s or _MAX_LATENESS_S)
@@ -62,9 +72,7 @@ class HedgePolicy(Generic[Gateway]):
         self, gateway: Gateway, *, start_time_s: float, send_time_s: float
     ) -> float:
         """Return when a call's attempt, sent to `gateway` at `send_time_s`, is due for a hedge."""
-        delay_s = self._hedge_delay_s
-        if self._mean_latency_s:
-            delay_s = min(delay_s, self._compute_silence_timeout_s())
+        delay_s = self._compute_silence_timeout_s() if self._mean_latency_s else self._hedge_delay_s
         slow_time_s = max(start_time_s + self._lateness_s, send_time_s + delay_s)
         return min(self.compute_failure_time_s(gateway, start_time_s), slow_time_s)
 
@@ -81,7 +89,10 @@ class HedgePolicy(Generic[Gateway]):
             len(awaited) == 1 and is_silent and self._prompt_answer_time_s > cutoff_s
         ):
             return True
-        return self._budget.take_token(now_s)
+        budgets = self._budget, self._load_budget
+        if any(budget.count_tokens(now_s) < 1 for budget in budgets):
+            return False
+        return all(budget.take_token(now_s) for budget in budgets)
 
     def _compute_silence_timeout_s(self) -> float:
         """Answers come in batches, so a live gateway can be silent for as long as a call takes."""
