@@ -1,8 +1,9 @@
 """Offers a third tenant's load beyond the capacity, and checks admission and recovery."""
 
-import os
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -16,6 +17,7 @@ from venire.cluster.bench.concurrency import run_process
 from venire.cluster.bench.generator import LoadConfig, generate_load
 from venire.cluster.bench.results import Outcome, Samples, iterate_results
 from venire.cluster.bench.schedule import Phase, Schedule
+from venire.cluster.chaos.capacity import limit_capacity
 from venire.cluster.chaos.history import ExpectationKind
 from venire.cluster.chaos.load import START_DELAY_S
 from venire.cluster.chaos.trial import Trial
@@ -27,14 +29,12 @@ _RECOVERED: Final = Phase(name="recovered", duration_s=4.0, rate_per_minute=120,
 _MAX_REFUSED_SHARE: Final = 0.05
 
 
-def prepare_overload(trial: Trial) -> ClientConfig:
-    """Limit the capacity on any machine by pinning the nodes to two cores, and add the tenant."""
-    cores = sorted(os.sched_getaffinity(0))[-2:]
-    for node in trial.cluster.list_processes("node"):
-        if node.pid:
-            os.sched_setaffinity(node.pid, cores)
-    api_key = trial.cluster.tenants.create_api_key("noisy")
-    return replace(trial.load.client, api_key=api_key)
+@contextmanager
+def prepare_overload(trial: Trial) -> Iterator[ClientConfig]:
+    """Limit the nodes to the time of two cores on any machine, and add the tenant."""
+    pids = [node.pid for node in trial.cluster.list_processes("node") if node.pid]
+    with limit_capacity(pids, core_count=2):
+        yield replace(trial.load.client, api_key=trial.cluster.tenants.create_api_key("noisy"))
 
 
 def observe_overload(

@@ -6,5 +6,5 @@ from venire.cluster.chaos.trial import Trial
 
 
 def run_scenario(trial: Trial) -> None:
-    config = LoadConfig(client=prepare_overload(trial))
-    observe_overload(trial, "clauses", config, 90_000, expectation="service")
+    with prepare_overload(trial) as client:
+        observe_overload(trial, "clauses", LoadConfig(client=client), 90_000, expectation="service")

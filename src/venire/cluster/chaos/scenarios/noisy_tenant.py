@@ -11,8 +11,8 @@ from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 
 
 def run_scenario(trial: Trial) -> None:
-    client = prepare_overload(trial)
-    large_texts = LoadConfig(client=client, text_size_bytes=MAX_TEXT_SIZE_BYTES)
-    observe_overload(trial, "large texts", large_texts, 6_000, expectation="isolation")
-    short_deadlines = LoadConfig(client=client, deadline_ms=2_000)
-    observe_overload(trial, "short deadlines", short_deadlines, 90_000, expectation="isolation")
+    with prepare_overload(trial) as client:
+        large_texts = LoadConfig(client=client, text_size_bytes=MAX_TEXT_SIZE_BYTES)
+        observe_overload(trial, "large texts", large_texts, 6_000, expectation="isolation")
+        short_deadlines = LoadConfig(client=client, deadline_ms=2_000)
+        observe_overload(trial, "short deadlines", short_deadlines, 90_000, expectation="isolation")
