@@ -114,7 +114,7 @@ class FileJob:
 def _read_file_version(file: Path | int) -> tuple[int, int] | None:
     """Return the inode and the size, one of which a replacement or an append changes."""
     try:
-        status = os.stat(file)
+        status = os.fstat(file) if isinstance(file, int) else file.stat()
     except FileNotFoundError:
         return None
     return status.st_ino, status.st_size
