@@ -68,6 +68,7 @@ def test_invalid_submission_names_its_cause_and_binds_nothing(caller):
         ("GET", "/v1/requests/a?wait_ms=-1", 400),
         ("GET", "/v1/requests/a?wait_ms=3600001", 400),
         ("GET", "/v1/log/rounds?first=0", 400),
+        ("GET", f"/v1/log/evictions?first={2**53}", 400),
         ("GET", "/v1/log/epochs?count=1025", 400),
         ("GET", "/v1/log/epochs?first=%C2%B2", 400),
     ],

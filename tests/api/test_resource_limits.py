@@ -6,11 +6,17 @@ import socket
 import ssl
 import time
 from contextlib import AsyncExitStack, suppress
+from datetime import UTC, datetime, timedelta
+from ipaddress import ip_address
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from tests.support.waiting import wait_until_async
 from venire.config import ConfigError
@@ -65,7 +71,7 @@ class LimitedServer:
         )
         sockets = open_api_sockets("127.0.0.1:0", is_https=False)
         self._address = sockets[0].getsockname()
-        task = asyncio.create_task(server.run(sockets, self.https and self.https.context))
+        task = asyncio.create_task(server.run(sockets, self.https))
         self._cleanups.push_async_callback(cancel_tasks, task)
 
     async def connect(self, data):
@@ -181,6 +187,29 @@ async def test_certificate_is_replaced_only_by_a_valid_pair(server, tmp_path):
         key_path.write_bytes(key)
         server.https.reload_certificate()
         assert await server.fetch_status("/echo") == 200
+
+
+@pytest.mark.parametrize("server", ["https"], indirect=True)
+async def test_certificate_is_replaced_by_one_of_another_key_type(server):
+    await server.start()
+    key = rsa.generate_private_key(public_exponent=65537, key_size=2048)
+    name, now = x509.Name.from_rfc4514_string("CN=gateway"), datetime.now(UTC)
+    validity = now - timedelta(days=1), now + timedelta(days=1)
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
+        .add_extension(
+            x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False
+        )
+        .sign(key, hashes.SHA256())
+        .public_bytes(Encoding.PEM)
+    )
+    server.files.certificate_path.write_bytes(certificate)
+    server.files.key_path.write_bytes(
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    )
+    server.https.reload_certificate()
+    server.client_context = ssl.create_default_context(cadata=certificate.decode())
+    assert await server.fetch_status("/echo") == 200
 
 
 async def test_slow_body_times_out(server, monkeypatch):

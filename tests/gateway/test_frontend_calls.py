@@ -3,7 +3,8 @@
 import asyncio
 
 from tests.simulation.clients import TENANT
-from venire.gateway.messages import GetLogHead
+from venire.gateway.messages import CheckReadiness, GetLogHead, ReadLog
+from venire.gateway.operations import OperationService
 from venire.gateway.requests import RequestService
 from venire.gateway.store.lease import LEASE_WAIT_S
 from venire.gateway.store.public_log import PublicLog
@@ -89,3 +90,31 @@ def test_concurrent_erasures_wait_for_a_lease_together(cluster, clients):
     reads = [clients.start_operation(first, item, wait_ms=0) for item in request_ids]
     clients.wait_for_results(reads)
     assert {read.get_status() for read in reads} == {"PrunedError"}
+
+
+def test_call_that_the_main_process_cannot_decode_fails_alone(cluster, clients):
+    process = cluster.machines["gateway-0"].process
+    backend = cluster.frontends[process]._backend
+    call = process.start_task(
+        backend.perform_operation(ReadLog("rounds", 2**53, 2**53 + 1, True), b"")
+    )
+    submission = clients.start_operation(cluster.machines["gateway-0"], "id", "text")
+    cluster.loop.run_for(1)
+    assert submission.get_status() == "certified"
+    assert "see its log" in str(call.exception())
+    assert "ValidationError" in cluster.loop.errors.pop()
+
+
+def test_interleaved_unequal_operations_share_executions(cluster, clients, monkeypatch):
+    process, checked_ids = cluster.machines["gateway-0"].process, []
+    monkeypatch.setattr(
+        OperationService, "_check_readiness", lambda _, ids: checked_ids.append(ids)
+    )
+    backend = cluster.frontends[process]._backend
+    calls = [
+        process.start_task(backend.perform_operation(CheckReadiness(model_ids), b""))
+        for model_ids in [(), (b"model",)] * 25
+    ]
+    cluster.loop.run_for(1)
+    assert [call.result() for call in calls] == [b""] * 50
+    assert checked_ids == [(), (b"model",), ()]

@@ -1,6 +1,7 @@
 """The main process's end of the socket to a frontend."""
 
 import math
+from typing import Final
 
 import msgspec
 
@@ -8,9 +9,25 @@ from venire.gateway import messages
 from venire.gateway.children import ChildConnection
 from venire.transport.batching import BatchSender
 
+_CALL_DECODER: Final[msgspec.msgpack.Decoder[messages.Call]] = msgspec.msgpack.Decoder(
+    messages.Call
+)
 
-class FrontendConnection(ChildConnection[list[messages.Call] | None]):
-    decoder = msgspec.msgpack.Decoder(list[messages.Call] | None)
+
+class _CallHead(msgspec.Struct, array_like=True):
+    """The first two elements of any call."""
+
+    tag: str
+    first_field: "int | _CallHead"  # A `Submit` starts with its `Read`.
+
+    def get_call_id(self) -> int:
+        field = self.first_field
+        return field if isinstance(field, int) else field.get_call_id()
+
+
+class FrontendConnection(ChildConnection[list[msgspec.Raw] | None]):
+    # Encoding checks no constraint, so each call is decoded alone, and can fail alone.
+    decoder = msgspec.msgpack.Decoder(list[msgspec.Raw] | None)
 
     def __init__(self, handler: messages.CallHandler) -> None:
         super().__init__("frontend")
@@ -20,10 +37,14 @@ class FrontendConnection(ChildConnection[list[messages.Call] | None]):
         self._lease_end_ms = -math.inf
         self._unacknowledged_count = 0
 
-    def handle_message(self, message: list[messages.Call] | None) -> None:
+    def handle_message(self, message: list[msgspec.Raw] | None) -> None:
         self._unacknowledged_count -= message is None
-        for call in message or ():
-            self._handler.handle_call(self, call)
+        for data in message or ():
+            try:
+                self._handler.handle_call(self, _CALL_DECODER.decode(data))
+            except Exception as error:  # A defect must not let one call end every gateway.
+                call_id = msgspec.msgpack.decode(data, type=_CallHead).get_call_id()
+                self.send_result(messages.Failure.from_error(call_id, error))
 
     def update_settings(self, settings: messages.Settings, *, lease_end_ms: float) -> bool:
         """Return whether the frontend has acknowledged `settings`."""

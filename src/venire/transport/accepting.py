@@ -64,7 +64,7 @@ class Listener:
         self,
         create_connection: Callable[[], asyncio.Protocol],
         *,
-        ssl_context: ssl.SSLContext | None,
+        ssl_context: ssl.SSLContext | Callable[[], ssl.SSLContext] | None,
         max_handshake_count: int = 256,
         handshake_timeout_s: float = 10.0,
         threads: HandshakeThreads | None = None,
@@ -120,10 +120,11 @@ class Listener:
         self._add_handshake(asyncio.current_task(), host)
         connection = self._create_connection()
         try:
-            if self._ssl_context is None:
+            context = self._ssl_context() if callable(self._ssl_context) else self._ssl_context
+            if context is None:
                 await self._loop.connect_accepted_socket(lambda: connection, peer_socket)
             else:
-                await self._accept_tls(connection, peer_socket, self._ssl_context)
+                await self._accept_tls(connection, peer_socket, context)
             if isinstance(connection, AnonymousConnection):
                 await connection.wait_for_authentication()
         except OSError as error:

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from itertools import count
 from typing import Final, TypeAlias
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -53,12 +54,20 @@ class Mailbox:
             self._future.set_result(None)
 
 
+class _Execution:
+    """Shared by the callers of equal operations who arrive before it starts."""
+
+    task: asyncio.Task[messages.Result] | None = None
+
+
 class _OperationQueue:
     """The operations of one type, of which the main process performs one at a time."""
 
     def __init__(self) -> None:
         self.lock = asyncio.Lock()
-        self.latest: tuple[messages.Perform, asyncio.Task[messages.Result]] | None = None
+        self.latest_task: asyncio.Task[messages.Result] | None = None
+        # By encoded operation: the executions that have callers and have not started.
+        self.executions = WeakValueDictionary[bytes, _Execution]()
 
 
 class Backend(ProcessConnection[_Incoming]):
@@ -95,23 +104,21 @@ class Backend(ProcessConnection[_Incoming]):
         Callers that wait for an equal operation share its next execution, so the main process's
         work does not grow with their number.
         """
+        call = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
         if isinstance(operation, messages.EraseRequest):
             # An erasure mostly waits, and the main process groups concurrent ones.
-            erasure = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
-            return messages.get_body(await self._fetch_result(erasure))
-        queue, arrival_id = (
-            self._operation_queues[type(operation), tenant_id],
-            self.create_call_id(),
+            return messages.get_body(await self._fetch_result(call))
+        queue = self._operation_queues[type(operation), tenant_id]
+        execution = queue.executions.setdefault(
+            key := msgspec.msgpack.encode(operation), _Execution()
         )
         async with queue.lock:
-            if queue.latest:
-                await asyncio.shield(queue.latest[1])
-            call = queue.latest and queue.latest[0]
-            if not call or call.operation != operation or call.call_id < arrival_id:
-                call = messages.Perform(self.create_call_id(), bool(tenant_id), operation)
-                queue.latest = call, asyncio.create_task(self._fetch_result(call))
-            assert queue.latest
-            return messages.get_body(await asyncio.shield(queue.latest[1]))
+            if execution.task is None:
+                if queue.latest_task:
+                    await asyncio.shield(queue.latest_task)
+                del queue.executions[key]
+                execution.task = queue.latest_task = asyncio.create_task(self._fetch_result(call))
+            return messages.get_body(await asyncio.shield(execution.task))
 
     def handle_message(self, message: _Incoming) -> None:
         if isinstance(message, messages.Results):

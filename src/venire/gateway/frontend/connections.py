@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 import socket
-import ssl
 from collections import deque
 from functools import partial
 from typing import Any, Final, cast
@@ -15,6 +14,7 @@ from aiohttp.streams import EMPTY_PAYLOAD
 from aiohttp.web_protocol import ERROR, _ErrInfo
 
 from venire.gateway.frontend.connection_budget import ConnectionBudget
+from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.problems import HttpError, build_error_response
 from venire.gateway.frontend.router import Router
 from venire.runtime import run_together
@@ -56,7 +56,7 @@ class HttpServer:
             max_count=_MAX_ANONYMOUS_CONNECTION_COUNT, max_size_bytes=_MAX_ANONYMOUS_SIZE_BYTES
         )
 
-    async def run(self, sockets: list[socket.socket], context: ssl.SSLContext | None) -> None:
+    async def run(self, sockets: list[socket.socket], https: HttpsContext | None) -> None:
         """Serve until cancelled, and then close `sockets` and finish the responses in progress."""
         server = web.Server(
             lambda request: cast(_Connection, request.protocol).serve_request(request),
@@ -65,7 +65,7 @@ class HttpServer:
         )
         listener = Listener(
             partial(_Connection, self, server),
-            ssl_context=context,
+            ssl_context=https.get_context if https else None,
             max_handshake_count=_MAX_HANDSHAKE_COUNT,
             handshake_timeout_s=_HANDSHAKE_TIMEOUT_S,
             threads=HandshakeThreads(),

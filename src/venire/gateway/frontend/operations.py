@@ -157,7 +157,7 @@ class OperationRoutes:
 
     async def _stream_page(self, kind: messages.LogKind, call: Call) -> web.StreamResponse:
         query, start, max_count = call.request.query, int(kind == "rounds"), api.MAX_LOG_PAGE_SIZE
-        first = calls.parse_integer(query, "first", default=start, minimum=start, maximum=2**53)
+        first = calls.parse_integer(query, "first", default=start, minimum=start, maximum=2**53 - 1)
         stop = first + calls.parse_integer(query, "count", default=max_count, maximum=max_count)
 
         async def fetch_lines(number: int) -> bytes:

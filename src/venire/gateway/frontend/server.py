@@ -80,6 +80,6 @@ async def serve_api(
     server = HttpServer(Router([*routes, create_openapi_route(routes)], backend, response_counter))
     await backend.settings_event.wait()
     if https:
-        await run_together(server.run(sockets, https.context), https.follow_files())
+        await run_together(server.run(sockets, https), https.follow_files())
     else:
         await server.run(sockets, None)
