@@ -4,6 +4,7 @@ from html import escape
 import pypdfium2
 import pytest
 from PIL import Image
+from reportlab.lib.pagesizes import A4
 from reportlab.lib.pdfencrypt import StandardEncryption
 from reportlab.lib.styles import getSampleStyleSheet
 from reportlab.lib.utils import ImageReader
@@ -76,6 +77,11 @@ INCOMPLETE_FILES = {
         ["Exhibit A"],
         "hidden text on page 2",
     ),
+    "erased_bytes": (
+        build_pdf(build_stream(HEADING + bytes(40))),
+        ["Exhibit A"],
+        "damaged parts of the file",
+    ),
     "font_without_unicode": (
         build_pdf(
             build_stream(b"BT /F 12 Tf 72 700 Td <00040005> Tj ET"),
@@ -95,6 +101,11 @@ def pdf_path(tmp_path):
 def draw_running_lines(canvas, document):
     canvas.drawString(72, 200, "Confidential draft")
     canvas.drawString(72, 30, f"Page {document.page}")
+
+
+def scan_page(content, page_index):
+    with pypdfium2.PdfDocument(content) as document:
+        return document[page_index].render(2).to_pil().convert("L")
 
 
 def draw_scanned_page(canvas):
@@ -153,9 +164,12 @@ def test_scan_without_ocr_is_recorded(lines, has_notice, pdf_path):
     canvas.drawString(72, 700, "Fees are due monthly.")
     canvas.drawImage(ImageReader(Image.new("L", (8, 8))), 72, 750, 120, 40)
     canvas.showPage()
+    original = Canvas(None)
     for index, line in enumerate(lines):
         canvas.drawString(72, 600 - 14 * index, line, mode=3 if index else 0)
-    draw_scanned_page(canvas)
+        original.drawString(72, 600 - 14 * index, line)
+    original.drawString(72, 100, "Signed by the parties")
+    canvas.drawImage(ImageReader(scan_page(original.getpdfdata(), 0)), 0, 0, *A4)
     canvas.save()
     notices = ["[Not reviewed: an image on page 2.]"] * has_notice
     assert read_document(pdf_path).clauses == ["Fees are due monthly.", *lines, *notices]
@@ -175,7 +189,7 @@ AREA = b"/Rect[70 595 172 612]/QuadPoints[70 612 172 612 70 595 172 595]"
 STRIPES = build_stream(
     b"\x00\xff" * 300, b"/Subtype/Image/Width 600/Height 1/BitsPerComponent 8/ColorSpace/DeviceGray"
 )
-SCAN = b"q 600 0 0 640 0 0 cm /X Do Q "
+SCAN = b"q 612 0 0 792 0 0 cm /X Do Q "
 HIDDEN = "[Not reviewed: hidden text on page 2.]"
 IMAGE = "[Not reviewed: an image on page 2.]"
 STRUCK = "[Not reviewed: struck text.]"
@@ -295,6 +309,16 @@ STRUCK = "[Not reviewed: struck text.]"
                 (b"(Egypt) Tj", b"72 603 32 .6", [STRUCK]),
             ]
         ),
+        pytest.param(b"70 603 100 .6 re f " + SECRET, b"", ["Secret $5,000."], id="signature line"),
+        *(
+            pytest.param(
+                b"/Span<</ActualText%s>>BDC %sEMC" % (text, RETYPED),
+                b"",
+                ["Taxes apply too."],
+                id="short replacement text",
+            )
+            for text in (b"(may)", b"(fi)", b"<FEFF200B>")
+        ),
         pytest.param(SECRET + b"9 603 500 0.6 re f", b"", ["Secret $5,000."], id="rule"),
     ],
 )
@@ -331,9 +355,17 @@ def test_line_is_classified_by_the_text_on_the_main_baseline(rise, line, expecte
 )
 @pytest.mark.parametrize("has_box", [False, True])
 def test_box_on_scan_covers_its_ocr_text(operations, has_box):
-    content = build_pdf(build_stream(HEADING + operations + BOX * has_box), STRIPES)
+    scan = scan_page(build_pdf(build_stream(HEADING + SECRET)), 1)
+    entries = b"/Subtype/Image/Width %d/Height %d/BitsPerComponent 8/ColorSpace/DeviceGray"
+    image = build_stream(scan.tobytes(), entries % scan.size)
+    content = build_pdf(build_stream(HEADING + operations + BOX * has_box), image)
     text = " ".join(extract_clauses(content, suffix=".pdf", encoding=""))
     assert ("Secret $5,000." in text, HIDDEN in text) == (not has_box, has_box)
+
+
+def test_large_picture_covers_painted_text():
+    content = build_pdf(build_stream(SECRET + SCAN + HEADING), STRIPES)
+    assert extract_clauses(content, suffix=".pdf", encoding="")[1:] == ["Exhibit A", HIDDEN, IMAGE]
 
 
 @pytest.mark.parametrize("cover", ["black box", "white box", "white text", "shading"])

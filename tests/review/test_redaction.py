@@ -152,6 +152,8 @@ def list_redacted_texts(*texts, **options):
         ("(b) Absent Quillon Ltd consent, it ends.", "(b) Absent [NAME] consent, it ends."),
         ("4.3 When Fenwick Corp defaults, it ends.", "4.3 When [NAME] defaults, it ends."),
         ("(c) Inform Quillon Ltd of each claim.", "(c) Inform [NAME] of each claim."),
+        ("(c) Notify Quillon Ltd of each claim.", "(c) Notify [NAME] of each claim."),
+        ("Pay 250,000\xb9 to Quillon Ltd\xb2 now.", "Pay [AMOUNT]\xb9 to [NAME]\xb2 now."),
         ("(1) Clear Power Ltd agrees.", "(1) [NAME] agrees."),
         ("Pay 5000 over three years.", "Pay [AMOUNT] over three years."),
         ("Pay $7,950 Additional Hours.", "Pay $[AMOUNT] Additional Hours."),

@@ -105,6 +105,11 @@ def test_value_beside_page_number_is_kept():
     assert extract_text_clauses(text) == ["Fees apply.", "The warranty in years is 2"]
 
 
+def test_footer_that_counts_all_pages_is_read_once():
+    text = "Fees apply.\nLease.html 1/2\n\fTax too.\nLease.html 2/2\n"
+    assert extract_text_clauses(text) == ["Fees apply.", "Tax too.", "Lease.html 1/2"]
+
+
 def test_numbered_footer_leaves_the_sentence_that_it_interrupts():
     text = "The Supplier is\nLease 1\n\fnot liable for a delay.\nLease 2\n"
     assert extract_text_clauses(text) == [
@@ -112,6 +117,13 @@ def test_numbered_footer_leaves_the_sentence_that_it_interrupts():
         "Lease 2",
         "Lease 1",
     ]
+
+
+def test_named_encoding_does_not_garble_unicode_file():
+    with pytest.raises(DocumentError, match="valid UTF-8"):
+        extract_text_clauses(TEXT, encoding="windows-1252")
+    assert extract_text_clauses(TEXT.encode("utf-8-sig"), encoding="windows-1252") == CLAUSES
+    assert extract_text_clauses("Fees apply.", encoding="windows-1252") == ["Fees apply."]
 
 
 def test_named_encoding_is_used():

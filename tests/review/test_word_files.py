@@ -81,7 +81,7 @@ def test_table_rows_are_clauses_in_document_order():
     body = f"{build_paragraph('Prices:')}<w:tbl>{''.join(rows)}</w:tbl>{build_paragraph('End.')}"
     assert read_word_clauses(body) == [
         "Prices:",
-        "Item | Price",
+        "Item | [empty] | Price",
         "apples | $5 | net",
         "2. | Fees apply.",
         "Tax too.",

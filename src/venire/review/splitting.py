@@ -15,6 +15,7 @@ from venire.review.structure import (
     CELL_SEPARATOR,
     FUNCTION_WORD,
     MAX_HEADING_WORD_COUNT,
+    SUPERSCRIPT_DIGITS,
     is_heading,
     parse_section_number,
 )
@@ -41,9 +42,11 @@ _COMPOSABLE_RUN: Final = re.compile(r".?[^\x00-\x7f]{1,256}")
 # These two look behind only after their first character, so that `re` can scan for it.
 _HORIZONTAL_RULE: Final = re.compile(r"[-=](?<!\S.)[-=]{3,}(?!\S)")
 _SPACE_AFTER_HYPHEN: Final = re.compile(r"-(?<=\w-) (?!(?:and|or) )(?=\w)")
-_SENTENCE_END: Final = re.compile(r"[.!?][\"'\u201d\u2019)\]]{0,3}$")
+_SENTENCE_END: Final = re.compile(
+    rf"[.!?][\"'\u201d\u2019)\]]{{0,3}}(?:[{SUPERSCRIPT_DIGITS},]{{0,8}}[{SUPERSCRIPT_DIGITS}])?$"
+)
 # Inside a paragraph, only a word with such an end can be the last of a sentence or a list item.
-_BOUNDARY_SUFFIXES: Final = (*".!?\"'\u201d\u2019)]:;", "and", "or")
+_BOUNDARY_SUFFIXES: Final = (*".!?\"'\u201d\u2019)]:;", *SUPERSCRIPT_DIGITS, "and", "or")
 _ENUMERATOR: Final = re.compile(r"\(?(?:\d{1,3}(?:\.\d{1,3})*|[A-Za-z]|[ivx]{2,5}|[IVX]{2,5})[.)]")
 _LABEL: Final = re.compile(rf"{_ENUMERATOR.pattern}|[\d.]+|\u2022")
 _ABBREVIATION: Final = re.compile(

@@ -4,6 +4,7 @@ import re
 from typing import Final
 
 CELL_SEPARATOR: Final = " | "
+SUPERSCRIPT_DIGITS: Final = "\u2070\xb9\xb2\xb3\u2074\u2075\u2076\u2077\u2078\u2079"
 # Lowercase in a title, and never the last word of one.
 FUNCTION_WORD: Final = re.compile(
     r"a|(?i:an|and|any|as|at|by|for|from|in|not|of|on|or|the|this|to|under|upon|with|without)"

@@ -28,6 +28,7 @@ _ISOLATED_PAGE_NUMBER: Final = re.compile(
 )
 _NUMBER: Final = re.compile(r"(?<![\d.,])\d{1,4}(?![\d.,])")
 _PAGE_LABEL: Final = re.compile(r"\b(?:page|pg?\.) ?\Z", re.IGNORECASE)
+_PAGE_TOTAL: Final = re.compile(r"(?: of | ?/ ?)\d{1,4}")
 _MARKED_PAGE_NUMBER: Final = re.compile(r".*page.*|[-\u2013\u2014].*[-\u2013\u2014]", re.IGNORECASE)
 # A line of prose that breaks off. A label, such as "Notice period in months", is shorter.
 _UNFINISHED_LINE: Final = re.compile(r"(?:\S+ +){7}\S*[a-z,]\Z|\b(?:the|an?|any|and|or)\Z")
@@ -180,6 +181,8 @@ def _strip_leading_lines(
         ]
         for key in keys:
             if isinstance(key, str) or _PAGE_LABEL.search(key[0]) or _is_marked_page_number(line):
+                return key
+            if key[1] == 1 and _PAGE_TOTAL.fullmatch(key[2]) and key[2].endswith(str(len(pages))):
                 return key
             # Cover pages have no number, so page numbers can only lag behind the pages.
             if is_page_number(line) and key[1] <= 1:

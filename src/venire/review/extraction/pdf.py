@@ -8,7 +8,12 @@ import pypdfium2
 from venire.review.errors import DocumentError
 from venire.review.extraction.pagination import Page, is_inside_sentence, separate_running_lines
 from venire.review.extraction.pdf_page import PageContent, read_page
-from venire.review.extraction.pdf_streams import has_damaged_stream, save_uniform_copy
+from venire.review.extraction.pdf_streams import (
+    disable_standard_font_mappings,
+    has_damaged_stream,
+    has_irregular_page_tree,
+    save_uniform_copy,
+)
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count, check_page_count
@@ -73,14 +78,21 @@ def _read_file(content: bytes) -> tuple[list[PageContent], list[str]]:
             notices.append(format_omission_notice("damaged parts of the file"))
         if document.count_attachments() > 0:
             notices.append(format_omission_notice("an attached file"))
+        repaired_copy = disable_standard_font_mappings(uniform_copy)
+        # Few files need pypdf, and importing it takes longer than reading a short file.
+        if has_irregular_page_tree(uniform_copy, len(document)):
+            from venire.review.extraction.pdf_page_tree import flatten_page_tree
+
+            repaired_copy = flatten_page_tree(repaired_copy)
         if b"/OCProperties" in uniform_copy:
-            # Few files have layers, and importing pypdf takes longer than reading a short file.
             from venire.review.extraction.pdf_layers import mark_hidden_layers
 
-            if marked_copy := mark_hidden_layers(uniform_copy):
+            if marked_copy := mark_hidden_layers(repaired_copy):
                 notices.append(format_omission_notice("a hidden layer"))
-                with pypdfium2.PdfDocument(marked_copy) as marked_document:
-                    return _read_pages(marked_document), notices
+                repaired_copy = marked_copy
+        if repaired_copy == uniform_copy:
+            return _read_pages(document), notices
+    with pypdfium2.PdfDocument(repaired_copy) as document:
         return _read_pages(document), notices
 
 

@@ -3,7 +3,7 @@
 import hashlib
 import math
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Final, NamedTuple
 
 from venire.review.extraction.pdf_objects import (
@@ -23,6 +23,8 @@ _MAX_CHECK_BOX_SIZE_POINTS: Final = 16
 _MAX_CORNER_RADIUS_POINTS: Final = 15
 # A path with more dots inside its bounds draws a bitmap.
 _MAX_INNER_DOT_COUNT: Final = 50
+# The corners of a border can be mitered.
+_MAX_BEVEL_POINTS: Final = 2
 _TOLERANCE_POINTS: Final = 0.5
 # An image that covers this share of its page can be a part of a scan, even if it has one color.
 _MIN_SCAN_AREA_RATIO: Final = 0.1
@@ -67,7 +69,8 @@ def _get_size(bounds: Bounds) -> tuple[float, float]:
 
 
 def _is_mark(subpath: Subpath) -> bool:
-    short_side, long_side = sorted(_get_size(enclose_points(subpath.points)))
+    bounds = enclose_points(subpath.points)
+    short_side, long_side = sorted(_get_size(bounds))
     if short_side < _MIN_MARK_SIZE_POINTS:
         return False
     # The width and the height of each segment.
@@ -78,19 +81,20 @@ def _is_mark(subpath: Subpath) -> bool:
         lengths = sorted(filter(None, (math.hypot(*step) for step in steps)))
         if lengths[1:] and lengths[1] < _MIN_MARK_SIZE_POINTS:
             return False
-    if any(min(step) > _TOLERANCE_POINTS and not is_curve for step, is_curve in segments):
+    if any(min(step) > _MAX_BEVEL_POINTS and not is_curve for step, is_curve in segments):
         return True
     is_square = long_side - short_side <= 2 * _TOLERANCE_POINTS
     if is_square and long_side <= _MAX_CHECK_BOX_SIZE_POINTS:
         # Table borders can form three sides of a square.
         return long_side > _MAX_BULLET_SIZE_POINTS and len(steps) > 3
-    curve_steps = [step for step, is_curve in segments if is_curve]
     if long_side <= 2 * _MAX_CORNER_RADIUS_POINTS:
         # Such as the letter E.
-        return bool(curve_steps) or len(steps) > 5
-    # A rounded frame has four corners of up to two curves, each of three points.
-    return len(curve_steps) > 24 or any(
-        max(step) > _MAX_CORNER_RADIUS_POINTS for step in curve_steps
+        return any(subpath.curve_flags) or len(steps) > 5
+    # A rounded frame has curves only at its corners.
+    return any(
+        min(abs(point[axis] - edge) for edge in bounds[axis::2]) > _MAX_CORNER_RADIUS_POINTS
+        for point in compress(subpath.points, subpath.curve_flags)
+        for axis in (0, 1)
     )
 
 

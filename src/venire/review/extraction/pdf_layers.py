@@ -13,7 +13,7 @@ from venire.review.extraction.pdf_objects import HIDDEN_LAYER_KEY
 
 _HIDDEN_ANNOTATION_FLAG: Final = 2
 # pypdf does not check the types of a file's objects.
-_PARSE_ERRORS: Final = (
+PARSE_ERRORS: Final = (
     PyPdfError,
     AssertionError,
     AttributeError,
@@ -38,7 +38,7 @@ def mark_hidden_layers(content: bytes) -> bytes | None:
         if hidden_count == 0:
             return None
         writer.write(buffer := BytesIO())
-    except _PARSE_ERRORS as error:
+    except PARSE_ERRORS as error:
         raise DocumentError(f"the file's layers are damaged: {str(error)!r:.200}") from error
     return buffer.getvalue()
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import math
+import re
 import secrets
 from collections import defaultdict
 from collections.abc import Sequence
@@ -19,14 +20,18 @@ Point: TypeAlias = tuple[float, float]
 HIDDEN_LAYER_KEY: Final = f"Hidden{secrets.token_hex(8)}"
 _UNPAINTED_MODES: Final = (raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP)
 # More than PDFium parses.
-_MAX_FORM_DEPTH: Final = 100
+MAX_FORM_DEPTH: Final = 100
 # The rows and columns of the grid on which text and graphics are tested for overlap.
 _GRID_SIZE: Final = 32
 _MAX_DARK_LEVEL: Final = 160
 # Smaller text has its glyphs measured. The size alone is no verdict: a Type 3 font has any scale.
 _MIN_PLAIN_FONT_SIZE_POINTS: Final = 5
-# A ligature's glyph may have no other text than an ActualText: "ffi" in UTF-16, with its BOM.
-_MAX_LIGATURE_SIZE_BYTES: Final = 8
+# A ligature's glyph may have no other text than an ActualText. The same holds outside ASCII.
+_GLYPH_TEXT: Final = re.compile(
+    r"f{1,2}[bfhijklt]|t{1,2}[fit]|[cs]t|Th|[^\x00-\xff\u2000-\u206f\ufeff]{1,3}"
+)
+_MAX_GLYPH_TEXT_SIZE_BYTES: Final = 8
+_MAX_GLYPH_WIDTH_RATIO: Final = 1.5
 _HAIRLINE_WIDTH_POINTS: Final = 0.1
 
 
@@ -35,6 +40,7 @@ class Character(NamedTuple):
     is_alphanumeric: bool
     bounds: Bounds
     object_address: bytes
+    paint_index: int
 
 
 class Subpath(NamedTuple):
@@ -43,11 +49,13 @@ class Subpath(NamedTuple):
     curve_flags: list[bool]
     # 0 if the subpath is only filled.
     stroke_width: float
+    paint_index: int
 
 
 class PageObject(NamedTuple):
     handle: pypdfium2.PdfObject
     bounds: Bounds
+    paint_index: int
 
     @property
     def is_painted(self) -> bool:
@@ -57,12 +65,13 @@ class PageObject(NamedTuple):
 def collect_objects(page: pypdfium2.PdfPage) -> defaultdict[int, list[PageObject]]:
     """Deactivate the objects of hidden layers, and return the others, except forms, by type."""
     objects = defaultdict(list)
-    for item in page.get_objects(max_depth=_MAX_FORM_DEPTH):
+    seen_marks: set[bytes] = set()
+    for paint_index, item in enumerate(page.get_objects(max_depth=MAX_FORM_DEPTH)):
         if _is_in_hidden_layer(item):
             raw.FPDFPageObj_SetIsActive(item, False)
         elif item.type != raw.FPDF_PAGEOBJ_FORM:
-            _remove_replacement_text(item)
-            objects[item.type].append(PageObject(item, compute_bounds(item)))
+            _remove_replacement_text(item, seen_marks)
+            objects[item.type].append(PageObject(item, compute_bounds(item), paint_index))
     return objects
 
 
@@ -94,7 +103,7 @@ def _locate_cells(bounds: Bounds, page_bounds: Bounds) -> tuple[range, ...]:
 
 
 def _is_plain_text(item: PageObject, page_bounds: Bounds) -> bool:
-    handle, (left, bottom, right, top) = item
+    handle, (left, bottom, right, top), _ = item
     red, green, blue, alpha = (ctypes.c_uint() for _ in range(4))
     return bool(
         handle.container is None
@@ -135,7 +144,7 @@ def list_subpaths(path: PageObject) -> list[Subpath]:
         segment = raw.FPDFPath_GetPathSegment(handle, index)
         segment_type = raw.FPDFPathSegment_GetType(segment)
         if not subpaths or segment_type == raw.FPDF_SEGMENT_MOVETO:
-            subpaths.append(Subpath([], [], stroke_width))
+            subpaths.append(Subpath([], [], stroke_width, path.paint_index))
         raw.FPDFPathSegment_GetPoint(segment, x, y)
         subpaths[-1].points.append(matrix.on_point(x.value, y.value))
         subpaths[-1].curve_flags.append(segment_type == raw.FPDF_SEGMENT_BEZIERTO)
@@ -168,16 +177,30 @@ def contains_center(outer: Bounds, inner: Bounds) -> bool:
     )
 
 
-def _remove_replacement_text(item: pypdfium2.PdfObject) -> None:
-    """PDFium extracts an ActualText instead of the glyphs, although no reader sees it."""
-    size_bytes = ctypes.c_ulong()
+def _remove_replacement_text(item: pypdfium2.PdfObject, seen_marks: set[bytes]) -> None:
+    """PDFium extracts an ActualText instead of the glyphs, although no reader sees it.
+
+    It stays only as the text of one glyph: of a narrow object that is alone in its sequence.
+    """
+    buffer, size_bytes = (ctypes.c_ubyte * _MAX_GLYPH_TEXT_SIZE_BYTES)(), ctypes.c_ulong()
     for index in range(raw.FPDFPageObj_CountMarks(item)):
         mark = raw.FPDFPageObj_GetMark(item, index)
-        if (
-            raw.FPDFPageObjMark_GetParamBlobValue(mark, b"ActualText", None, 0, size_bytes)
-            and size_bytes.value > _MAX_LIGATURE_SIZE_BYTES
+        if not raw.FPDFPageObjMark_GetParamBlobValue(
+            mark, b"ActualText", buffer, len(buffer), size_bytes
+        ):
+            continue
+        value = bytes(buffer)[: size_bytes.value]
+        text = value.decode("utf-16" if value.startswith(b"\xfe\xff") else "latin-1", "replace")
+        left, bottom, right, top = item.get_bounds()
+        if not (
+            item.type == raw.FPDF_PAGEOBJ_TEXT
+            and size_bytes.value <= len(buffer)
+            and _GLYPH_TEXT.fullmatch(text)
+            and max(right - left, top - bottom) <= _MAX_GLYPH_WIDTH_RATIO * _compute_font_size(item)
+            and bytes(mark) not in seen_marks
         ):
             raw.FPDFPageObjMark_RemoveParam(item, mark, b"ActualText")
+        seen_marks.add(bytes(mark))
 
 
 def _is_in_hidden_layer(item: pypdfium2.PdfObject | None) -> bool:

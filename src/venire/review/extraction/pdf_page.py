@@ -2,30 +2,22 @@
 
 import ctypes
 import math
-import re
-from collections.abc import Iterator
 from contextlib import closing
-from itertools import pairwise
-from statistics import median_low
 from typing import Final, NamedTuple
 
 import pypdfium2
 from pypdfium2 import raw
 
 from venire.review.errors import DocumentError
+from venire.review.extraction.pdf_fields import read_annotation_bounds, read_field, separate_values
+from venire.review.extraction.pdf_glyphs import read_lines
 from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
-from venire.review.extraction.pdf_objects import Bounds
+from venire.review.extraction.pdf_layout import Field, arrange_text
+from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds
 from venire.review.extraction.pdf_visibility import VisibleText
 
 # With fewer characters of OCR text, a scan may be only partly transcribed.
 _MIN_OCR_CHARACTER_COUNT: Final = 200
-# Bullets and other symbols without a Unicode mapping stay below this share of a page's characters.
-_MAX_UNMAPPED_RATIO: Final = 0.02
-# PDFium returns the code of a glyph that has no Unicode mapping.
-_CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f]")
-# PDFium replaces a hyphen and the line break after it with U+FFFE.
-_LINE: Final = re.compile(r"[^\n\ufffe]*[\n\ufffe]|.+")
-_MIN_PARAGRAPH_SPACING_RATIO: Final = 1.4
 # By subtype: the annotations whose content is a file.
 _EMBEDDED_CONTENT: Final = {
     raw.FPDF_ANNOT_FILEATTACHMENT: "an attached file",
@@ -45,92 +37,92 @@ class PageContent(NamedTuple):
     has_struck_text: bool
 
 
+class _Annotations(NamedTuple):
+    omissions: set[str]
+    redaction_marks: list[Bounds]
+    fields: list[Field]
+
+
 def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
     # Flattening moves form values and typed annotations into the text layer of the reloaded page.
     # `PdfPage.flatten` refuses a document without a form.
     with closing(document[page_index]) as page:
-        indices = range(raw.FPDFPage_GetAnnotCount(page))
-        omissions = sorted(filter(None, {_prepare_annotation(page, index) for index in indices}))
-        redaction_marks = [item for index in indices for item in _read_redaction_mark(page, index)]
-        if indices:
-            # Rendering generates the appearance of a box or a strike that has none.
-            page.render(1 / max(*page.get_size(), 1), may_draw_forms=False)
+        object_count = raw.FPDFPage_CountObjects(page)
+        annotations = _prepare_annotations(page)
         if raw.FPDFPage_Flatten(page, raw.FLAT_NORMALDISPLAY) == raw.FLATTEN_FAIL:
             raise DocumentError(f"the annotations of page {page_index + 1} are unreadable")
     with closing(document[page_index]) as page:
-        visible_text = VisibleText(page, redaction_marks)
-        text_page = visible_text.text_page
-        if visible_text.hidden_indices:
-            omissions.append("hidden text")
-        images = visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]
+        visible_text = VisibleText(page, annotations.redaction_marks)
         graphics = _find_graphics(visible_text, page_area=math.prod(page.get_size()))
-        if _has_unmapped_text(text_page):
-            omissions.append("text in an unreadable font")
-        text = _read_text(text_page, visible_text.hidden_indices | visible_text.struck_indices)
-    text = _CONTROL_CHARACTER.sub("\N{REPLACEMENT CHARACTER}", text)
+        omitted_indices = visible_text.hidden_indices | visible_text.struck_indices
+        lines = read_lines(visible_text.text_page, omitted_indices)
+        addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
+
+        def is_annotation(index: int) -> bool:
+            return bytes(raw.FPDFText_GetTextObject(visible_text.text_page.raw, index)) in addresses
+
+        text = arrange_text(*separate_values(lines, annotations.fields, is_annotation))
+    omissions = sorted(annotations.omissions)
+    if visible_text.hidden_indices:
+        omissions.append("hidden text")
+    if any(item.is_unmapped and not item.is_omitted for line in lines for item in line):
+        omissions.append("text in an unreadable font")
     return PageContent(
         text,
-        has_image=bool(images),
+        has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
         graphics=graphics,
         has_struck_text=bool(visible_text.struck_indices),
     )
 
 
-def _read_text(text_page: pypdfium2.PdfTextPage, omitted_indices: set[int]) -> str:
-    """Return the lines of a page, with a blank line wherever they are unusually far apart."""
-    lines = _LINE.findall(text_page.get_text_range(errors="replace"))
-    omitted_text_indices = {
-        raw.FPDFText_GetTextIndexFromCharIndex(text_page, index) for index in omitted_indices
-    }
-    baselines = []
-    text_index = 0
-    x, y = ctypes.c_double(), ctypes.c_double()
-    for line_index, line in enumerate(lines):
-        character_index = raw.FPDFText_GetCharIndexFromTextIndex(text_page, text_index)
-        raw.FPDFText_GetCharOrigin(text_page, character_index, x, y)
-        baselines.append(y.value)
-        if omitted_text_indices:
-            lines[line_index] = _omit_characters(line, text_index, omitted_text_indices)
-        text_index += len(line.encode("utf-16-le")) // 2
-    gaps = [upper - lower for upper, lower in pairwise(baselines)]
-    line_spacing = median_low([gap for gap in gaps if gap > 0] or [0])
-    text = "".join(
-        line + "\n" * (gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing)
-        for line, gap in zip(lines, [*gaps, 0], strict=False)
-    )
-    return text.replace("\ufffe", "-\n")
+def _prepare_annotations(page: pypdfium2.PdfPage) -> _Annotations:
+    annotations = _Annotations(set(), [], [])
+    indices = range(raw.FPDFPage_GetAnnotCount(page))
+    for index in indices:
+        annotation = raw.FPDFPage_GetAnnot(page, index)
+        if description := _prepare_annotation(annotation):
+            annotations.omissions.add(description)
+        if _is_redaction_mark(annotation):
+            annotations.redaction_marks.append(read_annotation_bounds(annotation))
+        if field := read_field(page, annotation):
+            annotations.fields.append(field)
+        raw.FPDFPage_CloseAnnot(annotation)
+    if indices:
+        # Flattening gives a page that inherits its size the size of US Letter.
+        bounds = page.get_bbox()
+        page.set_mediabox(*bounds)
+        page.set_cropbox(*bounds)
+        # Rendering generates the appearance of a box or a strike that has none.
+        page.render(1 / max(*page.get_size(), 1), may_draw_forms=False)
+    return annotations
 
 
-def _omit_characters(line: str, text_index: int, omitted_text_indices: set[int]) -> str:
-    """`line` starts at `text_index`, which counts UTF-16 code units."""
-    remainder = ""
-    for character in line:
-        if text_index not in omitted_text_indices:
-            remainder += character
-        text_index += 1 + (ord(character) > 0xFFFF)
-    # A blank line would end the paragraph.
-    return remainder if remainder.strip() or not line.strip() else ""
+def _list_annotation_texts(page: pypdfium2.PdfPage, object_count: int) -> set[bytes]:
+    """Return the addresses of the objects that flattening added to the first `object_count`."""
+    addresses = set()
+    for item in page.get_objects(max_depth=MAX_FORM_DEPTH):
+        object_count -= item.container is None
+        if object_count < 0:
+            addresses.add(bytes(item.raw))
+    return addresses
 
 
-def _read_redaction_mark(page: pypdfium2.PdfPage, annotation_index: int) -> Iterator[Bounds]:
-    """Yield the area of an unapplied redaction, or of a filled polygon that PDFium cannot draw."""
-    annotation = raw.FPDFPage_GetAnnot(page, annotation_index)
+def _is_redaction_mark(annotation: raw.FPDF_ANNOTATION) -> bool:
+    """An unapplied redaction covers text, and so does a filled polygon that PDFium cannot draw."""
     subtype = raw.FPDFAnnot_GetSubtype(annotation)
-    if subtype == raw.FPDF_ANNOT_REDACT or (
-        subtype == raw.FPDF_ANNOT_POLYGON
-        and raw.FPDFAnnot_HasKey(annotation, b"IC")
-        and not raw.FPDFAnnot_HasKey(annotation, b"AP")
-    ):
-        raw.FPDFAnnot_GetRect(annotation, rectangle := raw.FS_RECTF())
-        xs, ys = (rectangle.left, rectangle.right), (rectangle.bottom, rectangle.top)
-        yield min(xs), min(ys), max(xs), max(ys)
-    raw.FPDFPage_CloseAnnot(annotation)
+    return bool(
+        subtype == raw.FPDF_ANNOT_REDACT
+        or (
+            subtype == raw.FPDF_ANNOT_POLYGON
+            and raw.FPDFAnnot_HasKey(annotation, b"IC")
+            and not raw.FPDFAnnot_HasKey(annotation, b"AP")
+        )
+    )
 
 
-def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str | None:
+def _prepare_annotation(annotation: raw.FPDF_ANNOTATION) -> str | None:
     """Keep flattening from showing a hidden annotation, and describe content that it discards."""
-    annotation = raw.FPDFPage_GetAnnot(page, annotation_index)
     subtype = raw.FPDFAnnot_GetSubtype(annotation)
     has_appearance = raw.FPDFAnnot_HasKey(annotation, b"AP")
     if subtype == raw.FPDF_ANNOT_LINE and not has_appearance:
@@ -144,7 +136,6 @@ def _prepare_annotation(page: pypdfium2.PdfPage, annotation_index: int) -> str |
         description = "a typed annotation"
     else:
         description = None
-    raw.FPDFPage_CloseAnnot(annotation)
     return _EMBEDDED_CONTENT.get(subtype, description)
 
 
@@ -156,12 +147,6 @@ def _set_line_appearance(annotation: raw.FPDF_ANNOTATION) -> None:
         stream = f"{width.value:f} w {start.x:f} {start.y:f} m {end.x:f} {end.y:f} l S"
         characters = (ctypes.c_ushort * (len(stream) + 1))(*stream.encode())
         raw.FPDFAnnot_SetAP(annotation, raw.FPDF_ANNOT_APPEARANCEMODE_NORMAL, characters)
-
-
-def _has_unmapped_text(text_page: pypdfium2.PdfTextPage) -> bool:
-    indices = range(text_page.count_chars())
-    unmapped_count = sum(raw.FPDFText_HasUnicodeMapError(text_page.raw, index) for index in indices)
-    return bool(unmapped_count > _MAX_UNMAPPED_RATIO * len(indices))
 
 
 def _find_graphics(visible_text: VisibleText, *, page_area: float) -> set[Graphic]:

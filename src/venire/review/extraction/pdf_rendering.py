@@ -10,7 +10,7 @@ from functools import cached_property
 from typing import Final
 
 import pypdfium2
-from PIL import Image, ImageChops
+from PIL import Image, ImageChops, ImageStat
 from pypdfium2 import raw
 
 from venire.review.extraction.colors import MIN_TEXT_CONTRAST
@@ -75,6 +75,19 @@ class PageRendering:
         """As `has_background_mark`, for all of `bounds` and a margin, which can be negative."""
         return _has_detail(self.crop_background(bounds, margin_points=margin_points))
 
+    def measure_ink(self, area: Bounds, boxes: Iterable[Bounds]) -> int:
+        """Count the pixels in the middle of `boxes` that differ from the usual level of `area`."""
+        region = self.crop_background(area, margin_points=0).convert("L")
+        paper_level = ImageStat.Stat(region).median[0]
+        return sum(
+            count
+            for box in boxes
+            for level, count in enumerate(
+                self._background.crop(self._locate_pixels(box)).convert("L").histogram()
+            )
+            if abs(level - paper_level) >= _MIN_SCAN_CONTRAST
+        )
+
     def crop_background(self, bounds: Bounds, *, margin_points: float) -> Image.Image:
         """Return a part of the page as it is rendered without text."""
         left, bottom, right, top = bounds
@@ -91,7 +104,7 @@ class PageRendering:
     def _group_disjoint_texts(self, texts: Sequence[PageObject]) -> list[list[pypdfium2.PdfObject]]:
         """Separate overlapping objects, or text typed over a box would reveal the text under it."""
         groups: list[tuple[Image.Image, list[pypdfium2.PdfObject]]] = []
-        for item, bounds in texts:
+        for item, bounds, _ in texts:
             left, top, right, bottom = box = self._locate_pixels(bounds)
             # Neighbors on a line can share their outermost pixels.
             inner_box = (min(left + 2, right), top, max(right - 2, min(left + 2, right)), bottom)

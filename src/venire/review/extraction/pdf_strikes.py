@@ -27,6 +27,8 @@ _STRIKE_HEIGHT_RATIOS: Final = (0.25, 0.85)
 _MIN_UNDERLINE_HEIGHT_RATIO: Final = -0.5
 # In heights of the text: a strike can cover a space or a punctuation mark on each side.
 _MAX_OVERHANG_RATIO: Final = 4
+# A line that is painted before its text is more likely a signature line than a strike.
+_MAX_OVERHANG_RATIO_BELOW: Final = 1
 
 
 def find_struck_indices(
@@ -41,7 +43,11 @@ def find_struck_indices(
         bounds = _compute_upright_bounds(item.bounds, (x.value, y.value), degrees)
         groups[degrees].append(item._replace(bounds=bounds))
     for degrees, items in groups.items():
-        lines = filter(None, (_compute_line_bounds(subpath, degrees) for subpath in subpaths))
+        lines = (
+            (line, subpath.paint_index)
+            for subpath in subpaths
+            if (line := _compute_line_bounds(subpath, degrees))
+        )
         yield from _find_crossed_indices(items, lines)
 
 
@@ -79,12 +85,14 @@ def _compute_line_bounds(subpath: Subpath, degrees: int) -> Bounds | None:
     return (left - margin, bottom, right + margin, top) if is_straight or is_wavy else None
 
 
-def _find_crossed_indices(characters: list[Character], lines: Iterable[Bounds]) -> Iterator[int]:
+def _find_crossed_indices(
+    characters: list[Character], lines: Iterable[tuple[Bounds, int]]
+) -> Iterator[int]:
     """Yield the indices of the upright `characters` that one of the horizontal `lines` strikes."""
     characters = sorted(characters, key=_get_bottom)
     max_height = max(item.bounds[3] - item.bounds[1] for item in characters)
     low_ratio, high_ratio = _STRIKE_HEIGHT_RATIOS
-    for left, line_bottom, right, line_top in lines:
+    for (left, line_bottom, right, line_top), paint_index in lines:
         y = (line_bottom + line_top) / 2
         start = bisect_left(characters, y - max_height, key=_get_bottom)
         crossed, underlined = [], []
@@ -103,7 +111,9 @@ def _find_crossed_indices(characters: list[Character], lines: Iterable[Bounds]) 
             # A table's rule, or a form's line under misaligned text, is longer than that text.
             lefts, bottoms, rights, tops = zip(*(item.bounds for item in crossed), strict=True)
             overhang = (right - left) - (max(rights) - min(lefts))
-            if overhang <= _MAX_OVERHANG_RATIO * (max(tops) - min(bottoms)):
+            is_below = all(paint_index < item.paint_index for item in crossed)
+            max_ratio = _MAX_OVERHANG_RATIO_BELOW if is_below else _MAX_OVERHANG_RATIO
+            if overhang <= max_ratio * (max(tops) - min(bottoms)):
                 yield from (item.character_index for item in crossed)
 
 

@@ -14,16 +14,21 @@ from venire.review.extraction.pdf_objects import (
     collect_objects,
     compute_bounds,
     contains_center,
+    enclose_points,
     list_subpaths,
+    rotate_point,
     select_doubtful_texts,
 )
 from venire.review.extraction.pdf_rendering import PageRendering
-from venire.review.extraction.pdf_strikes import find_struck_indices
+from venire.review.extraction.pdf_strikes import find_struck_indices, read_character_angle
 
 # An image that covers this share of its page is a scan, which can lie over its painted OCR text.
 _MIN_SCAN_AREA_RATIO: Final = 0.5
 # A text object whose glyphs are all smaller is illegible. That covers font sizes up to 2 pt.
 _MIN_GLYPH_SIZE_POINTS: Final = 2
+# The space between two lines is this share of a word's height above the word.
+_LINE_GAP_OFFSET_RATIO: Final = 0.8
+_MIN_TRANSCRIPT_INK_RATIO: Final = 1.5
 
 
 class VisibleText:
@@ -44,7 +49,7 @@ class VisibleText:
         if not texts:
             return
         transcripts = _find_transcripts(page, all_texts, objects[raw.FPDF_PAGEOBJ_IMAGE])
-        words = list(self._read_words({bytes(item.handle.raw) for item in texts}))
+        words = list(self._read_words({bytes(item.handle.raw): item.paint_index for item in texts}))
         marked_indices = {
             item.character_index
             for word in words
@@ -53,6 +58,15 @@ class VisibleText:
         }
         marked_indices.update(self._probe_missing_glyphs(page, all_texts, words))
         marked_indices.difference_update(_find_small_indices(words))
+        painted_addresses = {bytes(item.handle.raw) for item in painted_texts} & transcripts
+        covered_words = [
+            word
+            for word in words
+            if word[0].object_address in painted_addresses
+            and marked_indices.isdisjoint(item.character_index for item in word)
+        ]
+        if covered_words and not self._match_scan(covered_words):
+            transcripts -= painted_addresses
         for word in words:
             flags = [item.character_index not in marked_indices for item in word]
             if word[0].object_address in transcripts and any(flags):
@@ -64,21 +78,41 @@ class VisibleText:
                 self.hidden_indices.update(_select_part(word, flags))
         self._find_struck_text(words, objects[raw.FPDF_PAGEOBJ_PATH])
 
-    def _read_words(self, object_addresses: set[bytes]) -> Iterator[list[Character]]:
+    def _read_words(self, paint_indices: dict[bytes, int]) -> Iterator[list[Character]]:
         handle, word = self.text_page.raw, []
         left, right, bottom, top = (ctypes.c_double() for _ in range(4))
         for index in range(self.text_page.count_chars()):
             character = chr(min(raw.FPDFText_GetUnicode(handle, index), 0x10FFFF))
             address = bytes(raw.FPDFText_GetTextObject(handle, index))
-            if address in object_addresses and not character.isspace():
+            if address in paint_indices and not character.isspace():
                 raw.FPDFText_GetCharBox(handle, index, left, right, bottom, top)
                 bounds = (left.value, bottom.value, right.value, top.value)
-                word.append(Character(index, character.isalnum(), bounds, address))
+                word.append(
+                    Character(index, character.isalnum(), bounds, address, paint_indices[address])
+                )
             elif word:
                 yield word
                 word = []
         if word:
             yield word
+
+    def _match_scan(self, words: list[list[Character]]) -> bool:
+        """Return whether the image over `words` has its ink on them, not between their lines."""
+        boxes, shifted_boxes = [], []
+        for word in words:
+            box = enclose_points(
+                [point for item in word for point in (item.bounds[:2], item.bounds[2:])]
+            )
+            angle = read_character_angle(self.text_page, word[0].character_index)
+            height = box[3] - box[1] if angle % 180 < 45 else box[2] - box[0]
+            x, y = rotate_point((0, _LINE_GAP_OFFSET_RATIO * height), angle)
+            boxes.append(box)
+            shifted_boxes.append((box[0] + x, box[1] + y, box[2] + x, box[3] + y))
+        area = enclose_points(
+            [point for box in boxes + shifted_boxes for point in (box[:2], box[2:])]
+        )
+        ink, other_ink = (self.rendering.measure_ink(area, item) for item in (boxes, shifted_boxes))
+        return ink > _MIN_TRANSCRIPT_INK_RATIO * other_ink
 
     def _is_blank_on_scan(self, word: list[Character], rendering: PageRendering) -> bool:
         # OCR locates words, not characters, and its font can have empty glyphs.
@@ -150,7 +184,7 @@ def _fill_with_letters(item: PageObject) -> PageObject:
         # The bounds of the original text omit a last character that has no glyph.
         if max(right - left, top - bottom) >= 2 * size:
             break
-    return PageObject(item.handle, bounds)
+    return item._replace(bounds=bounds)
 
 
 def _select_part(word: list[Character], flags: list[bool]) -> Iterator[int]:

@@ -75,6 +75,8 @@ def _is_page_sequence(indices: list[int], texts: list[str]) -> bool:
         [texts[index] for index in indices],
         has_page_position=any(
             is_inside_sentence(texts[index - 1], texts[index + 1])
+            # A value has a label, and a section has only one number.
+            or (texts[index - 1].endswith(".") and parse_section_number(texts[index + 1]))
             for index in indices
             if 0 < index < len(texts) - 1
         ),

@@ -25,13 +25,14 @@ _STRIKABLE_TAGS: Final = (
 )
 # A narrower shape is a check box, and a lower one is a rule.
 _MIN_COVER_SIZE_POINTS: Final = (20, 6)
-_EMUS_PER_POINT: Final = 12_700
+EMUS_PER_POINT: Final = 12_700
 
 
 class TextVisibility:
     def __init__(self, styles: StyleSheet) -> None:
         # The descriptions of the removed text that needs a notice.
         self.omissions: set[str] = set()
+        self._resolve_chain = cache(styles.resolve_chain)
         self._colors = TextColors(styles)
         self._hidden = _RunProperty(styles, "w:vanish", is_toggle=True)
         self._strikes = (
@@ -50,6 +51,11 @@ class TextVisibility:
                         run.remove(child)
                         self.omissions.add("struck text" if is_struck else "hidden text")
 
+    def is_superscript(self, run: Element) -> bool:
+        styles = self._resolve_chain(get_value(run, "w:rPr/w:rStyle"), "character").values()
+        values = (get_value(item, "w:rPr/w:vertAlign") for item in (run, *styles))
+        return next(filter(None, values), None) == "superscript"
+
     def has_hidden_mark(self, paragraph: Element) -> bool:
         return paragraph.tag == _PARAGRAPH and self._hidden.is_set(paragraph.get_or_add_pPr())
 
@@ -65,12 +71,20 @@ def check_covering_shapes(root: Element) -> None:
     for shape in root.iter(*SHAPE_TAGS):
         fill = read_shape_fill(shape)
         # A text box is white by default.
-        if fill and (has_contrast(fill, WHITE) or not "".join(shape.itertext(_TEXT)).strip()):
-            sizes = zip(_measure_foreground_shape(shape), _MIN_COVER_SIZE_POINTS, strict=True)
-            if all(size >= min_size for size, min_size in sizes):
-                raise DocumentError(
-                    "a filled shape lies in front of the text and may cover some: save it as PDF"
-                )
+        has_text = bool("".join(shape.itertext(_TEXT)).strip())
+        if (
+            fill
+            and (has_contrast(fill, WHITE) or not has_text)
+            and is_large_foreground_shape(shape)
+        ):
+            raise DocumentError(
+                "a filled shape lies in front of the text and may cover some: save it as PDF"
+            )
+
+
+def is_large_foreground_shape(shape: Element) -> bool:
+    sizes = zip(_measure_foreground_shape(shape), _MIN_COVER_SIZE_POINTS, strict=True)
+    return all(size >= min_size for size, min_size in sizes)
 
 
 def _measure_foreground_shape(shape: Element) -> list[float]:
@@ -83,7 +97,7 @@ def _measure_foreground_shape(shape: Element) -> list[float]:
         if is_line or is_behind or anchor.find(qn("wp:wrapNone")) is None:
             return [0, 0]
         extent = anchor.find(qn("wp:extent"))
-        return [parse_integer(extent.get(name)) / _EMUS_PER_POINT for name in ("cx", "cy")]
+        return [parse_integer(extent.get(name)) / EMUS_PER_POINT for name in ("cx", "cy")]
     style = shape.get("style", "")
     if (
         "absolute" not in style

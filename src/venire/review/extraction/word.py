@@ -1,6 +1,7 @@
 """Paragraphs of a .docx file, as it prints with every tracked change accepted."""
 
 import lzma
+import re
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator
@@ -18,12 +19,16 @@ from venire.review.extraction.package import open_word_document
 from venire.review.extraction.pagination import is_page_number
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.styles import StyleSheet
+from venire.review.extraction.symbols import format_superscript
 from venire.review.extraction.visibility import TextVisibility, check_covering_shapes
+from venire.review.extraction.word_covers import remove_covered_text, remove_hidden_drawings
+from venire.review.extraction.word_fields import ComputedText
+from venire.review.extraction.word_tables import Row, format_rows
 from venire.review.limits import check_character_count
 from venire.review.omissions import format_omission_notice
-from venire.review.structure import CELL_SEPARATOR
 
 _PARAGRAPH, _RUN, _TEXT, _ROW, _CELL = map(qn, ("w:p", "w:r", "w:t", "w:tr", "w:tc"))
+_TABLE, _GRAPHIC = map(qn, ("w:tbl", "a:graphicData"))
 _TEXT_BOX, _EQUATION, _FORM_FIELD = map(qn, ("w:txbxContent", "m:oMath", "w:ffData"))
 _UNCONVERTED_CONTENT, _DRAWING_PARAGRAPH = map(qn, ("w:altChunk", "a:p"))
 _COMPATIBILITY: Final = "{http://schemas.openxmlformats.org/markup-compatibility/2006}"
@@ -32,7 +37,7 @@ _ALTERNATE_CONTENT: Final = f"{_COMPATIBILITY}AlternateContent"
 _TEXT_PATH: Final = f"{VML}textpath"
 _IMAGE_TAGS: Final = (qn("pic:pic"), qn("a:blip"), f"{VML}imagedata")
 # A run or an equation outside any paragraph is read as a paragraph.
-_BLOCK_TAGS: Final = (_PARAGRAPH, _ROW, _RUN, _TEXT, _EQUATION, _UNCONVERTED_CONTENT)
+_BLOCK_TAGS: Final = (_PARAGRAPH, _TABLE, _ROW, _RUN, _TEXT, _EQUATION, _UNCONVERTED_CONTENT)
 # Content that can hold terms and is not read. A notice follows its paragraph.
 _OMISSIONS: Final = {
     **dict.fromkeys(_IMAGE_TAGS, "an image"),
@@ -44,6 +49,9 @@ _OMISSIONS: Final = {
     qn("dgm:relIds"): "a diagram",
     "{http://schemas.microsoft.com/office/drawing/2014/chartex}chart": "a chart",
 }
+_KNOWN_GRAPHIC: Final = re.compile(
+    r"/(?:wordprocessing[A-Z]\w+|picture|chart|chartex|diagram|lockedCanvas)$"
+)
 _DRAWING_TAGS: Final = {_TEXT_BOX, _TEXT_PATH, _DRAWING_PARAGRAPH, *_OMISSIONS}
 _ID: Final = qn("w:id")
 _NOTE_RELATIONSHIPS: Final = {
@@ -63,8 +71,6 @@ _SUBSTITUTES: Final = {
     **dict.fromkeys(map(qn, ("w:tab", "w:ptab", "w:br", "w:cr")), " "),
     qn("w:noBreakHyphen"): "-",
     _EQUATION: "[equation]",
-    # A symbol's code has a meaning only in its font.
-    qn("w:sym"): "\N{REPLACEMENT CHARACTER}",
 }
 # The `code` of the syntax error with which lxml reports a failed allocation.
 _XML_ERR_NO_MEMORY: Final = 2
@@ -87,6 +93,7 @@ _PARSE_ERRORS: Final = (
 class _Formatting(NamedTuple):
     numbering: ParagraphNumbering
     visibility: TextVisibility
+    computed_text: ComputedText
 
 
 def extract_word_paragraphs(content: bytes) -> list[str]:
@@ -112,16 +119,37 @@ def _read_document(document: Document) -> Iterator[str]:
     styles = StyleSheet(_parse_part(document, RELATIONSHIP_TYPE.STYLES))
     definitions = _parse_part(document, RELATIONSHIP_TYPE.NUMBERING)
     formatting = _Formatting(
-        ParagraphNumbering(definitions=definitions, styles=styles), TextVisibility(styles)
+        ParagraphNumbering(definitions=definitions, styles=styles),
+        TextVisibility(styles),
+        ComputedText(document),
     )
     all_references = _identify_notes(document.element.iter(*_NOTE_RELATIONSHIPS))
-    formatting.visibility.remove_hidden_and_struck_text(document.element)
+    _prepare_text(document.element, formatting)
     check_covering_shapes(document.element)
+    if remove_covered_text(document.element, document.part):
+        formatting.visibility.omissions.add("text that a picture or a text box may cover")
     yield from _read_blocks(document.element, formatting)
     yield from _read_notes(document, all_references, formatting)
     yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
     # A notice at each occurrence would split the sentences that continue in a list.
-    yield from map(format_omission_notice, sorted(formatting.visibility.omissions))
+    omissions = formatting.visibility.omissions | formatting.computed_text.omissions
+    yield from map(format_omission_notice, sorted(omissions))
+
+
+def _prepare_text(root: Element, formatting: _Formatting) -> None:
+    """Leave in the text elements of `root` what Word shows."""
+    remove_hidden_drawings(root)
+    formatting.computed_text.update_bound_controls(root)
+    formatting.computed_text.insert_field_results(root)
+    formatting.visibility.remove_hidden_and_struck_text(root)
+    formatting.computed_text.replace_symbols(root)
+    is_continuation = False
+    for element in root.iter(_TEXT):
+        if is_superscript := formatting.visibility.is_superscript(element.getparent()):
+            text = format_superscript(element.text or "")
+            # Word can split "th" into two runs.
+            element.text = text.removeprefix("^") if is_continuation else text
+        is_continuation = is_superscript
 
 
 def _identify_notes(references: Iterable[Element]) -> set[tuple[str, str]]:
@@ -146,23 +174,43 @@ def _read_notes(
             found_notes.add(key := (note.tag, note.get(_ID)))
             if key in hidden_references:
                 note.clear()
-        formatting.visibility.remove_hidden_and_struck_text(root)
+        _prepare_text(root, formatting)
         yield from _read_blocks(root, formatting)
     if visible_references - found_notes:
         yield format_omission_notice("a missing footnote or endnote")
 
 
 def _read_running_paragraphs(document: Document, formatting: _Formatting) -> Iterator[str]:
-    references = document.element.iter(qn("w:headerReference"), qn("w:footerReference"))
+    references = _find_shown_references(document)
     for part in dict.fromkeys(
         document.part.related_parts[item.get(qn("r:id"))] for item in references
     ):
         root = parse_xml(part.blob)
-        formatting.visibility.remove_hidden_and_struck_text(root)
+        _prepare_text(root, formatting)
         # A logo needs no notice.
         for image in list(root.iter(*_IMAGE_TAGS)):
             image.getparent().remove(image)
-        yield from (text for text in _read_blocks(root, formatting) if not is_page_number(text))
+        codes = root.xpath("//*[local-name()='instrText']/text() | //@*[local-name()='instr']")
+        has_page_field = "PAGE" in "".join(codes).upper()
+        for text in _read_blocks(root, formatting):
+            # Without a field, a bare number is the same on every page.
+            if not is_page_number(text) or (text.isdigit() and not has_page_field):
+                yield text
+
+
+def _find_shown_references(document: Document) -> Iterator[Element]:
+    """Word keeps the headers and footers of first and even pages after they are switched off."""
+    settings = _parse_part(document, RELATIONSHIP_TYPE.SETTINGS)
+    has_even_pages = is_enabled(settings, "w:evenAndOddHeaders")
+    # By tag and type. A section inherits the references that it lacks.
+    references = {}
+    for section in document.element.iter(qn("w:sectPr")):
+        if section.getparent().tag == qn("w:sectPrChange"):
+            continue
+        for item in section.iterchildren(qn("w:headerReference"), qn("w:footerReference")):
+            references[item.tag, item.get(qn("w:type"))] = item
+        is_shown = {"first": is_enabled(section, "w:titlePg"), "even": has_even_pages}
+        yield from (item for (_, kind), item in references.items() if is_shown.get(kind, True))
 
 
 def _parse_part(document: Document, relationship_type: str) -> Element:
@@ -188,8 +236,9 @@ def _read_blocks(elements: Iterable[Element], formatting: _Formatting) -> Iterat
     for block in _find_outermost(elements, *_BLOCK_TAGS):
         if block.tag == _UNCONVERTED_CONTENT:
             raise DocumentError("the file embeds unconverted content: open it in Word and save it")
-        if block.tag == _ROW:
-            yield from _read_row(block, formatting)
+        if block.tag in (_TABLE, _ROW):
+            rows = _find_outermost([block] if block.tag == _ROW else block, *_BLOCK_TAGS)
+            yield from format_rows([_read_row(row, formatting) for row in rows])
             continue
         fragments.append(_read_inline_text(block))
         # A paragraph whose mark is deleted merges into the next and takes no number.
@@ -209,6 +258,10 @@ def _read_blocks(elements: Iterable[Element], formatting: _Formatting) -> Iterat
 
 
 def _read_drawings(paragraph: Element, formatting: _Formatting) -> Iterator[str]:
+    for graphic in _find_outermost([paragraph], _GRAPHIC):
+        is_known = _KNOWN_GRAPHIC.search(graphic.get("uri", ""))
+        if not is_known and next(graphic.iter(*_DRAWING_TAGS), None) is None:
+            yield format_omission_notice("a drawing")
     for element in _find_outermost([paragraph], *_DRAWING_TAGS):
         if element.tag == _TEXT_BOX:
             yield from _read_blocks(element, formatting)
@@ -220,18 +273,16 @@ def _read_drawings(paragraph: Element, formatting: _Formatting) -> Iterator[str]
             yield format_omission_notice(_OMISSIONS[element.tag])
 
 
-def _read_row(row: Element, formatting: _Formatting) -> Iterator[str]:
+def _read_row(row: Element, formatting: _Formatting) -> Row:
     if is_enabled(row, "w:trPr/w:del"):
-        return
-    # A cell's first paragraph continues the row. Its other paragraphs stay separate.
-    texts: list[str] = []
-    for cell in _find_outermost(row, _CELL, *_BLOCK_TAGS):
-        for index, paragraph in enumerate(filter(None, _read_blocks([cell], formatting))):
-            if index > 0:
-                yield CELL_SEPARATOR.join(texts)
-                texts = []
-            texts.append(paragraph)
-    yield CELL_SEPARATOR.join(texts)
+        return {}
+    cells: Row = {}
+    column = parse_integer(get_value(row, "w:trPr/w:gridBefore"))
+    for cell in _find_outermost(row, _CELL, *_BLOCK_TAGS) if row.tag == _ROW else [row]:
+        if paragraphs := list(filter(None, _read_blocks([cell], formatting))):
+            cells[column] = paragraphs
+        column += max(parse_integer(get_value(cell, "w:tcPr/w:gridSpan")), 1)
+    return cells
 
 
 def _read_inline_text(element: Element) -> str:

@@ -17,8 +17,10 @@ from venire.review.redaction.rules import (
     ClauseWords,
     ReplacementRules,
 )
+from venire.review.structure import SUPERSCRIPT_DIGITS
 
-_WHITESPACE: Final = re.compile(r"[^\S ]")
+# A footnote mark ends a value, as a space does.
+_WHITESPACE: Final = re.compile(rf"[^\S ]|[{SUPERSCRIPT_DIGITS}]")
 
 
 def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Redaction]:

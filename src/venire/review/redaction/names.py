@@ -295,6 +295,8 @@ def _select_excerpts(
                 read_phrases.add(keys)
                 start, stop = run.start - _CONTEXT_WORD_COUNT, run.stop + _CONTEXT_WORD_COUNT
                 indices.update(range(max(start, 0), min(stop, len(words.words))))
+            if run[1:] and _is_ending(words.words[run[-1]]) and _starts_list_item(words, run.start):
+                continue
             phrase = words.text[words.matches[run.start].start() : words.matches[run[-1]].end()]
             if (
                 keys not in probed_phrases

@@ -1,0 +1,264 @@
+"""The reading order of a PDF page.
+
+The stored order keeps columns and table cells apart, so it is kept. Only the values of fields, and
+words that were positioned into another line, move to where a reader sees them.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import groupby, pairwise
+from statistics import median_low
+from typing import Final, NamedTuple, TypeAlias
+
+from venire.review.extraction.pdf_glyphs import SPACE, Glyph
+from venire.review.extraction.pdf_objects import Bounds, enclose_points, rotate_point
+from venire.review.extraction.symbols import format_superscript
+
+Line: TypeAlias = list[Glyph]
+
+_MIN_PARAGRAPH_SPACING_RATIO: Final = 1.4
+# The remaining distances are in units of the font size. A wider gap separates fragments of a line.
+_MAX_WORD_GAP: Final = 1.0
+_MAX_SPACE_WIDTH: Final = 0.65
+_MAX_BASELINE_OFFSET: Final = 0.45
+_MAX_OVERLAP: Final = 0.3
+_MAX_LINE_SPACING: Final = 2.5
+_SUPERSCRIPT_RISES: Final = (0.15, 0.75)
+_MAX_SUPERSCRIPT_SIZE: Final = 0.9
+_MAX_SUPERSCRIPT_GAP: Final = 0.5
+# The lines that a fragment can join have their baselines within this distance.
+_MAX_BASELINE_OFFSET_POINTS: Final = 8
+
+
+class Field(NamedTuple):
+    """A form field or a typed annotation."""
+
+    bounds: Bounds
+    # The state of a field that draws no text of its own.
+    text: str = ""
+
+
+class _Extent(NamedTuple):
+    angle: int
+    left: float
+    right: float
+    baseline: float
+    size: float
+
+
+def arrange_text(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) -> str:
+    """Return the lines of a page, with a blank line wherever they are unusually far apart."""
+    lines = _join_superscripts([list(line) for line in lines if _list_inked(line)])
+    _move_stray_fragments(lines)
+    lines = [line for line in lines if _list_inked(line)]
+    for field, value in values:
+        _insert_value(lines, field, value)
+    gaps = [upper.baseline - lower.baseline for upper, lower in pairwise(map(_measure, lines))]
+    line_spacing = median_low([gap for gap in gaps if gap > 0] or [0])
+    parts = []
+    for line, gap in zip(lines, [*gaps, 0], strict=False):
+        # An omitted line must not end its paragraph.
+        if (text := _format_line(line)).strip():
+            parts.append(text + "\n")
+        parts.append("\n" * (gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing))
+    return "".join(parts)
+
+
+def _list_inked(line: Line) -> Line:
+    return [item for item in line if item is not SPACE]
+
+
+def _measure(line: Line) -> _Extent:
+    glyphs = _list_inked(line)
+    typical = sorted(glyphs, key=lambda item: item.size)[len(glyphs) // 2]
+    left, right = min(item.left for item in glyphs), max(item.right for item in glyphs)
+    return _Extent(typical.angle, left, right, typical.baseline, typical.size)
+
+
+def _is_superscript(glyph: Glyph, base: Glyph) -> bool:
+    low, high = _SUPERSCRIPT_RISES
+    return (
+        glyph.angle == base.angle
+        and glyph.size <= _MAX_SUPERSCRIPT_SIZE * base.size
+        and low * base.size <= glyph.baseline - base.baseline <= high * base.size
+    )
+
+
+def _is_adjacent(previous: Glyph, glyph: Glyph, size: float) -> bool:
+    return abs(glyph.left - previous.right) <= _MAX_SUPERSCRIPT_GAP * size
+
+
+def _join_superscripts(lines: list[Line]) -> list[Line]:
+    """PDFium can start a line at a superscript, and another after it."""
+    joined: list[Line] = []
+    for line in lines:
+        if joined:
+            last, first = _list_inked(joined[-1])[-1], _list_inked(line)[0]
+            size = max(last.size, first.size)
+            if _is_adjacent(last, first, size) and (
+                _is_superscript(first, last) or _is_superscript(last, first)
+            ):
+                while joined[-1][-1] is SPACE:
+                    joined[-1].pop()
+                has_space = first.left - last.right > _MAX_OVERLAP * size / 2
+                joined[-1] += [SPACE] * has_space + line
+                continue
+        joined.append(line)
+    return joined
+
+
+def _format_line(line: Line) -> str:
+    glyphs, flags = [item for item in line if not item.is_omitted], []
+    base = previous = None
+    for item in glyphs:
+        is_raised = bool(
+            base
+            and previous
+            and item is not SPACE
+            and _is_superscript(item, base)
+            and _is_adjacent(previous, item, base.size)
+        )
+        flags.append(is_raised)
+        if item is not SPACE:
+            base, previous = base if is_raised else item, item
+    parts = []
+    for is_raised, group in groupby(zip(glyphs, flags, strict=True), lambda pair: pair[1]):
+        text = "".join(item.text for item, _ in group)
+        parts.append(format_superscript(text) if is_raised else text)
+    return "".join(parts).rstrip()
+
+
+def _split_fragments(line: Line) -> Iterator[Line]:
+    fragment: Line = []
+    previous = None
+    for item in line:
+        if item is not SPACE:
+            if previous and item.left - previous.right > _MAX_WORD_GAP * item.size:
+                yield fragment
+                fragment = []
+            previous = item
+        fragment.append(item)
+    yield fragment
+
+
+def _move_stray_fragments(lines: list[Line]) -> None:
+    extents = list(map(_measure, lines))
+    indices_by_row = defaultdict(list)
+    for index, extent in enumerate(extents):
+        indices_by_row[extent.angle, extent.baseline // _MAX_BASELINE_OFFSET_POINTS].append(index)
+    # A value is typed after its form, so later lines move first.
+    for index in reversed(range(len(lines))):
+        remainder: Line = []
+        for fragment in _split_fragments(lines[index]):
+            extent = _measure(fragment)
+            row = extent.baseline // _MAX_BASELINE_OFFSET_POINTS
+            host_indices = (
+                host_index
+                for offset in (-1, 0, 1)
+                for host_index in indices_by_row[extent.angle, row + offset]
+                if host_index != index
+                and abs(extents[host_index].baseline - extent.baseline)
+                <= _MAX_BASELINE_OFFSET * extent.size
+                and _belongs_to_line(extent, index, lines[host_index], host_index, extents)
+            )
+            if (host_index := next(host_indices, None)) is None:
+                remainder += fragment
+            else:
+                _insert_fragment(lines[host_index], fragment, (extent.left + extent.right) / 2)
+        lines[index] = remainder
+
+
+def _belongs_to_line(
+    extent: _Extent, index: int, host: Line, host_index: int, extents: list[_Extent]
+) -> bool:
+    """Return whether a fragment of the line at `index` fills a blank of `host`, or continues it."""
+    margin = _MAX_OVERLAP * extent.size
+    glyphs = [item for item in _list_inked(host) if not item.is_omitted]
+    overlapped = {
+        item.text
+        for item in glyphs
+        if item.right > extent.left + margin and item.left < extent.right - margin
+    }
+    if overlapped or not glyphs:
+        return overlapped == {"_"}
+    max_space = _MAX_SPACE_WIDTH * extent.size
+    if (
+        any(abs(extent.left - item.right) <= max_space for item in glyphs)
+        and any(abs(item.left - extent.right) <= max_space for item in glyphs)
+        and glyphs[0].left < extent.left < glyphs[-1].left
+    ):
+        return True
+    # A line of a column, a cell or a text box has the next one directly below it.
+    if any(
+        abs(other.left - extent.left) <= margin
+        and 0 < abs(other.baseline - extent.baseline) <= _MAX_LINE_SPACING * extent.size
+        for other in extents[max(index - 1, 0) : index] + extents[index + 1 : index + 2]
+        if other is not extents[host_index]
+    ):
+        return False
+    host_extent = _measure(glyphs)
+    distance = max(host_extent.left - extent.right, extent.left - host_extent.right)
+    # Between two columns or cells, no line is stored that crosses the later one.
+    return distance < -margin or (
+        host_index < index
+        and distance <= _MAX_WORD_GAP * extent.size
+        and any(
+            other.left < extent.right and extent.left < other.right
+            for other in extents[host_index + 1 : index]
+        )
+    )
+
+
+def _insert_fragment(line: Line, fragment: Line, x: float) -> None:
+    """Insert `fragment` at the position `x`, instead of the underscores of a blank there."""
+    start = end = next(
+        (index for index, item in enumerate(line) if item is not SPACE and item.left >= x),
+        len(line),
+    )
+    while start > 0 and line[start - 1].text in " _":
+        start -= 1
+    while end < len(line) and line[end].text in " _":
+        end += 1
+    has_space = end == len(line) or line[end].text not in ".,;:)%"
+    line[start:end] = [SPACE] * (start > 0) + _strip_spaces(fragment) + [SPACE] * has_space
+
+
+def _strip_spaces(line: Line) -> Line:
+    indices = [index for index, item in enumerate(line) if item is not SPACE]
+    return line[indices[0] : indices[-1] + 1]
+
+
+def _insert_value(lines: list[Line], field: Field, value: Line) -> None:
+    """Put a value into the nearest line beside its field, or else after the nearest line above."""
+    extents = list(map(_measure, lines))
+    angle = _measure(value).angle if value else median_low([item.angle for item in extents] or [0])
+    corners = (field.bounds[:2], field.bounds[2:])
+    left, bottom, right, top = enclose_points([rotate_point(point, -angle) for point in corners])
+    if not value:
+        value = [Glyph(field.text, angle, left, right, bottom, top - bottom)]
+    baseline, size = _list_inked(value)[0].baseline, _measure(value).size
+
+    def compute_distance(index: int) -> float:
+        extent = extents[index]
+        return max(extent.left - right, left - extent.right, 0) + abs(extent.baseline - baseline)
+
+    indices = [index for index, extent in enumerate(extents) if extent.angle == angle]
+    beside = [
+        index
+        for index in indices
+        if bottom - _MAX_OVERLAP * extents[index].size
+        <= extents[index].baseline
+        <= top - _MAX_OVERLAP * extents[index].size
+    ]
+    if beside:
+        index = min(beside, key=compute_distance)
+        # The value takes the baseline of its line, so that it is no superscript.
+        row = extents[index].baseline
+        value = [
+            item if item is SPACE else item._replace(baseline=row, size=size, left=left, right=left)
+            for item in value
+        ]
+        _insert_fragment(lines[index], value, (left + right) / 2)
+    else:
+        above = [index for index in indices if extents[index].baseline > baseline]
+        lines.insert(min(above, key=compute_distance, default=-1) + 1, value)

@@ -1,0 +1,165 @@
+"""Values, marks and pages of a PDF that its stored text order or its page tree misrepresents."""
+
+import pytest
+from reportlab.pdfgen.canvas import Canvas
+
+from tests.review.pdf_files import FIRST_PAGE_TEXT, HELVETICA, build_pdf, build_stream, draw_lines
+from venire.review.extraction.clauses import extract_clauses
+
+LINK = b"/Annots[<</Subtype/Link/Rect[72 690 120 712]/Border[0 0 0]>>]"
+UNMAPPED_FONT = b"/Subtype/Type0/Encoding/Identity-H/DescendantFonts[<</Subtype/CIDFontType2>>]"
+
+
+def list_clauses(content):
+    return extract_clauses(content, suffix=".pdf", encoding="")
+
+
+def draw_text(x, y, text):
+    return b"BT /F 12 Tf %d %d Td (%s) Tj ET " % (x, y, text.encode())
+
+
+@pytest.mark.parametrize("blank", [" " * 18, "_" * 9])
+def test_field_values_stay_in_their_sentences(blank):
+    canvas = Canvas(None)
+    for y, start, value, end in [
+        (700, "The law of ", "Ohio", " applies."),
+        (684, "It lasts ", "2", " years."),
+    ]:
+        canvas.drawString(72, y, start + blank + end)
+        canvas.acroForm.textfield(
+            value=value, x=72 + canvas.stringWidth(start), y=y - 4, width=58, height=16
+        )
+    canvas.drawString(72, 668, "The remarks are:")
+    canvas.acroForm.textfield(value="none apply.", x=72, y=640, width=200, height=18)
+    canvas.drawString(72, 620, "Fees apply.")
+    assert list_clauses(canvas.getpdfdata()) == [
+        "The law of Ohio applies.",
+        "It lasts 2 years.",
+        "The remarks are: none apply.",
+        "Fees apply.",
+    ]
+
+
+@pytest.mark.parametrize("is_capped", [False, True])
+def test_choices_are_read(is_capped):
+    canvas = Canvas(None)
+    for y, text in [
+        (700, "Liability is capped."),
+        (680, "Liability is unlimited."),
+        (660, "Fees apply."),
+    ]:
+        canvas.drawString(90, y, text)
+    canvas.acroForm.radio(name="cap", value="a", selected=is_capped, x=72, y=698, size=12)
+    canvas.acroForm.radio(name="cap", value="b", selected=not is_capped, x=72, y=678, size=12)
+    canvas.acroForm.checkbox(name="fees", checked=is_capped, x=72, y=658, size=12)
+    canvas.drawString(72, 630, "The law is that of")
+    state = "Ohio" if is_capped else "Utah"
+    canvas.acroForm.listbox(
+        name="law", value=state, options=["Ohio", "Utah"], x=180, y=605, height=40
+    )
+    marks = "☒☐☒" if is_capped else "☐☒☐"
+    assert list_clauses(canvas.getpdfdata()) == [
+        f"{marks[0]} Liability is capped.",
+        f"{marks[1]} Liability is unlimited.",
+        f"{marks[2]} Fees apply.",
+        f"The law is that of {state}",
+    ]
+
+
+def test_positioned_word_joins_its_sentence():
+    content = draw_lines("The Supplier is        liable.", "The Buyer pays.", "Fees apply.")
+    clauses = list_clauses(build_pdf(build_stream(content + draw_text(157, 700, "not"))))
+    assert clauses[1:] == ["The Supplier is not liable.", "The Buyer pays.", "Fees apply."]
+
+
+def test_columns_stay_apart():
+    content = draw_lines("The Supplier is not", "liable for a delay.")
+    content += draw_text(180, 700, "The Buyer pays all") + draw_text(180, 686, "fees in advance.")
+    assert list_clauses(build_pdf(build_stream(content)))[1:] == [
+        "The Supplier is not liable for a delay.",
+        "The Buyer pays all fees in advance.",
+    ]
+
+
+def test_superscript_does_not_continue_number_or_sentence():
+    parts = [b"The cap is $50,000", b"1", b" from the 1", b"st", b" day.", b"23", b" Fees apply."]
+    operations = b"".join(
+        b"/F %s Ts (%s) Tj " % (b"7 Tf 4" if index % 2 else b"12 Tf 0", part)
+        for index, part in enumerate(parts)
+    )
+    assert list_clauses(build_pdf(build_stream(b"BT 72 700 Td %sET" % operations)))[1:] == [
+        "The cap is $50,000¹ from the 1st day.²³",
+        "Fees apply.",
+    ]
+
+
+def test_annotation_keeps_inherited_size_and_resources():
+    content = build_pdf(
+        build_stream(draw_text(620, 700, "Tax too.") + b"/Y Do"),
+        build_stream(draw_text(72, 600, "Fees apply."), b"/Subtype/Form/BBox[0 0 842 792]"),
+        page_entries=LINK,
+    )
+    inherited = (
+        b"/MediaBox[0 0 842 792]/Resources<</Font<</F<<%s>>>>/XObject<</Y 7 0 R>>>>" % HELVETICA
+    )
+    content = content.replace(b"/MediaBox", b"/MediaBoX").replace(b"/Resources", b"/ResourceZ")
+    clauses = list_clauses(content.replace(b"/Count 2", b"/Count 2" + inherited))
+    assert clauses == [FIRST_PAGE_TEXT, "Tax too.", "Fees apply."]
+
+
+def test_pages_beyond_declared_count_are_read():
+    content = build_pdf(build_stream(draw_lines("Tax too."))).replace(b"/Count 2", b"/Count 1")
+    assert list_clauses(content) == [FIRST_PAGE_TEXT, "Tax too."]
+
+
+def test_one_unmapped_word_has_notice():
+    lines = [f"The Supplier delivers lot {number} to the Buyer." for number in range(20)]
+    operations = (
+        draw_lines(*lines) + b"BT /F 12 Tf 72 300 Td (It is ) Tj /G 12 Tf <005100520057> Tj ET"
+    )
+    content = build_pdf(
+        build_stream(operations), font=HELVETICA + b">>/G<</Type/Font" + UNMAPPED_FONT
+    )
+    assert list_clauses(content)[-2:] == [
+        "It is \ufffd\ufffd\ufffd",
+        "[Not reviewed: text in an unreadable font on page 2.]",
+    ]
+
+
+@pytest.mark.parametrize(
+    "font",
+    [
+        pytest.param(HELVETICA, id="standard font"),
+        pytest.param(
+            HELVETICA + b"/Encoding<</Differences[1/space]>>",
+            id="custom font",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only OCR can check a custom font's mapping",
+            ),
+        ),
+    ],
+)
+def test_wrong_mapping_does_not_change_text(font):
+    mapping = (
+        b"1 begincodespacerange<00><FF>endcodespacerange 1 beginbfrange<61><79><0062>endbfrange"
+    )
+    content = build_pdf(
+        build_stream(draw_lines("Tax too.")), build_stream(mapping), font=font + b"/ToUnicode 7 0 R"
+    )
+    assert list_clauses(content)[1:] == ["Tax too."]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a PDF's table has no cells")
+def test_table_value_keeps_its_column():
+    header = (
+        draw_text(72, 700, "Duty") + draw_text(200, 700, "Seller") + draw_text(300, 700, "Buyer")
+    )
+    first, second = (
+        list_clauses(
+            build_pdf(build_stream(header + draw_text(72, 686, "Tax") + draw_text(x, 686, "Yes")))
+        )
+        for x in (200, 300)
+    )
+    assert first != second
