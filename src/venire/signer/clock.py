@@ -1,11 +1,19 @@
-"""Appends a signer's clock readings, once other signers have confirmed its clock."""
+"""Appends a signer's clock readings.
+
+A wall clock that other signers confirm gives only the first readings. Later ones count elapsed time
+and stay close to log time, so no signer keeps an error that another could take for a confirmation.
+"""
 
 import asyncio
 import logging
+import math
 import random
 import time
+from contextlib import suppress
 from typing import Final
 
+from venire.ledger.freshness import ReadingBaseline
+from venire.log.interface import LogUnavailableError
 from venire.protocol.authorization import sign_tick
 from venire.protocol.entries import ClockReading
 from venire.protocol.threshold import compute_threshold
@@ -18,39 +26,62 @@ logger = logging.getLogger(__name__)
 TICK_INTERVAL_S: Final = 0.3
 # Half of the default deadline, so that a step of log time by this much refuses no such request.
 MAX_CLOCK_DIFFERENCE_MS: Final = 5_000
+# Three ticks. A reading that leads log time by more is wrong, and a larger step of the wall clock
+# is ignored.
+_MAX_DEVIATION_S: Final = 1.0
 _COMPARISON_INTERVAL_S: Final = 0.02
 _WARNING_INTERVAL_S: Final = 10.0
 
 
+def _read_boot_time_s() -> float:
+    """Unlike `time.monotonic`, this clock also advances while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 async def append_clock_readings(replica: Replica, clock_secret: bytes, *, offset_s: float) -> None:
-    """Readings advance by monotonic time, so only the confirmed wall clock ever counts."""
-    ledger = replica.ledger
+    """Each reading is boot time plus an offset, which starts as `offset_s`."""
+    ledger, baseline, log_offset_s = replica.ledger, ReadingBaseline(replica.ledger), -math.inf
     while True:
-        now_s = time.monotonic()
-        offset_s = max(offset_s, ledger.time_ms / 1000 - now_s)
-        reading = ClockReading(round=ledger.header.round, time_ms=int((now_s + offset_s) * 1000))
+        now_s, time_ms = _read_boot_time_s(), ledger.time_ms
+        # Log time is only ever seen late, so its highest offset is the best estimate.
+        log_offset_s = max(log_offset_s, time_ms / 1000 - now_s)
+        # The lead is measured within the ledger, so a slow log does not count.
+        lead_ms = baseline.get_new_readings_ms().get(replica.name, 0) - time_ms
+        is_ahead = lead_ms > 1000 * _MAX_DEVIATION_S and baseline.is_log_time_fresh()
+        offset_s = log_offset_s if is_ahead else max(offset_s, log_offset_s)
+        if abs((wall_offset_s := time.time() - now_s) - offset_s) <= _MAX_DEVIATION_S:
+            offset_s = wall_offset_s
+        time_ms = max(time_ms, int((now_s + offset_s) * 1000))
+        reading = ClockReading(round=ledger.header.round, time_ms=time_ms)
         await replica.append_entry(
             sign_tick(reading, network_id=ledger.network_id, clock_secret=clock_secret)
         )
         await asyncio.sleep(TICK_INTERVAL_S * random.uniform(0.9, 1.1))
 
 
+async def _wait_for_log_end(replica: Replica) -> None:
+    end_position = None
+    while end_position is None:
+        with suppress(LogUnavailableError):
+            end_position = await replica.log.get_end_position()
+    await replica.wait_until(lambda: replica.ledger.position >= end_position)
+
+
 async def wait_for_confirmed_offset(replica: Replica) -> float:
-    """Return this clock's offset from monotonic time, once it is one of a threshold that agree."""
-    warning_s = time.monotonic() + _WARNING_INTERVAL_S
+    """Return this clock's offset from boot time, once it is one of a threshold that agree."""
+    await _wait_for_log_end(replica)
+    baseline = ReadingBaseline(replica.ledger)
+    warning_s = _read_boot_time_s() + _WARNING_INTERVAL_S
     while True:
-        now_s, clock_ms = time.monotonic(), replica.get_status().clock_ms
-        peers, signers = (
-            replica.peers.get_live_peers(),
-            replica.ledger.membership.epoch.policy.signers,
-        )
+        now_s, clock_ms = _read_boot_time_s(), replica.get_status().clock_ms
+        peers, readings_ms = replica.peers.get_live_peers(), baseline.get_new_readings_ms()
+        signers = replica.ledger.membership.epoch.policy.signers
         differences_ms = {}
         for signer in signers:
             if signer.name in peers:
-                # A live peer's logged reading confirms too. It is right even if that peer's wall
+                # A live peer's recent reading confirms too. It is right even if that peer's wall
                 # clock has since jumped, and a signer of version 1 reports nothing else.
-                reading = replica.ledger.tables.clocks.rows.get(signer.clock_key)
-                times_ms = (peers[signer.name][1].clock_ms, reading.time_ms if reading else 0)
+                times_ms = (peers[signer.name][1].clock_ms, readings_ms.get(signer.name, 0))
                 differences_ms[signer.name] = min(abs(clock_ms - other) for other in times_ms)
         agreeing_count = sum(value <= MAX_CLOCK_DIFFERENCE_MS for value in differences_ms.values())
         if 1 + agreeing_count >= compute_threshold(len(signers)):

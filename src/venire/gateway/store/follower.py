@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Mapping
@@ -16,8 +17,9 @@ from venire.gateway.store.feed_messages import LightHeartbeat
 from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
 from venire.gateway.store.lease import LEASE_WAIT_S, Lease
 from venire.gateway.store.peer_errors import SignerMonitor, find_gateway_errors
+from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
-from venire.ledger.ledger import HEARTBEAT_INTERVAL_MS, CompletedRound
+from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
 from venire.log.interface import LogRecord
 from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
@@ -36,6 +38,9 @@ _BARRIER_TIMEOUT_S: Final = 3.0
 # Each barrier costs the network a round, so concurrent readers share one. The gap after a
 # barrier equals its duration, up to this limit, so barriers become rarer under load.
 _MAX_BARRIER_GAP_S: Final = 0.1
+# Rounds can continue while log time stands still. It is stale once no second of it has passed for
+# this long, and a request that was bound then would look older than it is.
+_LOG_TIME_TIMEOUT_S: Final = 5.0
 
 
 class Follower(Replica):
@@ -54,10 +59,16 @@ class Follower(Replica):
         self._barrier_waiters: list[asyncio.Future[None]] = []
         self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
         self._log_clock = RemoteClock()
+        # The latest whole second of log time, and when it arrived.
+        self._log_second, self._log_second_time_s = 0, -math.inf
         self._signer_monitor = SignerMonitor(self.ledger)
 
     def get_status(self) -> Status:
         return replace(super().get_status(), is_serving=self.is_serving)
+
+    def is_current(self) -> bool:
+        is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
+        return super().is_current() and is_time_advancing
 
     def get_epoch(self) -> Epoch:
         return self.ledger.membership.epoch
@@ -157,15 +168,23 @@ class Follower(Replica):
     async def monitor_catch_up(self) -> None:
         while True:
             with suppress(UnavailableError):
-                # The signers of the first barrier are live, so their clock readings precede the
-                # second, whose header therefore has a fresh log time even after an outage.
                 await self.wait_for_barrier()
-                await asyncio.sleep(HEARTBEAT_INTERVAL_MS / 1000)
+                await self._wait_for_fresh_log_time()
                 await self.wait_for_barrier()
                 await self._finish_catch_up()
                 logger.info("caught up", extra={"round": self.signed_header.round})
                 await self._wait_while_current()
-                logger.warning("lost the log or the beacon")
+                logger.warning("lost the log, the beacon or the signers' clock readings")
+
+    async def _wait_for_fresh_log_time(self) -> None:
+        """The ledger has just reached the end of the log."""
+        try:
+            async with asyncio.timeout(_LOG_TIME_TIMEOUT_S):
+                await self.wait_until(ReadingBaseline(self.ledger).is_log_time_fresh)
+        except TimeoutError:
+            logger.warning("too few signers append clock readings")
+            raise UnavailableError("log time is stale") from None
+        self._log_second_time_s = self._loop.time()
 
     def _handle_share(self, signer_name: str, share: Share) -> None:
         self._signer_monitor.record_share(signer_name, self._loop.time())
@@ -208,6 +227,8 @@ class Follower(Replica):
         while self._records and self._records[0].position <= self.ledger.position:
             self._records.popleft()
         self._log_clock.add_reading(self.ledger.time_ms)
+        if (log_second := self.ledger.time_ms // 1000) > self._log_second:
+            self._log_second, self._log_second_time_s = log_second, self._loop.time()
         is_listed = self.get_epoch().policy.has_gateway(self.name)
         self.lease.handle_round(completed.header, is_listed=is_listed)
         signature = self.ledger.tables.signatures[completed.header.round]

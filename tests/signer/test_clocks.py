@@ -1,0 +1,128 @@
+"""Wrong wall clocks and outages neither move log time ahead nor let it be used while stale."""
+
+import pytest
+
+from tests.simulation.loop import START_TIME_MS
+from venire.protocol.entries import Settle, decode_record
+
+DAY_S = 86_400
+
+
+def measure_log_time_error_s(cluster):
+    return (cluster.read_header().time_ms - START_TIME_MS) / 1000 - cluster.loop.now_s
+
+
+def set_wall_clocks(machines, *, error_s):
+    for machine in machines:
+        machine.wall_clock_error_s = machine.process.wall_clock_error_s = error_s
+
+
+def crash_machines(machines):
+    for machine in machines:
+        machine.process.crash()
+
+
+def restart_machines(cluster, machines):
+    crash_machines(machines)
+    for machine in machines:
+        cluster.start_machine(machine)
+
+
+def test_corrected_clocks_do_not_confirm_a_wrong_one(cluster):
+    signers = cluster.list_machines("signer")
+    set_wall_clocks(signers, error_s=DAY_S)
+    restart_machines(cluster, signers[:2])
+    cluster.loop.run_for(3)
+    set_wall_clocks(signers[:2] + signers[3:], error_s=0)
+    restart_machines(cluster, signers[2:3])
+    cluster.loop.run_for(3)
+    assert -1 < measure_log_time_error_s(cluster) <= 0
+
+
+@pytest.mark.parametrize("step_s", [0.4, 0.9, 4])
+def test_errors_of_successive_starts_do_not_accumulate(cluster, step_s):
+    for step_count in range(1, 4):
+        for machine in cluster.list_machines("signer")[:3]:
+            set_wall_clocks([machine], error_s=step_count * step_s)
+            restart_machines(cluster, [machine])
+            cluster.loop.run_for(1)
+            set_wall_clocks([machine], error_s=0)
+            cluster.loop.run_for(2)
+            assert -1 < measure_log_time_error_s(cluster) <= 0
+
+
+def test_readings_from_before_an_outage_confirm_no_slow_clock(cluster):
+    signers, gateways = cluster.list_machines("signer"), cluster.list_machines("gateway")
+    crash_machines(signers + gateways)
+    cluster.loop.run_for(45)
+    set_wall_clocks(signers[2:3], error_s=-1_800)
+    restart_machines(cluster, signers[:3] + gateways)
+    cluster.loop.run_for(5)
+    set_wall_clocks(signers[2:3], error_s=0)
+    cluster.loop.run_for(3)
+    assert -1 < measure_log_time_error_s(cluster) <= 0
+
+
+@pytest.mark.parametrize("first_index", range(3))
+def test_log_time_is_right_after_an_outage_that_stopped_the_signers_in_turn(cluster, first_index):
+    signers = cluster.list_machines("signer")
+    crash_machines(signers[:3])
+    cluster.loop.run_for(10)
+    crash_machines(signers[3:])
+    cluster.loop.run_for(30)
+    restart_machines(cluster, signers[first_index:] + signers[:first_index])
+    cluster.loop.run_for(5)
+    assert -1 < measure_log_time_error_s(cluster) <= 0
+
+
+def stop_log_time(cluster):
+    """Leave all signers signing, and too few of them confirmed."""
+    signers = cluster.list_machines("signer")
+    for index, machine in enumerate(signers[:3], 1):
+        set_wall_clocks([machine], error_s=index * DAY_S)
+    restart_machines(cluster, signers[:3])
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_gateway_binds_nothing_while_log_time_is_stale(cluster, clients, has_restart):
+    gateways = cluster.list_machines("gateway")
+    stop_log_time(cluster)
+    for index in range(20):
+        clients.start_operation(gateways[0], f"early-{index}", "text")
+        cluster.loop.run_for(0.4)
+    if has_restart:
+        restart_machines(cluster, gateways)
+    operations = []
+    for index in range(20):
+        cluster.loop.run_for(0.4)
+        operations.append(clients.start_operation(gateways[0], f"late-{index}", "text"))
+    clients.wait_for_results(operations)
+    assert {operation.get_status() for operation in operations} == {"UnavailableError"}
+    set_wall_clocks(cluster.list_machines("signer"), error_s=0)
+    assert clients.wait_for_service(timeout_s=10)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the settlement window is measured in log time, which an outage stops",
+)
+def test_settlement_is_invalid_a_minute_after_its_commit(cluster, clients, monkeypatch):
+    def delay_settlements(data):
+        if isinstance(decode_record(data)[0], Settle):
+            settlements.append(data)
+        else:
+            append_record(data)
+
+    settlements, append_record = [], cluster.log.append_record
+    monkeypatch.setattr(cluster.log, "append_record", delay_settlements)
+    clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=600_000)
+    cluster.loop.run_until(lambda: settlements, timeout_s=5)
+    replicas = cluster.list_machines("gateway", "signer")
+    crash_machines(replicas)
+    cluster.loop.run_for(60)
+    append_record(settlements[0])
+    position = cluster.log.get_end_position()
+    restart_machines(cluster, replicas)
+    cluster.loop.run_for(3)
+    assert not cluster.read_tables("gateway-0").entries[position].is_valid
