@@ -30,13 +30,15 @@ logger = logging.getLogger(__name__)
 # A round that a peer has held for this long is fetched instead of awaited.
 FETCH_DELAY_S: Final = 0.2
 _QUERY_TIMEOUT_S: Final = 5.0
+# A transfer that arrives at least this fast does not time out. All peers may share one slow link.
+_MIN_BYTES_PER_SECOND: Final = 4096
 # Each fetch costs about 20 ms of signature checks and several syncs, which these amortize.
 _FETCH_SIZE_BYTES: Final = 16 * 1024 * 1024
 _MAX_FETCH_ROUND_COUNT: Final = 4096
 _FIRST_FETCH_ROUND_COUNT: Final = 256
 # Fetches wait in memory for their turn.
 _MAX_BUFFERED_SIZE_BYTES: Final = 8 * _FETCH_SIZE_BYTES
-# A fetch ends early after this time. If its last query is unanswered, another peer repeats it.
+# A fetch sends no query after this time.
 _MAX_FETCH_DURATION_S: Final = 2.0
 # After a late, failed or invalid fetch, a peer is asked only for what no other is fetching.
 _DEMOTION_S: Final = 30.0
@@ -51,6 +53,7 @@ class _Source:
     round_count: int  # Of its next fetch.
     demoted_until_s: float = 0.0
     is_busy: bool = False
+    query_duration_s: float | None = None  # Of its latest transfer.
 
 
 @dataclass(slots=True, eq=False)
@@ -59,7 +62,7 @@ class _Fetch:
 
     peer_name: str
     round_numbers: range
-    deadline_s: float
+    deadline_s: float  # Afterward, another peer repeats it.
     frames: list[bytes] = field(default_factory=list)  # Each is an encoded `Transfer`.
     round_count: int = 0
     staged: StagedRange | None = None
@@ -125,11 +128,14 @@ class CatchUp:
         peers, signed_round = self._peers.get_live_peers(), self._receiver.signed_header.round
         names = [name for name in peers if self._due_rounds.get(name, 0) > signed_round]
         random.shuffle(names)
+        # If even the fastest peer is slow, repeating a fetch would only load the link further.
+        durations_s = (self._sources[name].query_duration_s for name in peers)
+        timeout_s = _MAX_FETCH_DURATION_S + 2 * min(filter(None, durations_s), default=0.0)
         for name in sorted(names, key=self._is_demoted):
             source, (peer, status) = self._sources[name], peers[name]
             numbers = self._find_missing_rounds(name, status.signed_round)[: source.round_count]
             if numbers and numbers.start <= self._due_rounds[name] and not source.is_busy:
-                fetch = _Fetch(name, numbers, self._loop.time() + _MAX_FETCH_DURATION_S)
+                fetch = _Fetch(name, numbers, self._loop.time() + timeout_s)
                 source.is_busy = True
                 self._fetches.append(fetch)
                 self._tasks.start(self._run_fetch(fetch, peer))
@@ -178,13 +184,17 @@ class CatchUp:
         self._start_fetches()
 
     async def _download_rounds(self, fetch: _Fetch, peer: OutboundPeer) -> None:
+        source = self._sources[fetch.peer_name]
+        end_s = self._loop.time() + _MAX_FETCH_DURATION_S
         while (
             (numbers := fetch.round_numbers[fetch.round_count :])
             and fetch.size_bytes < 2 * _FETCH_SIZE_BYTES
-            and self._loop.time() <= fetch.deadline_s
+            and (start_s := self._loop.time()) <= end_s
         ):
             query = FetchRounds(numbers[0], numbers[-1])
-            transfer = await peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
+            transfer = await peer.send_query(
+                query, timeout_s=_QUERY_TIMEOUT_S, min_bytes_per_second=_MIN_BYTES_PER_SECOND
+            )
             if not isinstance(transfer, EncodedTransfer) or not 0 < len(transfer.rounds) <= len(
                 numbers
             ):
@@ -194,7 +204,8 @@ class CatchUp:
             fetch.round_count += len(transfer.rounds)
             fetch.size_bytes += len(peer.response_frame)
             round_count = fetch.round_count * _FETCH_SIZE_BYTES // fetch.size_bytes + 1
-            self._sources[fetch.peer_name].round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
+            source.round_count = min(round_count, _MAX_FETCH_ROUND_COUNT)
+            source.query_duration_s = self._loop.time() - start_s
 
     async def _apply_fetches(self) -> None:
         while True:

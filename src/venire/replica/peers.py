@@ -1,6 +1,7 @@
 """Mutually authenticated connections to the other gateways and signers."""
 
 import asyncio
+import math
 import ssl
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -131,17 +132,32 @@ class OutboundPeer(MessageConnection[Response]):
         self._unanswered_duration_s = 0.0
         super().data_received(data)
 
-    async def send_query(self, query: Query, *, timeout_s: float) -> Response | None:
-        """Return the response, or None if the connection ends or `timeout_s` passes first."""
-        async with self._query_lock:
-            return await self._exchange_query(query, timeout_s)
+    async def send_query(
+        self, query: Query, *, timeout_s: float, min_bytes_per_second: float = math.inf
+    ) -> Response | None:
+        """Return the response, or None if the connection ends or `timeout_s` passes first.
 
-    async def _exchange_query(self, query: Query, timeout_s: float) -> Response | None:
+        Each `min_bytes_per_second` bytes of an incomplete response add a second to the timeout.
+        """
+        async with self._query_lock:
+            return await self._exchange_query(query, timeout_s, min_bytes_per_second)
+
+    async def _exchange_query(
+        self, query: Query, timeout_s: float, min_bytes_per_second: float
+    ) -> Response | None:
+        def check_progress(credited_size_bytes: int) -> None:
+            nonlocal timer
+            size_bytes = len(self._partial_frame)
+            if (extension_s := (size_bytes - credited_size_bytes) / min_bytes_per_second) > 0:
+                timer = self._loop.call_later(extension_s, check_progress, size_bytes)
+            else:
+                self.abort()
+
         if not self.send_message(query):
             return None
         self._response = self._loop.create_future()
         self.max_frame_size_bytes = messages.MAX_RESPONSE_SIZE_BYTES
-        timer = self._loop.call_later(timeout_s, self.abort)
+        timer = self._loop.call_later(timeout_s, check_progress, 0)
         try:
             return await self._response
         finally:

@@ -1,7 +1,5 @@
 """Fills the disks of a minority of each role, and then of all processes of each role in turn."""
 
-import errno
-import os
 import time
 from collections.abc import Sequence
 from typing import Final
@@ -19,7 +17,7 @@ def run_scenario(trial: Trial) -> None:
     minority = [trial.gateways[0], *trial.signers[:2], trial.order_log_members()[0]]
     with trial.injector.fill_disks(*minority):
         trial.observe_window("service", "a minority of each role has a full disk", 6)
-    _wait_for_recovery(trial, minority)
+    trial.wait_for_recovery()
     for role, names, timeout_s in (
         ("gateway", trial.gateways, _STORE_FAILURE_DELAY_S),
         ("signer", trial.signers, _STORE_FAILURE_DELAY_S),
@@ -28,21 +26,7 @@ def run_scenario(trial: Trial) -> None:
         with trial.injector.fill_disks(*names):
             _wait_for_majority_exit(trial, names, timeout_s)
             observe_outage(trial, f"every {role} has a full disk")
-        _wait_for_recovery(trial, names)
-
-
-def _wait_for_recovery(trial: Trial, names: Sequence[str]) -> None:
-    """RocksDB reports a failed flush at the next write, so each of `names` may exit once more."""
-    failures = trial.timeline.failures
-    initial_count = len(failures)
-    trial.wait_for_recovery()
-    trial.wait_until_ready()
-    for name in names:
-        for failure in failures[initial_count:]:
-            last_line = failure.strip().splitlines()[-1]
-            if failure.startswith(f"{name} exited") and os.strerror(errno.ENOSPC) in last_line:
-                failures.remove(failure)
-                break
+        trial.wait_for_recovery()
 
 
 def _wait_for_majority_exit(trial: Trial, names: Sequence[str], timeout_s: float) -> None:
