@@ -66,6 +66,14 @@ class CorruptStoreError(StoreError):
     """A file of the store is missing, truncated or does not match its checksum."""
 
 
+class DiskFullError(StoreError):
+    """A write found no space. That of a background flush is reported only at the next call."""
+
+
+class IncompletePurgeError(StoreError):
+    """The files may still hold deleted payloads. The store remains usable."""
+
+
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory`, and raise StoreError if another process holds its lock."""
@@ -159,7 +167,8 @@ class _ErrorTranslator:
         if error_type is not Exception:
             return
         if not self._is_damage(str(error)):
-            raise StoreError(f"the store in {self._directory} failed: {error}") from error
+            raised_type = DiskFullError if os.strerror(errno.ENOSPC) in str(error) else StoreError
+            raise raised_type(f"the store in {self._directory} failed: {error}") from error
         self.corruption = CorruptStoreError(f"the store in {self._directory} is corrupt: {error}")
         if not self._is_read_only:
             with suppress(OSError):
@@ -360,10 +369,14 @@ class RocksStore:
         while start_keys := {
             file["name"]: file["start_key"]
             for file in self._database.live_files()
-            if file["level"] == level
-            and file["start_key"].startswith(PAYLOAD_PREFIX)
-            and file["name"] not in compacted_names
+            if file["level"] == level and file["start_key"].startswith(PAYLOAD_PREFIX)
         }:
+            # rocksdict's `compact_range` returns no status.
+            if names := compacted_names.intersection(start_keys):
+                raise IncompletePurgeError(
+                    f"the compaction of {min(names)} failed, so erased data may remain; "
+                    "the disk may be nearly full"
+                )
             compacted_names.update(start_keys)
             for key in start_keys.values():
                 self._get_family(key).compact_range(key, key)

@@ -1,6 +1,7 @@
 """Background work on a replica's files: syncing, pruning, purging and scrubbing."""
 
 import asyncio
+import logging
 import random
 import shutil
 from collections.abc import Callable
@@ -9,13 +10,15 @@ from pathlib import Path
 from typing import Final
 
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import RocksStore
+from venire.ledger.rocks import IncompletePurgeError, RocksStore, StoreError
 from venire.ledger.sweeps import drop_pruned_outputs, drop_version_1_copies
 from venire.protocol.header import Header
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME
 from venire.replica.messages import SnapshotTaken
 from venire.replica.peers import InboundPeer
 from venire.runtime import BackgroundTasks, run_together
+
+logger = logging.getLogger(__name__)
 
 # Erased bytes leave the files of every current replica within this time.
 ERASURE_DEADLINE_S: Final = 60.0
@@ -72,11 +75,15 @@ class StoreMaintenance:
         """A snapshot's hard links would keep erased payloads, so it ends with its connection."""
         async with self._snapshot_lock:
             self.prune_payloads()
-            await self._store.purge_in_thread()
             try:
+                await self._store.purge_in_thread()
                 self._store.create_snapshot(self._snapshot_directory)
                 peer.send_message(SnapshotTaken())
                 await peer.wait_closed()
+            except StoreError as error:
+                # If the store itself has failed, its next write ends the replica.
+                logger.error("cannot take a snapshot", extra={"error": error})
+                peer.abort()
             finally:
                 shutil.rmtree(self._snapshot_directory, ignore_errors=True)
 
@@ -94,7 +101,11 @@ class StoreMaintenance:
         while True:
             if self._ledger.erasures.needs_purge:
                 self._ledger.erasures.needs_purge = False
-                await self._store.purge_in_thread()
+                try:
+                    await self._store.purge_in_thread()
+                except IncompletePurgeError as error:
+                    logger.error("cannot purge", extra={"error": error})
+                    self._ledger.erasures.needs_purge = True
                 await asyncio.sleep(_PURGE_INTERVAL_S * random.uniform(0.5, 1))
             await asyncio.sleep(_SYNC_INTERVAL_S)
 

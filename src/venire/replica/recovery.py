@@ -1,7 +1,8 @@
-"""Replaces a corrupt store with an empty one, which catch-up then fills from the peers."""
+"""Restarts a replica whose store has failed, and replaces a corrupt store with an empty one."""
 
 import logging
 import os
+import shutil
 import sys
 import tempfile
 import time
@@ -19,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 _QUARANTINE_PREFIX: Final = "corrupt-store-"
 _CHILD_EXIT_TIMEOUT_S: Final = 10.0
+# One table file. With less, a restart would only fail again.
+_MIN_FREE_SIZE_BYTES: Final = 16 * 1024 * 1024
 
 
 def open_ledger(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
@@ -45,6 +48,10 @@ def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[Rock
 
 def list_quarantined_stores(data_directory: Path) -> list[Path]:
     return list(data_directory.glob(f"{_QUARANTINE_PREFIX}*"))
+
+
+def has_free_space(data_directory: Path) -> bool:
+    return shutil.disk_usage(data_directory).free >= _MIN_FREE_SIZE_BYTES
 
 
 def restart_process() -> NoReturn:

@@ -17,6 +17,7 @@ from venire.errors import VenireError
 from venire.ledger.history import StoredRound
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.ranges import RoundRange
+from venire.ledger.rocks import DiskFullError
 from venire.log.client import LogClient
 from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol import bls
@@ -124,6 +125,7 @@ class Replica(ABC):
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
         """Run the replica beside `coroutines`, and close it when all of them have ended."""
         logger.info("starting", extra={"signed_round": self.signed_header.round})
+        transient_error = None
         try:
             await run_together(
                 self.pools.beacon.run(),
@@ -143,12 +145,17 @@ class Replica(ABC):
                 ),
                 *coroutines,
             )
+        except DiskFullError as error:
+            transient_error = error if recovery.has_free_space(self._data_directory) else None
+            raise
         finally:
             await self.log.close()
-            self.store.close()
-            if self.store.corruption:
-                logger.error("restarting", extra={"error": self.store.corruption})
-                recovery.restart_process()
+            try:
+                self.store.close()
+            finally:
+                if cause := self.store.corruption or transient_error:
+                    logger.error("restarting", extra={"error": cause})
+                    recovery.restart_process()
 
     def get_status(self) -> Status:
         return Status(
