@@ -48,7 +48,8 @@ def test_idle_gateways_divide_the_pings_and_all_exclude_a_paused_node(cluster):
 def test_report_of_a_light_gateway_is_not_forwarded_and_expires(cluster):
     reporter, detector = cluster.list_machines("gateway")[-1], list_detectors(cluster)[-1]
     public_key = cluster.list_machines("node")[0].node_keys.public_key
-    detector.quarantine_node(detector.get_record(public_key), 1000 * cluster.loop.now_s)
+    now_s = cluster.loop.now_s + reporter.process.clock_offset_s
+    detector.quarantine_node(detector.get_record(public_key), 1000 * now_s)
     cluster.loop.run_for(0.5)
     assert list_excluded_counts(cluster) == [1] * 4
     reporter.process.is_paused = True
