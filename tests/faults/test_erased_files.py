@@ -91,6 +91,7 @@ def test_erased_bytes_leave_every_file_and_do_not_return(cluster, tmp_path):
 
     assert callers[2].send_request("DELETE", path).status == 204
     run_command(f"admin erase other {OPERATOR}", expected_error="record no tenant")
+    run_command(f"admin key retention other 90d {OPERATOR}", expected_error="record no tenant")
     assert other_caller.read_reply("new").status == 410
     wait_until_erased(cluster, tags)
 

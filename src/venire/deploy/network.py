@@ -105,7 +105,11 @@ class RemoteNetwork:
         """Return the latest of the gateways' headers, each of which follows a barrier."""
         return max(self._collect_results(self._fetch_latest_header), key=lambda item: item.round)
 
-    def fetch_rules_version(self, round_number: int) -> int:
+    def has_version_1_requests(self) -> bool:
+        """Return whether unpruned rounds of rules version 1 remain. Those name no tenant."""
+        return self._fetch_rules_version(self.fetch_policy().pruned_round) == 1
+
+    def _fetch_rules_version(self, round_number: int) -> int:
         if round_number == 0:
             return self.genesis.policy.rules_version
         fetch_header = partial(self._fetch_header, round_number=round_number)

@@ -119,7 +119,7 @@ class TenantAdministrator:
                 break
             time.sleep(_POLL_INTERVAL_S)
         network.wait_out_leases(network.fetch_latest_header().round)
-        return network.fetch_rules_version(network.fetch_policy().pruned_round) > 1
+        return not network.has_version_1_requests()
 
     def import_files(self) -> list[Tenant] | None:
         """Move the gateways' tenants files into the log. Return None if nothing is left to move."""

@@ -135,3 +135,8 @@ def set_retention(
     administrator.tenants.update_tenant(
         tenant_name, retention_ms=duration_s * 1000 if duration_s else None
     )
+    if duration_s and administrator.network.has_version_1_requests():
+        raise click.ClickException(
+            f"set the retention period of {tenant_name}, but requests of rules_version 1 record no "
+            "tenant, so it misses them: delete them by ID, or with `venire admin policy prune`."
+        )
