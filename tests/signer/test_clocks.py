@@ -56,7 +56,8 @@ def test_readings_from_before_an_outage_confirm_no_slow_clock(cluster):
     crash_machines(signers + gateways)
     cluster.loop.run_for(45)
     set_wall_clocks(signers[2:3], error_s=-1_800)
-    restart_machines(cluster, signers[:3] + gateways)
+    set_wall_clocks(signers[3:4], error_s=DAY_S)  # It only lets the others sign.
+    restart_machines(cluster, signers[:4] + gateways)
     cluster.loop.run_for(5)
     set_wall_clocks(signers[2:3], error_s=0)
     cluster.loop.run_for(3)
