@@ -19,9 +19,10 @@ time to an old reading, and lapses.
 
 **Test.** `test_readings_from_before_an_outage_confirm_no_slow_clock` and
 `test_gateway_binds_nothing_while_log_time_is_stale` in `tests/signer/test_clocks.py`.
-**Scripts:** `storage/slow_clock_refuses_early`, `tenants/retention_erases_new_request`. The second
-waits for an answer while log time is stale, which no gateway gives now. A copy waits for 20 s at most,
-starts the other signers, and then gets its answer; its check is unchanged.
+**Scripts:** `storage/slow_clock_refuses_early`, `tenants/retention_erases_new_request`. Both ran
+as copies with unchanged checks. Three restarted signers no longer sign alone, so the copies also start
+a fourth with a wrong clock. The second script waits for an answer while log time is stale, so its copy
+starts the other signers after 20 s without one.
 
 **Cost.** With fewer than three confirmed clocks, gateways answer 503 although rounds are signed. A
 signer appends no readings until it has caught up.
