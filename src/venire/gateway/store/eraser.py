@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -12,9 +11,8 @@ from typing import Final
 from venire.gateway.errors import ConflictError, UnavailableError, UnknownRequestError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.follower import Follower
+from venire.gateway.store.tenant_sweep import PAYLOADS_PER_STEP, TenantSweep
 from venire.gateway.tenancy.directory import TenantDirectory
-from venire.gateway.tenants import Tenant
-from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.ledger import Ledger
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, RecordTooLargeError
 from venire.protocol.encoding import HASH_SIZE_BYTES
@@ -35,9 +33,8 @@ logger = logging.getLogger(__name__)
 
 _SWEEP_INTERVAL_S: Final = 2.0
 # Every gateway sweeps. Each waits this long per live gateway before it, and appends what is left.
+# Once something was left, it leads, and waits no more in that sweep.
 _DELAY_PER_GATEWAY_S: Final = 3.0
-# A replica's loop applies an entry for this many payloads within about 10 ms.
-_PAYLOADS_PER_STEP: Final = 128
 _RESEALS_PER_STEP: Final = 16
 # How long the erasure of one request lets others join its group.
 _GROUP_DELAY_S: Final = 0.005
@@ -109,7 +106,7 @@ class Eraser:
         await asyncio.sleep(_GROUP_DELAY_S)
         masks, self._group = sorted(self._group_masks.items()), None
         self._group_masks.clear()
-        for chunk in split_chunks(self._select_targets(masks), _PAYLOADS_PER_STEP):
+        for chunk in split_chunks(self._select_targets(masks), PAYLOADS_PER_STEP):
             await self._erase_targets(tuple(chunk))
         await self._follower.wait_out_leases()
 
@@ -127,54 +124,25 @@ class Eraser:
         """Erase what is older than each tenant's `retention_ms` or `erased_before_ms`."""
         while True:
             await self._wait_for_sweep()
-            round_number, tenants, time_ms = (
-                directory.round,
-                directory.tenants,
-                self._ledger.time_ms,
-            )
+            round_number, sweep = directory.round, TenantSweep(self._ledger, directory.tenants)
             with suppress(UnavailableError):
-                for tenant in tenants:
-                    await self._erase_tenant(tenant, directory)
-                if all(tenant.erased_before_ms <= time_ms for tenant in tenants):
+                await self._run_sweep(sweep, directory)
+                if sweep.covers_all_cutoffs:
                     self.erased_round = round_number
 
-    async def _erase_tenant(self, tenant: Tenant, directory: TenantDirectory) -> None:
-        ledger, tenant_id = self._ledger, tenant.tenant_id
-        expiry_ms = 0 if tenant.retention_ms is None else ledger.time_ms - tenant.retention_ms
-        before_ms = min(max(expiry_ms, tenant.erased_before_ms), ledger.time_ms)
-        cursor_name = compute_tenant_cursor_name(tenant_id)
-        if (erased_ms := ledger.tables.cursors.get(cursor_name) or 0) >= before_ms:
-            return
-        start, stop = self._find_position(erased_ms), self._find_position(before_ms)
-        while rows := list(
-            islice(ledger.tables.payloads.scan(range(start, stop)), _PAYLOADS_PER_STEP)
-        ):
-            masks = [
-                (int.from_bytes(key), self._read_tenant_mask(row, tenant_id)) for key, row in rows
-            ]
-            if self._select_targets(masks):
+    async def _run_sweep(self, sweep: TenantSweep, directory: TenantDirectory) -> None:
+        is_leading = False
+        async for masks in sweep.scan_masks(self._keyring):
+            if not is_leading and self._select_targets(masks):
                 await self._wait_for_preceding_gateways()
-                # The operator may have extended the retention period in the meantime.
+            if targets := self._select_targets(masks):
+                is_leading = True
+                # The operator may have extended a retention period in the meantime.
                 self._follower.lease.require_validity()
-                if not directory.update() or tenant not in directory.tenants:
-                    raise UnavailableError(f"the settings of {tenant.name} changed during a sweep")
-                if targets := self._select_targets(masks):
-                    await self._erase_targets(targets)
-            start = masks[-1][0] + 1
-            await asyncio.sleep(0.001)
-        ledger.tables.cursors[cursor_name] = before_ms
-
-    def _find_position(self, time_ms: int) -> int:
-        """Return the first log position after the rounds that precede `time_ms`."""
-        rounds = self._ledger.tables.rounds
-        numbers = range(1, self._ledger.header.round + 1)
-        number = bisect_left(numbers, time_ms, key=lambda number: rounds[number].header.time_ms)
-        return rounds[number].header.log_position + 1
-
-    def _read_tenant_mask(self, payload: bytes, tenant_id: bytes) -> int:
-        with suppress(UnreadablePayloadError):  # The payload of a `Settle` lists no tenants.
-            return self._keyring.open_inputs(payload).tenant_masks.get(tenant_id, 0)
-        return 0
+                if not directory.update() or not sweep.has_same_settings(directory.tenants):
+                    raise UnavailableError("a tenant's settings changed during a sweep")
+                await self._erase_targets(targets)
+        sweep.store_cursors()
 
     def _select_targets(self, masks: Iterable[tuple[int, int]]) -> tuple[ErasureTarget, ...]:
         return tuple(
@@ -200,11 +168,13 @@ class Eraser:
     async def reseal_payloads(self) -> None:
         while True:
             await self._wait_for_sweep()
-            start = self._ledger.get_pruned_position() + 1
+            start, is_leading = self._ledger.get_pruned_position() + 1, False
             with suppress(UnavailableError):
                 while positions := self._list_due_reseals(start):
-                    await self._wait_for_preceding_gateways()
+                    if not is_leading:
+                        await self._wait_for_preceding_gateways()
                     if records := self._build_reseals(positions):
+                        is_leading = True
                         await self._append_entries(records)
                     start = positions[-1] + 1
 
