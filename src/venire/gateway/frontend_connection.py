@@ -46,11 +46,15 @@ class FrontendConnection(ChildConnection[list[msgspec.Raw] | None]):
                 call_id = msgspec.msgpack.decode(data, type=_CallHead).get_call_id()
                 self.send_result(messages.Failure.from_error(call_id, error))
 
-    def update_settings(self, settings: messages.Settings, *, lease_end_ms: float) -> bool:
+    def update_settings(
+        self, settings: messages.Settings, *, lease_end_ms: float, log_time_offset_ms: float
+    ) -> bool:
         """Return whether the frontend has acknowledged `settings`."""
         is_changed = settings != self._settings
         if is_changed or lease_end_ms != self._lease_end_ms:
-            message = messages.ExtendLease(lease_end_ms, settings if is_changed else None)
+            message = messages.ExtendLease(
+                lease_end_ms, log_time_offset_ms, settings if is_changed else None
+            )
             if not self.send_message(message):
                 return False
             self._settings, self._lease_end_ms = settings, lease_end_ms

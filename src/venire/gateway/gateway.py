@@ -38,6 +38,7 @@ from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.feed import FeedServer
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import Operations, Reads, RoundUpdate, Store
+from venire.gateway.store.lease import read_boot_time_ms
 from venire.gateway.store.operations import LedgerOperations
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.records import SharedRecords
@@ -230,8 +231,13 @@ class Gateway(ABC):
         store, lease, directory = self._store, self._store.lease, self.tenant_directory
         lease_end_ms = lease.end_ms if directory.update() else -math.inf
         settings = Settings(directory.tenants, store.get_epoch().policy, store.is_current())
+        # Log time is known once a lease has begun.
+        log_time_ms = store.estimate_log_time_ms() if math.isfinite(lease_end_ms) else -math.inf
+        offset_ms = log_time_ms - read_boot_time_ms()
         acknowledgements = [
-            frontend.update_settings(settings, lease_end_ms=lease_end_ms)
+            frontend.update_settings(
+                settings, lease_end_ms=lease_end_ms, log_time_offset_ms=offset_ms
+            )
             for frontend in self._frontends
         ]
         if all(acknowledgements):

@@ -234,6 +234,7 @@ class ExtendLease(Message, frozen=True):
     """The frontend may accept API keys until `end_ms`, by `read_boot_time_ms`."""
 
     end_ms: float
+    log_time_offset_ms: float  # Log time minus that clock.
     # Sent first, and again after each change. The frontend acknowledges it with null.
     settings: Settings | None
 

@@ -2,9 +2,9 @@
 
 import base64
 import math
+import time
 from collections.abc import Iterable
 from contextlib import suppress
-from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
 from venire.gateway.frontend.problems import HttpError
@@ -23,7 +23,7 @@ _ANONYMOUS_TENANT: Final = Tenant("anonymous", b"", [])
 
 class Authenticator:
     def __init__(self, tenants: Iterable[Tenant]) -> None:
-        self.lease_end_ms = -math.inf
+        self.lease_end_ms = self.log_time_offset_ms = -math.inf
         self._keys = {key.key_hash: (tenant, key) for tenant in tenants for key in tenant.keys}
 
     def identify_caller(self, authorization: str) -> Identity:
@@ -40,7 +40,11 @@ class Authenticator:
         error = "the Authorization header must be 'Bearer <valid API key>'"
         if match := self._keys.get(hash_api_key(api_key)):
             tenant, key = match
-            if key.expiry_time is None or datetime.now(UTC) < key.expiry_time:
+            if key.expiry_time is None or self._read_time_s() < key.expiry_time.timestamp():
                 return Identity(tenant, key.is_auditor)
             error = f"the API key expired at {key.expiry_time.isoformat()}"
         return Identity(_ANONYMOUS_TENANT, error=HttpError(401, error))
+
+    def _read_time_s(self) -> float:
+        """The wall clock or log time may be late, so the later one counts."""
+        return max(time.time(), (read_boot_time_ms() + self.log_time_offset_ms) / 1000)

@@ -132,6 +132,7 @@ class Backend(ProcessConnection[_Incoming]):
                 self.settings_event.set()
                 self.send_message(None)
             self.authenticator.lease_end_ms = message.end_ms
+            self.authenticator.log_time_offset_ms = message.log_time_offset_ms
         else:
             self.send_message([])
 
