@@ -145,6 +145,8 @@ class OutboundPeer(MessageConnection[Response]):
     async def _exchange_query(
         self, query: Query, timeout_s: float, min_bytes_per_second: float
     ) -> Response | None:
+        timer: asyncio.TimerHandle
+
         def check_progress(credited_size_bytes: int) -> None:
             nonlocal timer
             size_bytes = len(self._partial_frame)
