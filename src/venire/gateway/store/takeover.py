@@ -151,11 +151,13 @@ class Takeover:
         )
         adopted: list[Request] = []
         pending_keys = self._ledger.requests.pending.keys()
+        payload_gaps = self._ledger.tables.payload_gaps
         for _ in range(min(len(self._rotation), _MAX_INSPECTIONS_PER_CALL)):
             accept = self._rotation.popleft()
             if not pending_keys.isdisjoint(accept.request_keys):
                 self._advance_owner(accept, serving_reports, served_model_ids, min_wait_ms)
-                if accept.owner != self._name:
+                # A payload that a peer omitted is fetched from another.
+                if accept.owner != self._name or payload_gaps.get(accept.position):
                     self._rotation.append(accept)
                     continue
                 adopted += self._read_requests(accept, scheduled)
