@@ -11,6 +11,7 @@ from tests.log.harness import LogCluster, is_admitted_by_etcd, read_records
 from tests.support.waiting import wait_until_async
 from venire.log import access, messages
 from venire.log.config import LOG_IDENTITY
+from venire.log.etcd import channel
 from venire.log.interface import LogUnavailableError
 from venire.protocol import entries
 from venire.protocol.entries import encode_record
@@ -172,3 +173,22 @@ async def test_etcd_admits_only_unrevoked_log_certificates(cluster):
     log = cluster.open_client(addresses=(revoked.listen_address,), operation_timeout_s=0.3)
     with pytest.raises(LogUnavailableError, match="no connection"):
         await log.get_end_position()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="etcd checks its CRL only for new connections"
+)
+@pytest.mark.parametrize("cluster", ["etcd"], indirect=True)
+async def test_revoked_log_member_loses_its_open_etcd_connection(cluster):
+    revoked_tls, request = cluster.configs[1].tls, channel.messages.StatusRequest()
+    context = channel.create_channel_context(revoked_tls)
+    with contextlib.closing(channel.MemberChannel(cluster.peers[0].etcd_address, context)) as etcd:
+        await etcd.send_request(request)
+        revocation = messages.Revocations(build_crl(cluster.authority, revoked_tls))
+        await is_permitted(cluster.configs[0], cluster.client_tls, revocation)
+        crl_path = cluster.configs[0].get_etcd_crl_path()
+        await wait_until_async(lambda: len(x509.load_der_x509_crl(crl_path.read_bytes())))
+        response = None
+        with contextlib.suppress(*channel.CALL_ERRORS):
+            response = await etcd.send_request(request)
+    assert response is None

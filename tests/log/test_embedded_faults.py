@@ -1,5 +1,6 @@
 """Disk faults of the embedded member, which has no replica to recover from."""
 
+import contextlib
 import resource
 import shutil
 import signal
@@ -8,7 +9,8 @@ import sys
 import pytest
 
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records
-from venire.log.interface import LogUnavailableError
+from venire.log.embedded.store import LogStore
+from venire.log.interface import LogError, LogUnavailableError
 
 
 @pytest.fixture
@@ -39,6 +41,33 @@ async def test_in_place_restore_that_keeps_the_marker_is_refused(cluster):
     cluster.start_members(0)
     assert cluster.processes[0].wait(TIMEOUT_S) == 1
     assert "is older than the member's last run" in cluster.read_output(0)
+
+
+async def test_restore_of_only_the_database_is_refused(cluster):
+    paths = list(cluster.configs[0].data_directory.glob("log.sqlite*"))
+    snapshot = {path: path.read_bytes() for path in paths}
+    await cluster.log.append(b"lost")
+    cluster.signal_members(signal.SIGTERM, 0)
+    assert cluster.processes[0].wait(TIMEOUT_S) == 0
+    for path, content in snapshot.items():
+        path.write_bytes(content)
+    cluster.start_members(0)
+    assert cluster.processes[0].wait(TIMEOUT_S) == 1
+    assert "is older than the member's last run" in cluster.read_output(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored records have no checksum")
+def test_record_with_a_flipped_bit_is_not_served(tmp_path):
+    path, records = tmp_path / "log.sqlite", []
+    with contextlib.closing(LogStore(path, quota_size_bytes=1 << 20)) as store:
+        store.append_records([(None, [b"stored record 0"])])
+    path.write_bytes(path.read_bytes().replace(b"stored record 0", b"stored record 1"))
+    with (
+        contextlib.suppress(LogError),
+        contextlib.closing(LogStore(path, quota_size_bytes=1 << 20)) as store,
+    ):
+        records = store.read_batch(0)
+    assert records == []
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="requires prlimit")

@@ -7,7 +7,7 @@ from venire.protocol.entries import Sync, encode_record
 
 
 async def test_write_holds_fewer_settlements_than_cheap_entries(tmp_path, monkeypatch):
-    async def record_write(write_id, records):
+    async def record_write(write_id, records, deadline_s):
         record_counts.append(len(records))
 
     batch, record_counts = ManualBatch(create_log()), []

@@ -81,7 +81,7 @@ class ClientAccess:
             self._check_records(message.records)
 
     def get_write_id(self, append: Append) -> WriteId | None:
-        """Writer IDs are stored forever, and a repeated clock reading has no effect."""
+        """A writer ID takes space in the log, and a repeated clock reading has no effect."""
         return None if self.is_signer else append.write_id
 
     async def wait_for_read(self, last_position: int) -> None:

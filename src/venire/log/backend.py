@@ -3,10 +3,13 @@
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator
+from typing import Final
 
 from venire.log.buffer import RecordBuffer, iterate_batches
 from venire.log.interface import LogRecord
 from venire.log.messages import WriteId
+
+MAX_LISTED_WRITER_COUNT: Final = 10_000
 
 
 class Backend(ABC):
@@ -25,6 +28,14 @@ class Backend(ABC):
     @abstractmethod
     async def trim_records(self, through_position: int) -> None:
         """`through_position` must be between 1 and the end position."""
+
+    @abstractmethod
+    async def read_writer_counters(self) -> dict[bytes, int]:
+        """Return up to MAX_LISTED_WRITER_COUNT counters whose IDs have EXPIRING_WRITER_PREFIX."""
+
+    @abstractmethod
+    async def delete_writers(self, writer_ids: list[bytes]) -> None:
+        """The deletion may take effect with later writes."""
 
     @abstractmethod
     async def erase_trimmed_records(self) -> None:

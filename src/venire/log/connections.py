@@ -42,10 +42,19 @@ class CallConnection(LogConnection[MemberMessage]):
         self.round_trip_ms = 0.0
         self.member_name = ""
         self.has_heartbeat = False
+        self._heartbeat_s = 0.0
 
     @property
     def is_silent(self) -> bool:
         return self._silent_check_count >= _MAX_SILENT_CHECK_COUNT
+
+    def send_request(self, request: messages.Request, deadline_s: float | None) -> None:
+        """An append carries `deadline_s`, because a socket or a paused member can delay it."""
+        member_ms = self.heartbeat.monotonic_ms
+        if isinstance(request, messages.Append) and not (deadline_s is None or member_ms is None):
+            expiry_ms = member_ms + int(1000 * (deadline_s - self._heartbeat_s))
+            request = msgspec.structs.replace(request, expiry_ms=max(expiry_ms, 0))
+        self.send_message(request)
 
     def check_silence(self) -> None:
         self._silent_check_count += self.is_open
@@ -67,7 +76,7 @@ class CallConnection(LogConnection[MemberMessage]):
                 self._handle_reply(message)
             case messages.Heartbeat():
                 self.heartbeat, self._silent_check_count = message, 0
-                self.has_heartbeat = True
+                self.has_heartbeat, self._heartbeat_s = True, self._loop.time()
                 if message.requests_progress:
                     self._report_progress()
                 is_different = message.revocations_digest != self._revocations.digest

@@ -21,7 +21,6 @@ from venire.log.messages import Reply, Request
 from venire.runtime import run_together
 from venire.transport.dialing import maintain_connection
 from venire.transport.framing import FrameConnection
-from venire.transport.messaging import encode_message
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import TlsFiles, create_client_context, reload_certificates
 
@@ -90,9 +89,8 @@ class MemberPool:
             ),
         )
 
-    async def send_request(self, request: Request) -> Reply:
-        """Send an idempotent request until any member replies."""
-        frame = encode_message(request)
+    async def send_request(self, request: Request, *, deadline_s: float | None = None) -> Reply:
+        """Send an idempotent request until any member replies. Members get `deadline_s`."""
         # Longer than an election, which the selected member waits for by itself.
         timeout_s = 5 * self._attempt_timeout_s + 2 * self._grace_s
         reply: asyncio.Future[Reply] = self._loop.create_future()
@@ -100,7 +98,7 @@ class MemberPool:
         try:
             while not reply.done():
                 member, connection = self._route
-                connection.send_frame(frame)
+                connection.send_request(request, deadline_s)
                 completed, _ = await asyncio.wait(
                     (reply, self._route_change),
                     timeout=timeout_s,

@@ -3,6 +3,7 @@
 from contextlib import closing
 
 from venire.log.config import LogMemberConfig
+from venire.log.embedded import end_position
 from venire.log.embedded.backend import EmbeddedBackend
 from venire.log.embedded.store import LogStore
 from venire.log.interface import LogError
@@ -23,15 +24,26 @@ def run_member(config: LogMemberConfig, *, trust_data: bool = False) -> None:
     state = detector.get_state()
     # There is no peer to catch up from, so only evidence of lost records prevents the start.
     if state in (DataState.EMPTY, DataState.OUTDATED) and not trust_data:
-        raise LogError(
-            f"data_directory {config.data_directory} {state.value}, and the embedded log has no "
-            "replica. Restore the current directory, or accept the loss with --trust-data."
-        )
+        raise _create_rollback_error(config, state)
     store = LogStore(detector.database_path, quota_size_bytes=config.quota_size_bytes)
 
     async def serve_clients() -> None:
-        await run_together(LogServer(config, EmbeddedBackend(store)).run(), detector.run_counter())
+        await run_together(
+            LogServer(config, EmbeddedBackend(store)).run(),
+            detector.run_counter(),
+            end_position.record_end_positions(config, store),
+        )
 
     with closing(store):
+        if store.end_position < end_position.read_end_position(config) and not trust_data:
+            raise _create_rollback_error(config, DataState.OUTDATED)
         detector.mark_current()
         run_service(serve_clients(), name=config.name)
+        end_position.write_end_position(config, store.end_position)
+
+
+def _create_rollback_error(config: LogMemberConfig, state: DataState) -> LogError:
+    return LogError(
+        f"data_directory {config.data_directory} {state.value}, and the embedded log has no "
+        "replica. Restore the current directory, or accept the loss with --trust-data."
+    )

@@ -16,6 +16,10 @@ MAX_WRITE_RECORD_COUNT: Final = 100
 # The sum of `estimate_record_cost` up to which a client adds records to a write.
 MAX_WRITE_COST_MS: Final = 64
 WRITER_ID_SIZE_BYTES: Final = 16
+# A client never uses an ID with this prefix again after this idle time, so members may delete its
+# counter. The IDs of 0.3.0 and earlier are wholly random, and stay in use.
+EXPIRING_WRITER_PREFIX: Final = b"\xffexp"
+MAX_WRITER_IDLE_TIME_S: Final = 600.0
 HEARTBEAT_INTERVAL_S: Final = 0.05
 
 # SQLite integers are signed and 64 bits wide.
@@ -25,7 +29,7 @@ _Counter = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 class WriteId(msgspec.Struct, frozen=True, array_like=True):
     """The log stores a counter for each writer, and applies each sequence number once.
 
-    A repeated attempt is therefore a no-op at any member, however late it arrives.
+    A repeated attempt is therefore a no-op at any member, for as long as the counter is kept.
     """
 
     writer_id: Annotated[bytes, msgspec.Meta(max_length=WRITER_ID_SIZE_BYTES)]
@@ -40,6 +44,8 @@ class Append(Message, frozen=True):
     call_id: int
     write_id: WriteId
     records: Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_WRITE_RECORD_COUNT)]
+    # The member drops the write once its `Heartbeat.monotonic_ms` has passed this.
+    expiry_ms: _Counter | None = None
 
     def __post_init__(self) -> None:
         if sum(map(len, self.records)) > MAX_RECORD_SIZE_BYTES:
@@ -88,6 +94,8 @@ class Heartbeat(Message, frozen=True):
     failure: str
     # Whether the client should answer with its `Progress`, if that has changed.
     requests_progress: bool = False
+    # The member's clock. A member of 0.3.0 or earlier reports none.
+    monotonic_ms: int | None = None
 
 
 class Records(Message, frozen=True):

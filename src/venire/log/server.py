@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import Counter
 from contextlib import suppress
 from functools import cache, partial
@@ -17,6 +18,7 @@ from venire.log.erasure import erase_periodically
 from venire.log.fanout import Fanout
 from venire.log.quota import GatewayQuota
 from venire.log.signer_reports import SignerReports
+from venire.log.writers import collect_writers
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.accepting import Listener, open_server_sockets
 from venire.transport.dialing import enable_keepalive
@@ -30,6 +32,15 @@ logger = logging.getLogger(__name__)
 _CALL_TIMEOUT_S: Final = 10.0
 # A call holds up to 1 MiB. Beyond this number from one client, its connection is aborted.
 _MAX_PENDING_CALL_COUNT: Final = 256
+
+
+def _compute_timeout_s(request: messages.Request) -> float:
+    """Raise TimeoutError if `request` has expired."""
+    if not isinstance(request, messages.Append) or request.expiry_ms is None:
+        return _CALL_TIMEOUT_S
+    if (remaining_s := request.expiry_ms / 1000 - time.monotonic()) <= 0:
+        raise TimeoutError
+    return min(remaining_s, _CALL_TIMEOUT_S)
 
 
 class LogServer:
@@ -60,6 +71,7 @@ class LogServer:
                 self.fanout.run(),
                 self._send_heartbeats(),
                 erase_periodically(config, self._backend),
+                collect_writers(self._backend),
                 self.revocations.follow_file(),
                 reload_certificates(config.tls, context),
             )
@@ -78,7 +90,7 @@ class LogServer:
     ) -> None:
         client, end_position = connection.access, 0
         with suppress(TimeoutError):
-            async with asyncio.timeout(_CALL_TIMEOUT_S):
+            async with asyncio.timeout(_compute_timeout_s(request)):
                 match request:
                     case messages.Append():
                         await self._append_records(client, request)
@@ -126,6 +138,7 @@ class LogServer:
             wait_reason or self._backend.describe_failure(),
             requests_progress=client.is_signer
             and (needs_progress or not self.reads.has_report(client)),
+            monotonic_ms=int(1000 * time.monotonic()),
         )
 
 

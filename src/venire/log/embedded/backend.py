@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from venire.log.backend import Backend
+from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend
 from venire.log.buffer import RecordBuffer
 from venire.log.embedded.store import LogStore, LogStoreError, Write
 from venire.log.interface import LogTrimmedError
@@ -44,6 +44,12 @@ class EmbeddedBackend(Backend):
             position = min(through_position, self._store.trimmed_position + _TRIM_RECORD_COUNT)
             await self._retry_transaction(partial(self._store.trim_records, position))
             await asyncio.sleep(0)
+
+    async def read_writer_counters(self) -> dict[bytes, int]:
+        return self._store.read_writer_counters(MAX_LISTED_WRITER_COUNT)
+
+    async def delete_writers(self, writer_ids: list[bytes]) -> None:
+        await self._retry_transaction(partial(self._store.delete_writers, writer_ids))
 
     async def erase_trimmed_records(self) -> None:
         await self._retry_transaction(self._store.erase_trimmed_records)

@@ -10,7 +10,7 @@ from msgspec.structs import astuple
 
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.interface import LogError, LogRecord
-from venire.log.messages import BATCH_SIZE_BYTES, WriteId
+from venire.log.messages import BATCH_SIZE_BYTES, EXPIRING_WRITER_PREFIX, WriteId
 
 Write: TypeAlias = tuple[WriteId | None, list[bytes]]
 
@@ -99,6 +99,15 @@ class LogStore:
                 self._database.execute("DELETE FROM records WHERE position <= ?", (position,))
                 self._database.execute("UPDATE trimmed SET position = ?", (position,))
             self.trimmed_position = position
+
+    def read_writer_counters(self, max_count: int) -> dict[bytes, int]:
+        query = "SELECT id, sequence_number FROM writers WHERE substr(id, 1, ?) = ? LIMIT ?"
+        prefix = EXPIRING_WRITER_PREFIX
+        return dict(self._database.execute(query, (len(prefix), prefix, max_count)))
+
+    def delete_writers(self, writer_ids: list[bytes]) -> None:
+        with self._open_transaction():
+            self._database.executemany("DELETE FROM writers WHERE id = ?", zip(writer_ids))
 
     def erase_trimmed_records(self) -> None:
         """Rewrite the database without its free space, and empty the write-ahead log."""

@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import ssl
-from typing import Any
+from typing import Any, Final
 
-from venire.log.backend import Backend
+from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend
 from venire.log.buffer import RecordBuffer
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import messages
@@ -20,14 +20,18 @@ from venire.log.etcd.layout import (
 from venire.log.etcd.local import LocalEtcd, RevisionRangeError
 from venire.log.etcd.maintenance import Maintenance
 from venire.log.etcd.subscription import Subscription
-from venire.log.messages import WriteId
+from venire.log.messages import EXPIRING_WRITER_PREFIX, WriteId
 from venire.runtime import run_together
+
+# etcd allows 128 operations in a transaction.
+_MAX_DELETION_COUNT: Final = 64
 
 
 class EtcdBackend(Backend):
     def __init__(self, config: LogMemberConfig, context: ssl.SSLContext) -> None:
         self._etcd = LocalEtcd(config, context)
         self._maintenance = Maintenance(config, self._etcd)
+        self._unused_writer_ids: list[bytes] = []
 
     async def run(self) -> None:
         await run_together(self._etcd.watch_leader(), self._maintenance.reclaim_space())
@@ -36,7 +40,7 @@ class EtcdBackend(Backend):
         request = messages.TxnRequest()
         if write_id is not None:
             writer_key = WRITER_KEY_PREFIX + write_id.writer_id
-            # The comparison fails only if an earlier attempt of this write was applied.
+            # The comparison fails if an earlier attempt was applied, or the counter is deleted.
             request.compare.add(
                 key=writer_key,
                 target=messages.Compare.VERSION,
@@ -44,9 +48,20 @@ class EtcdBackend(Backend):
                 version=write_id.sequence_number,
             )
             request.success.add().request_put.key = writer_key
+            request.failure.add().request_range.key = writer_key
+        else:
+            # A transaction of their own would add a revision without a batch.
+            for _ in range(min(len(self._unused_writer_ids), _MAX_DELETION_COUNT)):
+                writer_key = WRITER_KEY_PREFIX + self._unused_writer_ids.pop()
+                request.success.add().request_delete_range.key = writer_key
         put = request.success.add().request_put
         put.key, put.value = RECORD_KEY, encode_batch(records)
         response = await self._etcd.send_request(request)
+        if write_id is not None and not response.succeeded:
+            counters = response.responses[0].response_range.kvs
+            if not counters or counters[0].version <= write_id.sequence_number:
+                # Without a reply, the client's call times out, and it takes a new writer ID.
+                raise TimeoutError(f"the counter of {write_id} was deleted")
         return (int(response.header.revision) - REVISION_OFFSET) * MAX_BATCH_RECORD_COUNT
 
     async def read_end_position(self) -> int:
@@ -71,6 +86,18 @@ class EtcdBackend(Backend):
         # The error means that the log is already trimmed at least this far.
         with contextlib.suppress(RevisionRangeError):
             await self._etcd.send_request(request)
+
+    async def read_writer_counters(self) -> dict[bytes, int]:
+        prefix = WRITER_KEY_PREFIX + EXPIRING_WRITER_PREFIX
+        range_end = prefix[:-1] + bytes([prefix[-1] + 1])
+        request = messages.RangeRequest(
+            key=prefix, range_end=range_end, limit=MAX_LISTED_WRITER_COUNT
+        )
+        response = await self._etcd.send_request(request)
+        return {item.key.removeprefix(WRITER_KEY_PREFIX): item.version for item in response.kvs}
+
+    async def delete_writers(self, writer_ids: list[bytes]) -> None:
+        self._unused_writer_ids = writer_ids
 
     async def erase_trimmed_records(self) -> None:
         await self._maintenance.erase_trimmed_records()

@@ -10,7 +10,7 @@ from grpclib.client import Channel, Stream
 from grpclib.config import Configuration
 from grpclib.const import Cardinality
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
-from h2.exceptions import H2Error
+from h2.exceptions import H2Error, NoAvailableStreamIDError
 
 from venire.log.config import LOG_IDENTITY
 from venire.transport.dialing import parse_address
@@ -83,8 +83,13 @@ class MemberChannel:
         self._channel.close()
 
     async def _call_method(self, request: Any) -> Any:
-        async with self.open_stream(request, Cardinality.UNARY_UNARY) as stream:
-            await stream.send_message(request, end=True)
-            response = await stream.recv_message()
-            await stream.recv_trailing_metadata()
+        try:
+            async with self.open_stream(request, Cardinality.UNARY_UNARY) as stream:
+                await stream.send_message(request, end=True)
+                response = await stream.recv_message()
+                await stream.recv_trailing_metadata()
+        except NoAvailableStreamIDError:
+            # A connection has 2^30 stream IDs, and grpclib does not replace one that has none left.
+            self.close()
+            raise
         return response

@@ -8,7 +8,9 @@ import shutil
 import time
 from typing import Any, Final
 
-from venire.log.config import LogMemberConfig
+import msgspec
+
+from venire.log.config import LOG_IDENTITY, LogMemberConfig, LogPeer
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.etcd.child import run_child_etcd
 from venire.log.etcd.command import build_command, get_peer_url
@@ -16,6 +18,7 @@ from venire.log.etcd.install import Etcd, parse_version, select_member_etcd
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.etcd.raft_log import EMPTY_LOG_END, announce_log_end
 from venire.log.interface import LogError
+from venire.transport.tls import create_client_context
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +76,8 @@ async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
         async with announce_log_end(config, EMPTY_LOG_END):
             member_id, peer_urls = await _register_learner(config, slot)
             version = parse_version(await _read_cluster_version(config))
+            if not await _wait_until_listed(config, member_id):
+                continue
         etcd = select_member_etcd(config, version)
         if (member_directory := config.data_directory / "member").exists():
             shutil.rmtree(member_directory)
@@ -91,6 +96,42 @@ async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
         logger.warning("the learner exited", extra={"exit_code": learner.returncode})
         await asyncio.sleep(_RETRY_INTERVAL_S)
     raise LogError(f"etcd exited {_MAX_LEARNER_START_COUNT} times as a learner: see its output")
+
+
+async def _wait_until_listed(config: LogMemberConfig, member_id: int) -> bool:
+    """Return whether etcd would find `member_id`, before others consider that learner overdue.
+
+    A new etcd takes its ID from the first member that replies, in the order of the peer URLs. One
+    that is cut off from the quorum still lists the removed ID.
+    """
+    deadline_s = time.monotonic() + _LEARNER_TIMEOUT_FACTOR * config.election_timeout_ms / 1000
+    while time.monotonic() < deadline_s:
+        for peer in sorted(config.get_other_peers(), key=get_peer_url):
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                members = msgspec.json.decode(await fetch_member_list(config, peer))
+                if any(member["id"] == member_id for member in members):
+                    return True
+                break
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    logger.warning("waiting for a member with an outdated member list", extra={"peer": peer.name})
+    return False
+
+
+async def fetch_member_list(config: LogMemberConfig, peer: LogPeer) -> bytes:
+    """Return the JSON that a new etcd would get from `peer`, or raise OSError."""
+    # Importing aiohttp is slow, and most starts do not need it.
+    import aiohttp
+
+    timeout = aiohttp.ClientTimeout(total=5 * config.election_timeout_ms / 1000)
+    url, context = f"{get_peer_url(peer)}/members", create_client_context(config.tls)
+    try:
+        async with (
+            aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session,
+            session.get(url, ssl=context, server_hostname=LOG_IDENTITY) as response,
+        ):
+            return await response.read()
+    except aiohttp.ClientError as error:
+        raise ConnectionError(f"cannot fetch {url}: {error}") from error
 
 
 async def _read_cluster_version(config: LogMemberConfig) -> str:
