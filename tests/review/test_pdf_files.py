@@ -319,6 +319,10 @@ STRUCK = "[Not reviewed: struck text.]"
             )
             for text in (b"(may)", b"(fi)", b"<FEFF200B>")
         ),
+        pytest.param(SECRET + b"/H gs 72 602 78 3.75 re f", b"", [STRUCK], id="wavy pattern"),
+        pytest.param(
+            b"1 1 0 rg 72 601 78 5 re f 0 g " + SECRET, b"", ["Secret $5,000."], id="low highlight"
+        ),
         pytest.param(SECRET + b"9 603 500 0.6 re f", b"", ["Secret $5,000."], id="rule"),
     ],
 )
@@ -328,7 +332,7 @@ def test_only_legible_text_is_read(operations, annotation, expected, rotation):
         build_stream(draw_lines("Fees apply.") + operations),
         STRIPES,
         page_entries=b"/Rotate %d/CropBox[5 7 600 780]%s" % (rotation, annotations),
-        resources=b"/ExtGState<</T<</ca 0>>>>",
+        resources=b"/ExtGState<</T<</ca 0>>/H<</ca .5>>>>",
     )
     clauses = extract_clauses(content, suffix=".pdf", encoding="")
     assert sorted(" ".join(clauses[1:]).split()) == sorted(

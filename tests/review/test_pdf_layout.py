@@ -151,15 +151,29 @@ def test_wrong_mapping_does_not_change_text(font):
     assert list_clauses(content)[1:] == ["Tax too."]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a PDF's table has no cells")
-def test_table_value_keeps_its_column():
+@pytest.mark.parametrize(
+    "rules",
+    [
+        pytest.param(
+            b"".join(b"%d %d 100 14 re S " % (x, y) for x in (68, 168, 268) for y in (683, 697)),
+            id="ruled",
+        ),
+        pytest.param(
+            b"",
+            id="unruled",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only rules mark a PDF's cells"
+            ),
+        ),
+    ],
+)
+def test_table_value_keeps_its_column(rules):
     header = (
-        draw_text(72, 700, "Duty") + draw_text(200, 700, "Seller") + draw_text(300, 700, "Buyer")
+        draw_text(72, 700, "Duty") + draw_text(172, 700, "Seller") + draw_text(272, 700, "Buyer")
     )
-    first, second = (
-        list_clauses(
-            build_pdf(build_stream(header + draw_text(72, 686, "Tax") + draw_text(x, 686, "Yes")))
+    for x, expected in [(172, "Tax Yes"), (272, "Tax [empty] Yes")]:
+        content = rules + header + draw_text(72, 686, "Tax") + draw_text(x, 686, "Yes")
+        assert (
+            " ".join(list_clauses(build_pdf(build_stream(content)))[1:])
+            == f"Duty Seller Buyer {expected}"
         )
-        for x in (200, 300)
-    )
-    assert first != second

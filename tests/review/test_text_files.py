@@ -76,7 +76,7 @@ def test_pagination_does_not_change_body_clauses(page_template, running_lines):
         ),
         "\n\f".join(f"Pay {n}0 dollars.\n\nNotice in months:\n\n{n + 2}" for n in (1, 2, 3)),
         "The Supplier delivers.\n\fThe warranty in years is\n\n2\n",
-        f"{TEXT}\nNotice in months\n\n3\n\n{PARAGRAPHS[5]}\n\nWarranty in years\n\n4\n\nEnd.",
+        f"{TEXT}\nNotice in months\n\n3\n\n{TEXT}\n\nWarranty in years\n\n4\n\nEnd.",
         "".join(f"{TEXT}\nQuantity\n\n{number}\n\n" for number in (1, 2, 3)),
     ],
     ids=[

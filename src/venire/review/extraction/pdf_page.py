@@ -13,7 +13,8 @@ from venire.review.extraction.pdf_fields import read_annotation_bounds, read_fie
 from venire.review.extraction.pdf_glyphs import read_lines
 from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
 from venire.review.extraction.pdf_layout import Field, arrange_text
-from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds
+from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
+from venire.review.extraction.pdf_tables import mark_empty_cells
 from venire.review.extraction.pdf_visibility import VisibleText
 
 # With fewer characters of OCR text, a scan may be only partly transcribed.
@@ -56,6 +57,9 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
         graphics = _find_graphics(visible_text, page_area=math.prod(page.get_size()))
         omitted_indices = visible_text.hidden_indices | visible_text.struck_indices
         lines = read_lines(visible_text.text_page, omitted_indices)
+        paths = visible_text.objects[raw.FPDF_PAGEOBJ_PATH]
+        subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
+        lines = mark_empty_cells(lines, subpaths, annotations.fields)
         addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
 
         def is_annotation(index: int) -> bool:

@@ -22,6 +22,8 @@ _MAX_STRIKE_THICKNESS_POINTS: Final = 3
 # The height of a wavy line, or of one that was drawn by hand, and its least ratio of length to it.
 _MAX_WAVE_HEIGHT_POINTS: Final = 6
 _MIN_WAVE_ASPECT_RATIO: Final = 2.5
+# In heights of the text. A higher band is a highlight.
+_MAX_WAVE_HEIGHT_RATIO: Final = 0.7
 # Where a line meets a letter or a digit, as shares of its height above the baseline.
 _STRIKE_HEIGHT_RATIOS: Final = (0.25, 0.85)
 _MIN_UNDERLINE_HEIGHT_RATIO: Final = -0.5
@@ -78,9 +80,10 @@ def _compute_line_bounds(subpath: Subpath, degrees: int) -> Bounds | None:
     margin, height, length = subpath.stroke_width / 2, top - bottom, right - left
     is_straight = height + 2 * margin <= min(_MAX_STRIKE_THICKNESS_POINTS, length)
     is_wavy = (
-        0 < subpath.stroke_width <= _MAX_STRIKE_THICKNESS_POINTS
+        subpath.stroke_width <= _MAX_STRIKE_THICKNESS_POINTS
         and height <= min(_MAX_WAVE_HEIGHT_POINTS, length / _MIN_WAVE_ASPECT_RATIO)
-        and abs(points[-1][0] - points[0][0]) > length / 2
+        # Chromium fills a rectangle with a pattern of waves. A stroked rectangle is a frame.
+        and (not subpath.stroke_width or abs(points[-1][0] - points[0][0]) > length / 2)
     )
     return (left - margin, bottom, right + margin, top) if is_straight or is_wavy else None
 
@@ -113,7 +116,11 @@ def _find_crossed_indices(
             overhang = (right - left) - (max(rights) - min(lefts))
             is_below = all(paint_index < item.paint_index for item in crossed)
             max_ratio = _MAX_OVERHANG_RATIO_BELOW if is_below else _MAX_OVERHANG_RATIO
-            if overhang <= max_ratio * (max(tops) - min(bottoms)):
+            text_height, thickness = max(tops) - min(bottoms), line_top - line_bottom
+            is_highlight = thickness > _MAX_STRIKE_THICKNESS_POINTS and (
+                is_below or thickness > _MAX_WAVE_HEIGHT_RATIO * text_height
+            )
+            if overhang <= max_ratio * text_height and not is_highlight:
                 yield from (item.character_index for item in crossed)
 
 

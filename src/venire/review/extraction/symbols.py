@@ -1,4 +1,4 @@
-"""Characters whose meaning depends on their font or on their position above the baseline."""
+"""Characters whose meaning depends on their font or their position, and placeholders."""
 
 import re
 from typing import Final
@@ -6,6 +6,7 @@ from typing import Final
 from venire.review.structure import SUPERSCRIPT_DIGITS
 
 UNREADABLE: Final = "\N{REPLACEMENT CHARACTER}"
+EMPTY_CELL: Final = "[empty]"
 # Symbol fonts place each of their codes at this offset, in the private use area.
 SYMBOL_OFFSET: Final = 0xF000
 PRIVATE_USE: Final = re.compile(r"[\ue000-\uf8ff]")

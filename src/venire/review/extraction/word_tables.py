@@ -1,15 +1,14 @@
 """The rows of a Word table, in which each value keeps its column."""
 
 from collections.abc import Iterator, Sequence
-from typing import Final, TypeAlias
+from typing import TypeAlias
 
+from venire.review.extraction.symbols import EMPTY_CELL
 from venire.review.omissions import is_omission_notice
 from venire.review.structure import CELL_SEPARATOR, parse_section_number
 
 # The paragraphs of each cell that has text, by ascending index of its first grid column.
 Row: TypeAlias = dict[int, list[str]]
-
-_EMPTY_CELL: Final = "[empty]"
 
 
 def format_rows(rows: Sequence[Row]) -> Iterator[str]:
@@ -37,5 +36,5 @@ def _join_cells(texts: dict[int, str], *, is_continuation: bool) -> Iterator[str
     # Empty cells before a section number indent it.
     is_section = text[-1:] in ".:;" and parse_section_number(text) is not None
     start = min(texts, default=0) if is_section else 0
-    cells = (texts.get(index, _EMPTY_CELL) for index in range(start, max(texts, default=-1) + 1))
+    cells = (texts.get(index, EMPTY_CELL) for index in range(start, max(texts, default=-1) + 1))
     yield CELL_SEPARATOR.join(cells)
