@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 from venire.client import AsyncClient
 from venire.files import InvalidFileError
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.review.certification import certify_document
 from venire.review.discovery import select_files
 from venire.review.document import DocumentIdentity, read_document
@@ -66,7 +67,7 @@ class ReviewBatch:
         def read_or_record_failure(path: Path) -> tuple[DocumentIdentity, list[Redaction]] | None:
             try:
                 identity, clauses = read_document(path, encoding=encoding)
-                return identity, redact_clauses(clauses)
+                return identity, _check_sizes(redact_clauses(clauses))
             except (DocumentError, RedactionError, OSError) as error:
                 self.failures[path] = str(error)
                 return None
@@ -122,3 +123,14 @@ class ReviewBatch:
                     warnings=list_warnings(findings),
                 )
             )
+
+
+def _check_sizes(clauses: list[Redaction]) -> list[Redaction]:
+    """A placeholder can be longer than the text that it replaces."""
+    for number, clause in enumerate(clauses, start=1):
+        if (size_bytes := len(clause.redacted_text.encode())) > MAX_TEXT_SIZE_BYTES:
+            raise DocumentError(
+                f"clause {number} has {size_bytes=} after redaction, more than "
+                f"{MAX_TEXT_SIZE_BYTES=}: split it into sentences in a copy of the file"
+            )
+    return clauses
