@@ -1,17 +1,17 @@
 """Restores a gateway's or signer's data directory from a backup."""
 
-import tempfile
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from venire.deploy.errors import DeploymentError
 from venire.deploy.ownership import create_service_directory, transfer_to_owner
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import RocksStore
+from venire.ledger.rocks import RocksStore, lock_directory
 from venire.protocol.policy import decode_genesis
 from venire.replica.backup import copy_verified_store
-from venire.replica.config import STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
+from venire.replica.recovery import delete_incomplete_restore
 
 
 def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
@@ -24,8 +24,11 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> int:
         raise DeploymentError(f"{destination} exists; stop {config.name} and move it away first")
     genesis = decode_genesis(config.genesis_path.read_bytes())
     create_service_directory(config.data_directory, mode=0o700)
-    with tempfile.TemporaryDirectory(dir=config.data_directory) as staging_directory:
-        copy = Path(staging_directory) / STORE_DIRECTORY_NAME
+    copy = config.data_directory / RESTORE_DIRECTORY_NAME
+    with lock_directory(config.data_directory), ExitStack() as stack:
+        delete_incomplete_restore(config.data_directory)
+        stack.callback(delete_incomplete_restore, config.data_directory)
+        create_service_directory(copy, mode=0o700)  # The replica can then delete what root leaves.
         copy_verified_store(backup_directory, copy)
         with closing(RocksStore(copy)) as store:
             last_round = Ledger(genesis, store).header.round

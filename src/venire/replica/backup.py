@@ -4,7 +4,7 @@ import hashlib
 import os
 import shutil
 import tempfile
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Final, Literal
 
@@ -12,12 +12,13 @@ from msgspec import Struct
 
 from venire.errors import VenireError
 from venire.files import create_directory, read_json, sync_directory, write_json
-from venire.ledger.rocks import RocksStore, StoreError
+from venire.ledger.rocks import RocksStore, StoreError, lock_directory
 from venire.replica.config import SNAPSHOT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, ReplicaConfig
 from venire.replica.control import connect_to_replica
 from venire.replica.messages import SnapshotTaken, TakeSnapshot
 
 MANIFEST_NAME: Final = "backup.json"
+_INCOMPLETE_SUFFIX: Final = ".incomplete-backup"
 _SNAPSHOT_TIMEOUT_S: Final = 120.0
 
 
@@ -46,14 +47,22 @@ async def back_up_replica(config: ReplicaConfig, role: str, output_directory: Pa
 def write_backup(snapshot_directory: Path, output_directory: Path) -> None:
     """`output_directory` appears only once it is complete, verified and durable."""
     create_directory(output_directory.parent)
-    with tempfile.TemporaryDirectory(dir=output_directory.parent, prefix=".backup-") as name:
-        staging_directory = Path(name) / "backup"
-        staging_directory.mkdir(mode=0o700)
+    _delete_incomplete_backups(output_directory.parent)
+    staging_directory = output_directory.with_name(output_directory.name + _INCOMPLETE_SUFFIX)
+    with lock_directory(staging_directory), ExitStack() as stack:
+        stack.callback(shutil.rmtree, staging_directory, ignore_errors=True)
         checksums = _copy_files(snapshot_directory, staging_directory / STORE_DIRECTORY_NAME)
         _verify_blocks(staging_directory / STORE_DIRECTORY_NAME, origin="the replica's store")
         write_json(staging_directory / MANIFEST_NAME, _Manifest(2, checksums))
         staging_directory.rename(output_directory)
     sync_directory(output_directory.parent)
+
+
+def _delete_incomplete_backups(directory: Path) -> None:
+    """Skip those that a running command has locked, and those of other users."""
+    for path in directory.glob(f"*{_INCOMPLETE_SUFFIX}"):
+        with suppress(StoreError, OSError), lock_directory(path):
+            shutil.rmtree(path)
 
 
 def copy_verified_store(backup_directory: Path, output_directory: Path) -> None:
@@ -72,7 +81,7 @@ def copy_verified_store(backup_directory: Path, output_directory: Path) -> None:
 
 
 def _copy_files(source_directory: Path, output_directory: Path) -> dict[str, str]:
-    output_directory.mkdir(mode=0o700)
+    output_directory.mkdir(mode=0o700, exist_ok=True)
     checksums = {}
     for path in sorted(filter(Path.is_file, source_directory.iterdir())):
         with shutil.copyfile(path, output_directory / path.name).open("rb") as file:

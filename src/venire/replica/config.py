@@ -13,6 +13,7 @@ from venire.transport.tls import TlsFiles
 # Below `data_directory`.
 STORE_DIRECTORY_NAME: Final = "store"
 SNAPSHOT_DIRECTORY_NAME: Final = "snapshot"
+RESTORE_DIRECTORY_NAME: Final = "incomplete-restore"
 
 
 class PeerOverride(Struct, frozen=True):

@@ -42,7 +42,7 @@ class StoreMaintenance:
         self._ledger = ledger
         self._get_signed_header = get_signed_header
         self._snapshot_directory = data_directory / SNAPSHOT_DIRECTORY_NAME
-        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+        self._delete_snapshot()
         self._snapshot_lock = asyncio.Lock()
         self._tasks = BackgroundTasks()
         self._pruned_round = 0
@@ -85,7 +85,12 @@ class StoreMaintenance:
                 logger.error("cannot take a snapshot", extra={"error": error})
                 peer.abort()
             finally:
-                shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+                self._delete_snapshot()
+
+    def _delete_snapshot(self) -> None:
+        """RocksDB builds it in a directory with the suffix `.tmp`, which a crash leaves."""
+        for directory in (self._snapshot_directory, self._snapshot_directory.with_suffix(".tmp")):
+            shutil.rmtree(directory, ignore_errors=True)
 
     async def _sync_store(self) -> None:
         while True:

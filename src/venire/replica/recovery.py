@@ -14,7 +14,7 @@ from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import CorruptStoreError, RocksStore, lock_directory
 from venire.protocol.policy import Genesis
-from venire.replica.config import STORE_DIRECTORY_NAME
+from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +27,7 @@ _MIN_FREE_SIZE_BYTES: Final = 16 * 1024 * 1024
 def open_ledger(genesis: Genesis, data_directory: Path) -> tuple[RocksStore, Ledger]:
     """A corrupt store is only moved aside, because no peer may have its data."""
     with lock_directory(data_directory):  # The store has no lock while it is moved.
+        delete_incomplete_restore(data_directory)
         return _open_or_replace_store(genesis, data_directory)
 
 
@@ -44,6 +45,12 @@ def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[Rock
     sync_directory(data_directory)
     store = RocksStore(directory)
     return store, Ledger(genesis, store)
+
+
+def delete_incomplete_restore(data_directory: Path) -> None:
+    """Erasure would not reach that copy. The caller holds the lock of `data_directory`."""
+    with suppress(FileNotFoundError):
+        shutil.rmtree(data_directory / RESTORE_DIRECTORY_NAME)
 
 
 def list_quarantined_stores(data_directory: Path) -> list[Path]:
