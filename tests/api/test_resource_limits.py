@@ -57,6 +57,7 @@ class LimitedServer:
             calls.Route("POST", "/wait", self._wait_forever, "", True, max_body_size_bytes=1 << 20),
             calls.create_probe_route("/probe", self._wait_forever, "", str),
             calls.create_probe_route("/page", self._get_page, "", str),
+            calls.Route("POST", "/personal", self._echo_body, "", True, uses_api_key=True),
             calls.Route("POST", "/stream", self._stream_forever, ""),
             calls.Route("POST", "/large", lambda call: calls.send_body(call, LARGE_BODY, {}), ""),
         ]
@@ -210,6 +211,12 @@ async def test_certificate_is_replaced_by_one_of_another_key_type(server):
     server.https.reload_certificate()
     server.client_context = ssl.create_default_context(cadata=certificate.decode())
     assert await server.fetch_status("/echo") == 200
+
+
+async def test_key_that_cannot_be_checked_is_not_served_as_anonymous(server):
+    await server.start()
+    server.http_server.router._backend.authenticator.lease_end_ms = -math.inf
+    assert [await server.fetch_status(path) for path in ("/echo", "/personal")] == [200, 503]
 
 
 async def test_slow_body_times_out(server, monkeypatch):

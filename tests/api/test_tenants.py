@@ -11,6 +11,15 @@ from venire.gateway.tenants import TenantsError, hash_api_key
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.requests import compute_request_key
 
+KEY_DEPENDENT_PATHS = (
+    "/v1/log/rounds",
+    "/v1/models",
+    "/v1/models/venire",
+    "/v2/models/venire",
+    "/v2/models/venire/config",
+    "/v2/models/venire/ready",
+)
+
 
 def create_caller(cluster, tenant_name, **options):
     api_key = cluster.tenants.create_api_key(tenant_name, **options)
@@ -126,3 +135,25 @@ def test_only_an_auditor_reads_request_keys(shared_cluster, caller):
         reader.send_request("GET", f"/v1/log/rounds?first={first_round}") for reader in readers
     ]
     assert [request_key in page.body for page in pages] == [False, False, True]
+
+
+@pytest.mark.parametrize("path", KEY_DEPENDENT_PATHS)
+def test_invalid_key_is_not_served_as_anonymous(shared_cluster, path):
+    url = shared_cluster.gateway_urls[0]
+    assert Caller(url).send_request("GET", path).status == 200
+    assert_problem(Caller(url, "invalid").send_request("GET", path), 401)
+
+
+def test_unredacted_rounds_need_an_auditor(shared_cluster, caller):
+    auditor, _ = create_caller(shared_cluster, "unredacted", is_auditor=True)
+    path = "/v1/log/rounds?count=1&unredacted=1"
+    assert auditor.send_request("GET", path).status == 200
+    assert_problem(caller.send_request("GET", path), 403, "auditor")
+
+
+def test_head_response_has_no_body(caller):
+    with closing(caller.open_socket()) as connection:
+        connection.sendall(caller.format_head("HEAD /v1/operator/tenants", {"Connection": "close"}))
+        with connection.makefile("rb") as stream:
+            head, body = stream.read().split(b"\r\n\r\n", 1)
+    assert (head.split()[1], body) == (b"200", b"")

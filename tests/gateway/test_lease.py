@@ -3,6 +3,7 @@
 import pytest
 
 from tests.gateway.test_light import alter_rounds, call_gateway, cluster  # noqa: F401
+from tests.gateway.test_tenant_directory import retire_second_gateway
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LOG_NAME
 from venire.gateway.store import lease
@@ -117,3 +118,18 @@ def test_lease_expires_while_the_machine_is_suspended(cluster, clients, monkeypa
     assert not machine.process.context.run(
         cluster.gateways[machine.process].follower.lease.is_valid
     )
+
+
+def test_erasure_and_progress_wait_for_the_lease_of_a_retired_gateway(cluster, clients):
+    first, retired, light = cluster.list_machines("gateway")
+    assert call_gateway(clients, retired, "id", "text").get_status() == "certified"
+    cluster.loop.block_links(list_links(cluster, retired))
+    retire_second_gateway(cluster)
+    assert has_lease(cluster, retired)
+    round_number = cluster.read_header().round
+    cluster.loop.run_for(0.5)
+    for machine in (first, light):
+        gateway = cluster.gateways[machine.process]
+        assert machine.process.context.run(gateway._get_progress).round < round_number
+    time_erasure_s(cluster, first, "id")
+    assert call_gateway(clients, retired, "id", wait_ms=0).get_status() == "UnavailableError"

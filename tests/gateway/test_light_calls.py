@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.gateway import test_light
 from tests.gateway.test_light import call_gateway
+from tests.gateway.test_tenant_directory import change_policy, store_tenant
 from tests.simulation.clients import TENANT
 from venire.gateway import messages
 from venire.gateway.errors import UnavailableError
@@ -94,3 +95,26 @@ def test_log_route_fails_before_its_response_starts(cluster, light):
     call = SimpleNamespace(request=SimpleNamespace(query={}), tenant=TENANT, is_auditor=False)
     with pytest.raises(UnavailableError):
         await_result(cluster, light, routes._stream_page("rounds", call))
+
+
+def test_progress_reports_the_erasures_of_the_ledger_gateways(cluster, light):
+    store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms)
+    cluster.loop.run_for(8)
+    backend = cluster.frontends[light.process]._backend
+    body = await_result(cluster, light, backend.perform_operation(messages.GetProgress(), b""))
+    tenants_round = cluster.gateways[light.process].tenant_directory.round
+    assert msgspec.json.decode(body)["erased_round"] == tenants_round > 0
+
+
+def test_restarted_light_gateway_dials_the_latest_addresses(cluster, clients, light, monkeypatch):
+    async def record_address(role, name, address, *arguments):
+        addresses.add(address)
+
+    first, second, own = cluster.keys.genesis.policy.gateways
+    change_policy(cluster, gateways=(first, replace(second, peer_address="moved.invalid:1"), own))
+    light.process.crash()
+    addresses = set()
+    monkeypatch.setattr("venire.gateway.light.sources.dial_peer", record_address)
+    cluster.start_machine(light)
+    cluster.loop.run_for(1)
+    assert addresses == {first.peer_address, "moved.invalid:1"}

@@ -12,7 +12,6 @@ from collections.abc import Coroutine
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
-from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
 from venire.gateway.call_router import CallRouter
@@ -149,6 +148,9 @@ class Gateway(ABC):
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...
 
     @abstractmethod
+    def _get_erased_round(self) -> int | None: ...
+
+    @abstractmethod
     def _handle_store_round(self, update: RoundUpdate) -> None:
         """Called before the driver learns of the round."""
 
@@ -164,7 +166,9 @@ class Gateway(ABC):
 
     def _get_progress(self) -> GatewayProgress:
         return GatewayProgress(
-            name=self._store.name, round=self._confirmed_round, erased_round=None
+            name=self._store.name,
+            round=self._confirmed_round,
+            erased_round=self._get_erased_round(),
         )
 
     async def _run_parts(self) -> None:
@@ -240,7 +244,7 @@ class Gateway(ABC):
             )
             for frontend in self._frontends
         ]
-        if all(acknowledgements):
+        if all(acknowledgements) and not lease.may_have_retired_holder():
             self._confirmed_round = lease.applied_round
 
 
@@ -269,7 +273,9 @@ class LedgerGateway(Gateway):
             registrar=self._ledger_registrar,
             peers=follower.peers,
         )
-        self._feed = FeedServer(follower, self._reads, self._takeover, self._router)
+        self._feed = FeedServer(
+            follower, self._reads, self._takeover, self._router, self._get_erased_round
+        )
         register_replica_metrics(follower, self._registry)
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
@@ -291,10 +297,9 @@ class LedgerGateway(Gateway):
             self._takeover.handle_round(update.completed, self.driver.requests)
         )
 
-    def _get_progress(self) -> GatewayProgress:
+    def _get_erased_round(self) -> int | None:
         """Without a lease, a gateway cannot erase, so the operator does not wait for it."""
-        erased_round = self._eraser.erased_round if self._store.lease.is_valid() else None
-        return replace(super()._get_progress(), erased_round=erased_round)
+        return self._eraser.erased_round if self._store.lease.is_valid() else None
 
     async def _adopt_requests(self) -> None:
         while True:

@@ -55,6 +55,8 @@ class Route(NamedTuple):
     # Integer query parameters, as (name, description).
     parameters: tuple[tuple[str, str], ...] = ()
     statuses: tuple[int, ...] = (200,)
+    # Whether the response of a public route depends on the caller's API key, if there is one.
+    uses_api_key: bool = False
 
 
 def create_probe_route(
@@ -63,6 +65,8 @@ def create_probe_route(
     summary: str,
     response_type: object,
     content_type: str = JSON_TYPE,
+    *,
+    uses_api_key: bool = False,
 ) -> Route:
     """Return a public route with a small response. It reserves no memory, so it is never shed."""
     return Route(
@@ -74,6 +78,7 @@ def create_probe_route(
         memory_bytes=0,
         response_type=response_type,
         content_type=content_type,
+        uses_api_key=uses_api_key,
     )
 
 
@@ -127,6 +132,8 @@ async def send_body(call: Call, body: bytes, headers: Mapping[str, str]) -> web.
     response = web.StreamResponse(headers=headers)
     response.content_length = len(body)
     await response.prepare(call.request)
+    if call.request.method == "HEAD":
+        return response
     for offset in range(0, len(body), _CHUNK_SIZE_BYTES):
         await _write_chunk(call, response, body[offset : offset + _CHUNK_SIZE_BYTES])
     return response

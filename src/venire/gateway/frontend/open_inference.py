@@ -87,15 +87,26 @@ class OpenInferenceRoutes:
                 "Check that every model is ready",
                 dict[str, bool],
             ),
-            create_probe(_MODEL_PATH, self._describe_model, "Describe the tensors", ModelMetadata),
             create_probe(
-                f"{_MODEL_PATH}/config", self._get_config, "Get the configuration", ModelConfig
+                _MODEL_PATH,
+                self._describe_model,
+                "Describe the tensors",
+                ModelMetadata,
+                uses_api_key=True,
+            ),
+            create_probe(
+                f"{_MODEL_PATH}/config",
+                self._get_config,
+                "Get the configuration",
+                ModelConfig,
+                uses_api_key=True,
             ),
             create_probe(
                 f"{_MODEL_PATH}/ready",
                 self._check_model,
                 "Check that enough nodes run the model",
                 ModelReadiness,
+                uses_api_key=True,
             ),
         ]
 

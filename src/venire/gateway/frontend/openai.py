@@ -61,10 +61,14 @@ class OpenAiRoutes:
     def list_routes(self) -> list[Route]:
         return [
             calls.create_probe_route(
-                "/v1/models", self._list_models, "List the models", api.ModelList
+                "/v1/models", self._list_models, "List the models", api.ModelList, uses_api_key=True
             ),
             calls.create_probe_route(
-                "/v1/models/{model}", self._describe_model, "Describe a model", api.ModelDescription
+                "/v1/models/{model}",
+                self._describe_model,
+                "Describe a model",
+                api.ModelDescription,
+                uses_api_key=True,
             ),
             Route(
                 "POST",

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from venire.gateway import messages
+from venire.gateway.errors import ForbiddenError
 from venire.gateway.frontend import calls
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import Call, Route
@@ -23,6 +24,7 @@ _LOG_RECORD_TYPES: Final[dict[messages.LogKind, type]] = {
 _PAGE_PARAMETERS: Final = (
     ("first", "The number of the first record. Rounds start at 1, and other records at 0."),
     ("count", f"The most records to return. The default and maximum is {api.MAX_LOG_PAGE_SIZE}."),
+    ("unredacted", "With 1, a call without an auditor's key gets 403 instead of redacted rounds."),
 )
 
 
@@ -99,6 +101,7 @@ class OperationRoutes:
                     response_type=record_type,
                     content_type=calls.NDJSON_TYPE,
                     parameters=_PAGE_PARAMETERS,
+                    uses_api_key=kind == "rounds",
                 )
                 for kind, record_type in _LOG_RECORD_TYPES.items()
             ),
@@ -159,6 +162,8 @@ class OperationRoutes:
         query, start, max_count = call.request.query, int(kind == "rounds"), api.MAX_LOG_PAGE_SIZE
         first = calls.parse_integer(query, "first", default=start, minimum=start, maximum=2**53 - 1)
         stop = first + calls.parse_integer(query, "count", default=max_count, maximum=max_count)
+        if calls.parse_integer(query, "unredacted", default=0, maximum=1) and not call.is_auditor:
+            raise ForbiddenError("unredacted rounds need an auditor's key")
 
         async def fetch_lines(number: int) -> bytes:
             if number >= stop:

@@ -99,8 +99,8 @@ class Router:
         tenant, is_auditor, error = self._backend.authenticator.identify_caller(authorization)
         if error is None:
             budget = self._tenant_budget
-        # Instead of redacting the log for a key that may be an auditor's, a gateway answers 503.
-        elif route.is_public and (error.status == 401 or route.content_type != NDJSON_TYPE):
+        # A key that is invalid, or cannot be checked, must not get the anonymous caller's content.
+        elif route.is_public and not (authorization and route.uses_api_key):
             budget = self._anonymous_budgets[route.path]
         else:
             raise error

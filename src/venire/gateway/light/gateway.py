@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Coroutine
+from statistics import median_low
 from typing import Any, Final
 
 from prometheus_client import ProcessCollector
@@ -50,6 +51,12 @@ class LightGateway(Gateway):
 
     def _create_frontend_handler(self) -> CallHandler:
         return BindingLookups(self._sources, self._router)
+
+    def _get_erased_round(self) -> int | None:
+        """Return what a majority of the ledger gateways that report one have reached."""
+        reports = (item.heartbeat.erased_round for item in self._sources.list_live_connections())
+        rounds = [number for number in reports if number is not None]
+        return median_low(rounds) if rounds else None
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
         return [self._calls.run(), self._peers.run(), self._maintain_requests()]

@@ -9,9 +9,10 @@ import msgspec
 
 from venire.gateway import messages
 from venire.gateway.config import GatewayConfig
+from venire.gateway.light.addresses import SourceAddresses
 from venire.gateway.store import feed_messages as feed
 from venire.ledger.schema import SharedRecord
-from venire.protocol.policy import Policy
+from venire.protocol.epochs import Epoch
 from venire.replica.messages import OpenFeed
 from venire.replica.peers import dial_peer
 from venire.runtime import run_together
@@ -87,6 +88,7 @@ class Sources:
         self._config = config
         self._context = tls.create_client_context(config.tls)
         self._loop = asyncio.get_running_loop()
+        self._addresses = SourceAddresses(config.data_directory)
         self._dialers = DialerSet(self._dial_source)
         self._connections: dict[str, SourceConnection] = {}
         self._penalty_ends_s: dict[str, float] = {}
@@ -126,9 +128,9 @@ class Sources:
         self._penalty_ends_s[connection.name] = self._loop.time() + _PENALTY_S
         self.latest_round = 0
 
-    def select_source(self, policy: Policy) -> None:
+    def select_source(self, epoch: Epoch) -> None:
         """The light gateways prefer different sources, and return to them after a failure."""
-        addresses = {spec.name: spec.peer_address for spec in policy.gateways if spec.has_ledger}
+        policy, addresses = epoch.policy, self._addresses.update_addresses(epoch)
         addresses |= {
             peer.name: peer.address for peer in self._config.peers if peer.role == "gateway"
         }

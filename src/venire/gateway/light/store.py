@@ -149,7 +149,7 @@ class RemoteStore:
             if source and now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S:
                 sources.penalize_source(source)
                 source.abort()
-            sources.select_source(self._epoch.policy)
+            sources.select_source(self._epoch)
             if sources.selected is not source:
                 selection_time_s = now_s
                 self._clear_awaited_commit()
@@ -189,7 +189,8 @@ class RemoteStore:
         header = message.signed_header.header
         self._sources.latest_round = header.round
         self._log_clock.add_reading(header.time_ms)
-        self.lease.handle_round(header, is_listed=self._epoch.policy.has_gateway(self.name))
+        policy = self._epoch.policy
+        self.lease.handle_round(header, policy=policy, is_listed=policy.has_gateway(self.name))
         # A new source may repeat rounds. Unlike a round number, a signature cannot be predicted.
         if message.signed_header.signature in self._applied_signatures:
             message = replace(message, entries=[], unbound_keys=[], finished_keys=[])

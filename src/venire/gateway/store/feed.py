@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import msgspec
@@ -42,12 +43,18 @@ class _IndexedRound(NamedTuple):
 
 class FeedServer:
     def __init__(
-        self, follower: Follower, reads: LedgerReads, takeover: Takeover, handler: CallHandler
+        self,
+        follower: Follower,
+        reads: LedgerReads,
+        takeover: Takeover,
+        handler: CallHandler,
+        get_erased_round: Callable[[], int | None],
     ) -> None:
         self.follower = follower
         self.reads = reads
         self.takeover = takeover
         self.handler = handler
+        self._get_erased_round = get_erased_round
         self.rounds: deque[_IndexedRound] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
         self._connections: dict[str, _FeedConnection] = {}
         # By commitment: its gateway, and the log time after which it cannot be settled.
@@ -96,6 +103,7 @@ class FeedServer:
                 follower.find_peer_errors(),
                 follower.get_outcome_counts(),
                 supports_lookups=True,
+                erased_round=self._get_erased_round(),
             )
             for name, connection in self._connections.items():
                 connection.send_message(heartbeat)

@@ -71,6 +71,7 @@ class LedgerHeartbeat(Message, frozen=True):
     outcome_counts: OutcomeCounts | None = None
     # Releases up to 0.3.0 close the connection on `LookUpKeys`.
     supports_lookups: bool = False
+    erased_round: Uint | None = None  # As in `GatewayProgress`.
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

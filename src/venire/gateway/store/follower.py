@@ -135,6 +135,8 @@ class Follower(Replica):
         names = {spec.name for spec in self.get_epoch().policy.list_ledger_gateways()} - {self.name}
 
         def has_all_confirmations() -> bool:
+            if self.lease.may_have_retired_holder():
+                return False
             statuses = self.get_gateway_statuses().items()
             return names <= {name for name, item in statuses if item.signed_round >= round_number}
 
@@ -229,8 +231,10 @@ class Follower(Replica):
         self._log_clock.add_reading(self.ledger.time_ms)
         if (log_second := self.ledger.time_ms // 1000) > self._log_second:
             self._log_second, self._log_second_time_s = log_second, self._loop.time()
-        is_listed = self.get_epoch().policy.has_gateway(self.name)
-        self.lease.handle_round(completed.header, is_listed=is_listed)
+        policy = self.get_epoch().policy
+        self.lease.handle_round(
+            completed.header, policy=policy, is_listed=policy.has_gateway(self.name)
+        )
         signature = self.ledger.tables.signatures[completed.header.round]
         is_single_round = completed.header.round == self._updated_round + 1
         self._updated_round = completed.header.round

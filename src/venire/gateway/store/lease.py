@@ -15,6 +15,7 @@ from typing import Final, NamedTuple
 from venire.gateway.errors import UnavailableError
 from venire.log.interface import LogUnavailableError, OrderedLog
 from venire.protocol.header import Header
+from venire.protocol.policy import Policy
 
 # Longer than a renewal interval, a log operation's timeout and the idle heartbeat together.
 LEASE_DURATION_S: Final = 5.0
@@ -45,6 +46,8 @@ class Lease:
         self.applied_round = 0
         self._applied_position = 0
         self._is_listed = False
+        self._policy: Policy | None = None
+        self._retired_end_ms = -math.inf
         # Reads do not wait for earlier renewals, so a steady lag below the duration is harmless.
         self._renewals: deque[_Renewal] = deque(maxlen=int(LEASE_DURATION_S / _RENEWAL_INTERVAL_S))
 
@@ -55,8 +58,18 @@ class Lease:
         if not self.is_valid():
             raise UnavailableError(NO_LEASE_DETAIL)
 
-    def handle_round(self, header: Header, *, is_listed: bool) -> None:
-        """Called once the store holds the round. Commands wait only for the listed gateways."""
+    def may_have_retired_holder(self) -> bool:
+        """Return whether a lease may outlast its gateway's entry in the policy.
+
+        Confirmations of the listed gateways then end no wait for the leases.
+        """
+        return read_boot_time_ms() < self._retired_end_ms
+
+    def handle_round(self, header: Header, *, policy: Policy, is_listed: bool) -> None:
+        """Called once the store holds the round, with the policy that is in force."""
+        if policy is not self._policy and _may_drop_gateway(self._policy, policy):
+            self._retired_end_ms = read_boot_time_ms() + 1000 * LEASE_WAIT_S
+        self._policy = policy
         # The new source of a light gateway can be behind the previous one.
         if header.log_position < self._applied_position or not is_listed:
             self.end_ms = -math.inf
@@ -78,3 +91,13 @@ class Lease:
         renewals = self._renewals
         while self._is_listed and renewals and renewals[0].log_position <= self._applied_position:
             self.end_ms = renewals.popleft().end_ms
+
+
+def _may_drop_gateway(previous: Policy | None, policy: Policy) -> bool:
+    """A policy that this process has not seen, before its start too, may have listed any."""
+    if previous is None:
+        return policy.sequence > 0
+    roles = {(spec.name, spec.has_ledger) for spec in policy.gateways}
+    return policy.sequence > previous.sequence + 1 or any(
+        (spec.name, spec.has_ledger) not in roles for spec in previous.gateways
+    )
