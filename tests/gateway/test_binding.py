@@ -62,14 +62,24 @@ def test_cancelled_call_stops_running_and_binds_nothing(cluster, clients):
     assert read_status(cluster, clients, "text-0") == "UnknownRequestError"
 
 
-def test_waiting_request_is_bound_as_soon_as_a_read_needs_an_acknowledgment(cluster, clients):
+def test_waiting_request_is_bound_as_soon_as_a_retry_needs_an_acknowledgment(cluster, clients):
     gateway = cluster.machines["gateway-0"]
     cluster.loop.intercept_messages(Task, lambda *_: [])
     clients.start_operation(gateway, "id", "text")
     cluster.loop.run_for(0.2)
     assert read_status(cluster, clients, "id") == "UnknownRequestError"
-    clients.wait_for_results([clients.start_operation(gateway, "id", wait_ms=0)])
+    clients.wait_for_results([clients.start_operation(gateway, "id", "text", wait_ms=0)])
     assert read_status(cluster, clients, "id") == "pending"
+
+
+@pytest.mark.parametrize("wait_ms", [0, 100])
+def test_read_does_not_bind_a_waiting_request(cluster, clients, wait_ms):
+    gateway = cluster.machines["gateway-0"]
+    cluster.loop.intercept_messages(Task, lambda *_: [])
+    clients.start_operation(gateway, "id", "text")
+    cluster.loop.run_for(0.2)
+    clients.wait_for_results([read := clients.start_operation(gateway, "id", wait_ms=wait_ms)])
+    assert read.get_status() == read_status(cluster, clients, "id") == "UnknownRequestError"
 
 
 def test_waiting_request_of_a_stalled_gateway_is_taken_over(cluster, clients):

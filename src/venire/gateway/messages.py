@@ -52,6 +52,8 @@ class Submit(Message, frozen=True):
     arrival_time_ms: float  # By the monotonic clock, which all processes of a machine share.
     # Shared by the submissions of a call with several texts, which are admitted together.
     group_id: int | None = None
+    # The submissions of an atomic call, which all get 429 if one does. 0 for any other call.
+    atomic_count: int = 0
 
 
 class Cancel(Message, frozen=True):

@@ -1,7 +1,8 @@
 """Admits submissions, decides when they are bound or shed, and passes reads to the store.
 
 While its client waits for the outcome, a request stays unbound until its batch settles, so that
-overload costs a 429 instead of the ID. Every other request is bound on arrival.
+overload costs a 429 instead of the ID. Every other request, and every bulk item, is bound on
+arrival.
 
 A call costs no task or future here: the frontends hold those.
 """
@@ -9,11 +10,15 @@ A call costs no task or future here: the frontends hold those.
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from typing import Final, NamedTuple, TypeAlias
+
+from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.gateway import errors
+from venire.gateway.atomic_calls import AtomicCalls
 from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.driver import Driver
 from venire.gateway.executor.fair_queue import FlowKey
@@ -28,10 +33,12 @@ from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.runtime import BackgroundTasks, run_together
 
-# The calls with several texts whose admission is remembered. Their items arrive within a second.
+# The bulk calls whose admission is remembered. Their items arrive within a second.
 _MAX_GROUP_COUNT: Final = 4096
 # Shedding this many requests blocks the loop for about 10 ms.
 _MAX_SHED_COUNT: Final = 2048
+# A bulk item cannot be shed once it is admitted, so it needs the rest of its time for its batch.
+_BULK_QUEUE_TIME_SHARE: Final = 0.5
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
 
@@ -44,6 +51,7 @@ class _Admission(NamedTuple):
 class _UnappendedRequest(NamedTuple):
     reads: dict[CallKey, Read]
     expiry_timer: asyncio.TimerHandle
+    atomic_keys: Sequence[bytes]  # Of the requests that its atomic call has admitted.
 
 
 class RequestService:
@@ -74,6 +82,9 @@ class RequestService:
         self._queue_event = asyncio.Event()
         # By each tenant whose rate limit is leasing tokens: the submissions that wait.
         self._leases: dict[bytes, dict[CallKey, Submit]] = {}
+        # The tenants that may hold tokens which were leased for a submission, but not taken.
+        self._surplus_tenant_ids: set[bytes] = set()
+        self._atomic_calls = AtomicCalls()
         self._tasks = BackgroundTasks()
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
@@ -81,7 +92,9 @@ class RequestService:
             self._cancel_call(caller, call)
         elif isinstance(call, Submit) and not call.is_bulk:
             self._submit_request(caller, call)
-        else:
+        elif isinstance(call, Submit) or not (
+            call.is_repeated and self._update_submit(caller, call)
+        ):
             self._queue_call(caller, call)
 
     def handle_round(self, update: RoundUpdate) -> None:
@@ -90,11 +103,14 @@ class RequestService:
 
     def release_waiting_requests(self) -> None:
         """Shed the excess of each backlog, and let other gateways take over what stalls here."""
-        if not self._binder.unbound:
+        self._return_surplus_tokens()
+        if not self._driver.requests:
             return
+        # This also ends overloads, so it is needed even if every request is bound.
         excess = self._scheduler.list_excess_requests(
             log_time_ms=self._store.estimate_log_time_ms(), now_ms=read_clock_ms()
         )
+        excess = [request for request in excess if request.key in self._binder.unbound]
         for request in excess[:_MAX_SHED_COUNT]:
             self._expire_request(request)
         served_model_ids = self._health.served_model_ids
@@ -111,61 +127,122 @@ class RequestService:
         await run_together(self._tasks.run(), self._serve_queues(), self._follow_appends())
 
     def _submit_request(self, caller: Caller, submit: Submit) -> None:
+        if submit.atomic_count:
+            if submits := self._atomic_calls.add_submit(caller, submit):
+                self._submit_atomic_call(caller, submits)
+            return
         read = submit.read
-        key = read.request_key
-        is_executing = key in self._unappended or key in self._driver.requests
         try:
-            if is_executing or self._reads.is_bound(key):
+            if self._is_known(read.request_key):
                 self._queue_call(caller, read)
-            elif self._admit_request(caller, submit):
-                self._start_read(caller, read)
-            else:
+            elif (log_time_ms := self._admit_requests(caller, submit, 1)) is None:
                 self._start_lease(read.tenant_id)[caller, read.call_id] = submit
+            else:
+                self._start_request(caller, submit, log_time_ms, ())
         except Exception as error:  # A defect must not let one call end every gateway.
             caller.send_result(Failure.from_error(read.call_id, error))
 
-    def _admit_request(self, caller: Caller, submit: Submit) -> bool:
-        """Return False if the tenant's rate limit needs a lease first."""
+    def _submit_atomic_call(self, caller: Caller, submits: list[Submit]) -> None:
+        """The submissions have one tenant, model and deadline, and distinct keys."""
+        tenant_id = submits[0].read.tenant_id
+        try:
+            keys = [item.read.request_key for item in submits]
+            new_keys = [key for key in keys if not self._is_known(key)]
+            if not new_keys:
+                for submit in submits:
+                    self._queue_call(caller, submit.read)
+                return
+            if (log_time_ms := self._admit_requests(caller, submits[0], len(new_keys))) is None:
+                self._start_lease(tenant_id).update(
+                    ((caller, item.read.call_id), item) for item in submits
+                )
+                return
+            new_key_set = set(new_keys)
+            for submit in submits:
+                if submit.read.request_key in new_key_set:
+                    self._start_request(caller, submit, log_time_ms, new_keys)
+                    continue
+                with suppress(errors.OverloadedError):  # The call is already admitted.
+                    self._rate_limits.take_read_token(tenant_id)
+                # A 429 for an earlier call's request would come after this call has bound others.
+                self._binder.bind_requests([submit.read.request_key])
+                self._start_read(caller, submit.read)
+        except Exception as error:
+            failure = Failure.from_error(0, error)
+            for submit in submits:
+                caller.send_result(replace(failure, call_id=submit.read.call_id))
+
+    def _update_submit(self, caller: Caller, read: Read) -> bool:
+        """Return whether `read` has replaced that of a submission which awaits its admission."""
+        call_key = caller, read.call_id
+        for calls in (
+            self._queues.get((read.tenant_id, Submit)),
+            self._leases.get(read.tenant_id),
+            self._atomic_calls.submits,
+        ):
+            if calls and isinstance(submit := calls.get(call_key), Submit):
+                calls[call_key] = replace(submit, read=read)
+                return True
+        return False
+
+    def _is_known(self, key: bytes) -> bool:
+        return key in self._unappended or key in self._driver.requests or self._reads.is_bound(key)
+
+    def _admit_requests(self, caller: Caller, submit: Submit, count: int) -> int | None:
+        """Admit `count` requests like `submit`, and return the log time of their arrival.
+
+        Return None if the tenant's rate limit needs a lease first.
+        """
         read = submit.read
         if error := self._health.find_admission_error(submit.model_id):
             raise errors.UnavailableError(error)
-        is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
         queued_ms = read_clock_ms() - submit.arrival_time_ms
-        remaining_ms = UNBOUND_TIME_SHARE * submit.timeout_ms - queued_ms
+        time_share = _BULK_QUEUE_TIME_SHARE if submit.is_bulk else UNBOUND_TIME_SHARE
+        has_expired = queued_ms > TARGET_DELAY_MS and queued_ms > time_share * submit.timeout_ms
         group_key = caller, submit.group_id
         admission = self._group_admissions.get(group_key)
         if admission is None:
+            is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
+            is_sheddable = read.is_waiting and not submit.is_bulk
             is_full = self._scheduler.is_queue_full(
                 FlowKey(read.tenant_id, submit.model_id, is_bulk),
-                binding_timeout_ms=None if read.is_waiting else submit.timeout_ms,
+                binding_timeout_ms=None if is_sheddable else submit.timeout_ms,
             )
-            has_expired = remaining_ms < 0 and queued_ms > TARGET_DELAY_MS
-            log_time_ms = self._store.estimate_log_time_ms() - int(queued_ms)
-            admission = _Admission(not (is_full or has_expired), log_time_ms)
-            if submit.group_id is not None:
+            admission = _Admission(not is_full, self._store.estimate_log_time_ms() - int(queued_ms))
+            if submit.group_id is not None and not submit.atomic_count:
                 self._group_admissions[group_key] = admission
                 if len(self._group_admissions) > _MAX_GROUP_COUNT:
                     self._group_admissions.popitem(last=False)
-        if not admission.is_admitted:
+        if has_expired or not admission.is_admitted:
             raise errors.OverloadedError("the gateway's queue is full")
-        if not self._rate_limits.take_submission_token(read.tenant_id):
-            return False
+        if not self._rate_limits.take_submission_token(read.tenant_id, count):
+            return None
         if self._rate_limits.needs_lease(read.tenant_id):
             self._start_lease(read.tenant_id)
+        return admission.arrival_log_time_ms
+
+    def _start_request(
+        self, caller: Caller, submit: Submit, arrival_log_time_ms: int, atomic_keys: Sequence[bytes]
+    ) -> None:
+        read = submit.read
         request = build_request(
             read.request_key,
             commit_input(self._keyring, read.request_key, read.text or b""),
             tenant_id=read.tenant_id,
             model_id=submit.model_id,
-            deadline_ms=admission.arrival_log_time_ms + submit.timeout_ms,
-            is_bulk=is_bulk,
+            deadline_ms=arrival_log_time_ms + submit.timeout_ms,
+            is_bulk=submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS,
         )
-        loop = asyncio.get_running_loop()
-        timer = loop.call_later(max(remaining_ms, 0) / 1000, self._expire_request, request)
-        self._unappended[request.key] = _UnappendedRequest({}, timer)
+        expiry_ms = submit.arrival_time_ms + UNBOUND_TIME_SHARE * submit.timeout_ms
+        timer = asyncio.get_running_loop().call_later(
+            max(expiry_ms - read_clock_ms(), 0) / 1000, self._expire_request, request
+        )
+        self._unappended[request.key] = _UnappendedRequest({}, timer, atomic_keys)
         self._binder.unbound[request.key] = request
         self._driver.add_request(request)
-        return True
+        if submit.is_bulk:
+            self._binder.bind_requests([request.key])
+        self._start_read(caller, read)
 
     def _is_overloaded(self, request: Request) -> bool:
         """Return whether load, rather than a failure or a short deadline, delays `request`."""
@@ -175,15 +252,18 @@ class RequestService:
         return is_queued and self._health.serving_errors.get(request.model_id, "") is None
 
     def _expire_request(self, request: Request) -> None:
-        if request.key not in self._binder.unbound or not self._is_overloaded(request):
-            self._binder.bind_requests([request.key])
+        """Shed `request` with the rest of its atomic call, or else bind them."""
+        unbound = self._binder.unbound
+        if request.key not in unbound:
             return
-        self._driver.remove_requests([request.key])
+        keys = self._unappended[request.key].atomic_keys or [request.key]
+        if not (self._is_overloaded(request) and all(map(unbound.__contains__, keys))):
+            self._binder.bind_requests(keys)
+            return
+        self._driver.remove_requests(keys)
         error = errors.OverloadedError("the gateway could not finish the request in time")
-        for (caller, call_id), read in self._pop_reads(request.key).items():
-            if read.text is None:
-                self._start_read(caller, read)
-            else:
+        for key in keys:
+            for caller, call_id in self._pop_reads(key):
                 caller.send_result(Failure.from_error(call_id, error))
 
     def _pop_reads(self, request_key: bytes) -> dict[CallKey, Read]:
@@ -201,24 +281,40 @@ class RequestService:
         return self._leases[tenant_id]
 
     async def _finish_lease(self, tenant_id: bytes) -> None:
+        keys = {submit.read.request_key for submit in self._leases[tenant_id].values()}
         try:
-            await self._rate_limits.lease_tokens(tenant_id, len(self._leases[tenant_id]))
+            await self._rate_limits.lease_tokens(tenant_id, len(keys))
         except Exception as error:
             for caller, call_id in self._leases.pop(tenant_id):
                 caller.send_result(Failure.from_error(call_id, error))
         else:
             for (caller, _), submit in self._leases.pop(tenant_id).items():
                 self._queue_call(caller, submit)
+        self._surplus_tenant_ids.add(tenant_id)
+
+    def _return_surplus_tokens(self) -> None:
+        """The shared bucket refills regardless of them, so they would add to a later burst."""
+        for tenant_id in [*self._surplus_tenant_ids]:
+            if (tenant_id, Submit) not in self._queues:
+                self._surplus_tenant_ids.remove(tenant_id)
+                if self._rate_limits.has_surplus(tenant_id):
+                    self._start_lease(tenant_id)
 
     def _start_read(self, caller: Caller, read: Read) -> None:
         unappended = self._unappended.get(read.request_key)
         if unappended is None:
             is_appended = read.request_key in self._driver.requests
             self._reads.start_read(caller, read, is_appended=is_appended)
-            return
-        unappended.reads[caller, read.call_id] = read
-        if not read.is_waiting:
-            self._binder.bind_requests([read.request_key])
+        elif read.request_key in self._binder.unbound and (
+            read.text is None or (read.is_repeated and read.is_waiting)
+        ):
+            # It is a GET, or its request was admitted elsewhere. It must not bind this one, keep it
+            # from being dropped, or get its 429.
+            self._reads.start_read(caller, read, is_appended=False)
+        else:
+            unappended.reads[caller, read.call_id] = read
+            if not read.is_waiting:
+                self._binder.bind_requests([read.request_key])
 
     def _release_reads(self, request_keys: Iterable[bytes]) -> None:
         for key in request_keys:
@@ -253,6 +349,7 @@ class RequestService:
                 self._pop_reads(cancel.request_key)
                 self._driver.remove_requests([cancel.request_key])
         self._leases.get(cancel.tenant_id, {}).pop(call_key, None)
+        self._atomic_calls.discard_submit(call_key)
         self._reads.cancel_read(caller, cancel)
 
     async def _serve_queues(self) -> None:

@@ -101,7 +101,9 @@ class FairQueue:
         """Remove `min_count` requests for one of `model_ids`, and more up to `cost_limit_ms`."""
         times_ms = self._virtual_times_ms
         keys = [key for key in self.flows if key.model_id in model_ids]
-        keys.sort(key=lambda key: (times_ms[key.tenant_id], key.is_bulk))
+        keys.sort(
+            key=lambda key: (times_ms[key.tenant_id], key.is_bulk, self.flows[key].entries[0][0])
+        )
         requests: list[Request] = []
         for key in keys:
             while key.model_id == keys[0].model_id and (flow := self.flows.get(key)):

@@ -37,7 +37,8 @@ _MAX_FOREGROUND_RATE: Final = 0.044
 # A batch's cost besides its requests: its tasks' overhead, and as much again at the operator.
 # No limit makes a batch's requests cost less than this.
 _BATCH_OVERHEAD_MS: Final = 2 * TASK_OVERHEAD_MS
-# A tenant may hold as many bytes as remain free, so that one alone takes half.
+# A tenant's bulk requests may hold as many bytes as remain free, and so may its interactive ones.
+# Either kind alone thus takes half.
 _MAX_SIZE_BYTES: Final = 128 * 1024 * 1024
 # The memory of a request besides its text, here and in each replica's ledger.
 _REQUEST_SIZE_BYTES: Final = 2048
@@ -80,7 +81,8 @@ class Scheduler:
         self.round_trip_ms = 0.0  # The pool's.
         self.base_times = BaseTimes()
         self._delay_ms = 0.0  # The mean queueing delay of the latest batches.
-        self._tenant_sizes_bytes: Counter[bytes] = Counter()
+        # By tenant ID and `is_bulk`.
+        self._tenant_sizes_bytes: Counter[tuple[bytes, bool]] = Counter()
         self._size_bytes = 0
         # By tenant: when its latest foreground batch started, unless it was demoted since.
         self._foreground_times_ms: dict[bytes, float] = {}
@@ -122,7 +124,8 @@ class Scheduler:
         Such a request cannot be shed later, so it needs a backlog that is not overloaded, and that
         drains in time even if each batch of it takes a task's whole time to live.
         """
-        if self._tenant_sizes_bytes[key.tenant_id] + self._size_bytes >= _MAX_SIZE_BYTES:
+        tenant_size_bytes = self._tenant_sizes_bytes[key.tenant_id, key.is_bulk]
+        if tenant_size_bytes + self._size_bytes >= _MAX_SIZE_BYTES:
             return True
         flow = self.background.queue.flows.get(key)
         if binding_timeout_ms is None or flow is None:
@@ -324,5 +327,5 @@ class Scheduler:
 
     def _count_size(self, request: Request, sign: int) -> None:
         size_bytes = sign * (len(request.text) + _REQUEST_SIZE_BYTES)
-        self._tenant_sizes_bytes[request.tenant_id] += size_bytes
+        self._tenant_sizes_bytes[request.tenant_id, request.is_bulk] += size_bytes
         self._size_bytes += size_bytes

@@ -111,7 +111,11 @@ class InferenceRoutes:
             )
 
         chunks = self._requests.submit_requests(
-            call.tenant, submissions, wait_ms=_parse_wait_preference(call), is_bulk=True
+            call.tenant,
+            submissions,
+            wait_ms=_parse_wait_preference(call),
+            is_bulk=True,
+            is_atomic=False,
         )
         async with aclosing(chunks):
             async for results in chunks:

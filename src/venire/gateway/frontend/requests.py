@@ -73,6 +73,16 @@ class _Exchange:
         if self._waits_for_deadline and item.timeout_ms is not None:
             self._wait_ms = max(self._wait_ms, item.timeout_ms + _REFUSAL_GRACE_MS)
 
+    async def send_atomic_items(self, items: list[_Item]) -> None:
+        submit_count = sum(isinstance(item.call, Submit) for item in items)
+        for index, item in enumerate(items):
+            if isinstance(item.call, Submit):
+                self.send_item(item._replace(call=replace(item.call, atomic_count=submit_count)))
+            else:
+                self.send_item(item)
+            if (index + 1) % _SLICE_SIZE == 0:
+                await asyncio.sleep(0)
+
     async def receive_results(self) -> ItemResults:
         """Return the next slice of results, which may be empty."""
         end_time_s = self._start_time_s + (self._wait_ms / 1000 or CALL_TIMEOUT_S)
@@ -151,9 +161,14 @@ class RequestClient:
         *,
         wait_ms: int | None,
         is_bulk: bool,
+        is_atomic: bool = True,
     ) -> AsyncGenerator[ItemResults, None]:
-        """Yield the result of each submission, in order of completion."""
-        return self._exchange_calls(tenant, submissions, wait_ms, is_bulk)
+        """Yield the result of each submission, in order of completion.
+
+        With `is_atomic`, a 429 for one submission means that the call has bound none.
+        """
+        is_atomic = is_atomic and len(submissions) > 1
+        return self._exchange_calls(tenant, submissions, wait_ms, is_bulk, is_atomic)
 
     async def _exchange_calls(
         self,
@@ -161,22 +176,25 @@ class RequestClient:
         inputs: Sequence[Submission | str],
         wait_ms: int | None,
         is_bulk: bool = False,
+        is_atomic: bool = False,
     ) -> AsyncGenerator[ItemResults, None]:
         """A string in `inputs` is a request ID to read."""
         exchange = _Exchange(self._backend, wait_ms)
         rejections: ItemResults = []
         group_id = self._backend.create_call_id() if len(inputs) > 1 else None
         options = _SubmitOptions(is_bulk, read_clock_ms(), group_id)
+        atomic_items: list[_Item] = []
+        add_item = atomic_items.append if is_atomic else exchange.send_item
         try:
             for index, value in enumerate(inputs):
                 try:
-                    exchange.send_item(
-                        self._create_item(tenant, index, value, wait_ms != 0, options)
-                    )
+                    add_item(self._create_item(tenant, index, value, wait_ms != 0, options))
                 except VenireError as error:
                     rejections.append((index, error.with_traceback(None)))
                 if (index + 1) % _SLICE_SIZE == 0:
                     await asyncio.sleep(0)
+            if is_atomic:
+                await exchange.send_atomic_items(atomic_items)
             for chunk in split_chunks(rejections, _SLICE_SIZE):
                 yield list(chunk)
                 await asyncio.sleep(0)

@@ -46,16 +46,32 @@ class RateLimits:
         if not bucket.take_token(time.monotonic()):
             raise _build_error(limit, "reads", missing_count=1 - bucket.token_count)
 
-    def take_submission_token(self, tenant_id: bytes) -> bool:
-        """Return False if a lease is needed first. Raise OverloadedError if it would be empty."""
+    def take_submission_token(self, tenant_id: bytes, count: int = 1) -> bool:
+        """Take `count` tokens or none. Return False if a lease is needed first.
+
+        Raise OverloadedError if that lease would be too small.
+        """
         if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
             return True
-        if self._leased_counts[tenant_id, limit]:
-            self._leased_counts[tenant_id, limit] -= 1
+        if count > limit:
+            raise OverloadedError(
+                f"the call has {count} new texts, so it can never fit the tenant's limit of "
+                f"{limit} requests per minute: split it",
+                _MINUTE_MS // 1000,
+            )
+        required_count = count - self._leased_counts[tenant_id, limit]
+        if required_count <= 0:
+            self._leased_counts[tenant_id, limit] -= count
             return True
-        if (missing_count := self._count_missing_tokens(tenant_id, limit)) > 0:
+        if (missing_count := self._count_missing_tokens(tenant_id, limit, required_count)) > 0:
             raise _build_error(limit, "requests", missing_count=missing_count)
         return False
+
+    def has_surplus(self, tenant_id: bytes) -> bool:
+        """Return whether this gateway holds more tokens than its reserve."""
+        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
+            return False
+        return self._leased_counts[tenant_id, limit] > self._compute_reserve(limit)
 
     def needs_lease(self, tenant_id: bytes) -> bool:
         """Return whether half of this gateway's reserve is used, and can be replaced."""
@@ -67,24 +83,29 @@ class RateLimits:
         )
 
     async def lease_tokens(self, tenant_id: bytes, request_count: int) -> None:
-        """Try once to lease tokens for `request_count` requests and for the reserve."""
+        """Try once to hold tokens for `request_count` requests and the reserve, and no more."""
         if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
             return
         bucket = self._read_bucket(tenant_id, limit)
         required_count = request_count + self._compute_reserve(limit)
-        count = min(required_count - self._leased_counts[tenant_id, limit], int(bucket.token_count))
-        record = RateRecord(bucket.full_time_ms + count * _MINUTE_MS / limit)
-        if count > 0 and await self._records.put_value(
+        available_count = max(int(bucket.token_count), 0)
+        count = min(required_count - self._leased_counts[tenant_id, limit], available_count)
+        if not count:
+            return
+        # If the write is not confirmed, neither leased nor returned tokens may be used.
+        self._leased_counts[tenant_id, limit] += min(count, 0)
+        record = RateRecord(max(bucket.full_time_ms + count * _MINUTE_MS / limit, 0))
+        is_written = await self._records.put_value(
             self._derive_key(tenant_id), record, previous_version=bucket.version
-        ):
-            self._leased_counts[tenant_id, limit] += count
+        )
+        self._leased_counts[tenant_id, limit] += max(count if is_written else -count, 0)
 
     def _compute_reserve(self, limit: int) -> int:
         return int(limit * _RESERVE_SHARE / len(self._store.get_epoch().policy.gateways))
 
-    def _count_missing_tokens(self, tenant_id: bytes, limit: int) -> float:
+    def _count_missing_tokens(self, tenant_id: bytes, limit: int, required_count: int = 1) -> float:
         """A lease has a minimum size, which bounds the appends of a tenant above its limit."""
-        min_count = max(1, self._compute_reserve(limit) // 2)
+        min_count = max(required_count, self._compute_reserve(limit) // 2)
         return min_count - self._read_bucket(tenant_id, limit).token_count
 
     def _read_bucket(self, tenant_id: bytes, limit: int) -> _SharedBucket:
