@@ -31,6 +31,8 @@ def test_read_records_accepts_files_as_users_save_them(tmp_path, file_name, cont
         ("a.jsonl", b'{"text": "\\ud800", "label": "x"}', "line 1: .*surrogate"),
         ("a.jsonl", b"plain text", "line 1: JSON is malformed"),
         ("a.jsonl", "{}".encode("utf-16"), "is not UTF-8"),
+        ("a.csv", b"text,label\na,x\ncaf\xe9,y", "line 3 is not UTF-8"),
+        ("a.tsv", b'label\ttext\nx\t"a\ny\tb\n\nz\tc"\n', "line 2: .*join 4 lines"),
         ("a.csv", b"", "one 'text' column"),
         ("a.csv", b"text,category\na,x", "one 'label' column"),
         ("a.csv", b"text,label\na, unquoted,x", "line 2: row has 3 fields, expected 2"),
@@ -56,7 +58,9 @@ def test_read_records_names_file_line_and_cause(tmp_path, file_name, content, ex
         ("law", "la\u200bw"),
         ("governing_law", "Governing  Law"),
         ("non-compete", "non\u00a0compete"),
+        ("non-compete", "noncompete"),
         ("No Category",),
+        ("nocategory",),
     ],
 )
 def test_collect_labels_names_conflicting_spellings(labels):
@@ -99,3 +103,23 @@ def test_cell_may_start_with_a_quoted_term(tmp_path, delimiter, cell, expected_t
     for rows in ([["text", "label"], [cell, '"x"']], [["label", "text"], ['"x"', cell]]):
         path.write_text("\n".join(map(delimiter.join, rows)))
         assert list(read_records(path, Example)) == [Example(expected_text, "x")]
+
+
+@pytest.mark.parametrize(
+    "content", ['text\na\n""\nb\n', "text\r\na\r\n\r\nb\r\n\r\n", "text,note\na,\n,\nb,\n,\n,\n"]
+)
+def test_empty_row_before_another_record_keeps_its_index(tmp_path, content):
+    path = tmp_path / "a.csv"
+    path.write_bytes(content.encode())
+    assert [record.text for record in read_records(path, TextRecord)] == ["a", "", "b"]
+    with pytest.raises(DatasetError, match="line 3: `text` is empty"):
+        list(read_records(path, RequestRecord))
+
+
+@pytest.mark.parametrize(
+    "content", ['text\r\r\n"a\nb"\r\r\nc\r\r\n', 'id\ttext\n1\t"a\nb"\n\n2\tc\n']
+)
+def test_line_breaks_that_end_no_record_are_accepted(tmp_path, content):
+    path = tmp_path / "a.tsv"
+    path.write_bytes(content.encode())
+    assert [record.text for record in read_records(path, RequestRecord)] == ["a\nb", "c"]

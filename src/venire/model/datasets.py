@@ -7,15 +7,12 @@ import unicodedata
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Final, TypeVar
+from typing import Final, TypeVar
 
 import msgspec
 
 from venire.errors import VenireError
 from venire.protocol.limits import MAX_LABEL_COUNT
-
-if TYPE_CHECKING:
-    from _csv import Reader
 
 # A header of one column selects the first, the ASCII unit separator, so that no text is split.
 CSV_DELIMITERS: Final = "\x1f,;\t"
@@ -47,10 +44,8 @@ def read_records(path: Path, record_type: type[RecordT]) -> Iterator[RecordT]:
     """Yield the records of a UTF-8 file: CSV if it is named .csv or .tsv, otherwise JSON Lines."""
     parse_lines = _parse_csv if path.suffix.lower() in (".csv", ".tsv") else _parse_json_lines
     try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            yield from parse_lines(file, record_type)
-    except UnicodeDecodeError as error:
-        raise DatasetError(f"{path} is not UTF-8 ({error.reason}): save it as UTF-8") from error
+        with path.open(encoding="utf-8-sig", errors="surrogateescape", newline="") as file:
+            yield from parse_lines(_check_encoding(file), record_type)
     except DatasetError as error:
         raise DatasetError(f"{path}, {error}") from error
 
@@ -84,12 +79,14 @@ def _normalize_label(label: str) -> str:
     visible = "".join(character for character in folded if unicodedata.category(character) != "Cf")
     # A leading or trailing hyphen is a sign, as in "-1" and "A-".
     spaced = re.sub(r"(?<=\w)[\s_\u2010-\u2015-]+(?=\w)|\s+", " ", visible)
-    return spaced.replace("\u2019", "'").rstrip(" .,;:\u3002").lstrip() or label
+    # A separator is significant only between digits, as in "1-2" and "12".
+    joined = re.sub(r"(?<!\d) | (?!\d)", "", spaced)
+    return joined.replace("\u2019", "'").rstrip(".,;:\u3002") or label
 
 
 def _check_label_spellings(examples: Sequence[Example]) -> None:
     counts = Counter(example.label for example in examples)
-    spellings = {NO_CATEGORY: NO_CATEGORY}
+    spellings = {_normalize_label(NO_CATEGORY): NO_CATEGORY}
     for label in counts:
         other = spellings.setdefault(_normalize_label(label), label)
         if other != label:
@@ -99,6 +96,15 @@ def _check_label_spellings(examples: Sequence[Example]) -> None:
                 f"the labels {other!a} ({usage}) and {label!a} (example_count={counts[label]}) "
                 "differ only in case, punctuation, spacing or Unicode form: use one spelling"
             )
+
+
+def _check_encoding(lines: Iterator[str]) -> Iterator[str]:
+    for line_number, line in enumerate(lines, start=1):
+        try:
+            line.encode()
+        except UnicodeEncodeError:
+            raise DatasetError(f"line {line_number} is not UTF-8: save the file as UTF-8") from None
+        yield line
 
 
 def _parse_json_lines(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:
@@ -115,22 +121,31 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
     lines, lookahead = itertools.tee(lines)
     delimiter = max(CSV_DELIMITERS, key=next(filter(str.strip, lookahead), "").count)
     del lookahead  # Otherwise `tee` buffers the whole file.
-    lines = _escape_quoted_terms(lines, delimiter)
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    rows = _read_nonempty_rows(reader)
+    rows = _read_rows(_escape_quoted_terms(lines, delimiter), delimiter)
+    line_number, header = next((item for item in rows if "".join(item[1]).strip()), (1, []))
+    columns = [re.sub(r"[\s-]+", "_", column.strip().lower()) for column in header]
+    # An empty row is a record if a later one follows, because outputs are matched by position.
+    empty_line_numbers: list[int] = []
     try:
-        columns = [re.sub(r"[\s-]+", "_", column.strip().lower()) for column in next(rows, [])]
         for field in msgspec.structs.fields(record_type):
             if not field.required <= columns.count(field.name) <= 1:
                 raise csv.Error(
                     f"expected a header with one {field.name!r} column, found {columns!r:.200}"
                 )
-        for row in rows:
+        for row_line_number, row in rows:
+            if not "".join(row).strip():
+                if record_type is not Example and len(columns) == max(len(row), 1):
+                    empty_line_numbers.append(row_line_number)
+                continue
+            for empty_line_number in empty_line_numbers:
+                line_number = empty_line_number
+                yield msgspec.convert(dict.fromkeys(columns, ""), record_type)
+            line_number, empty_line_numbers = row_line_number, []
             if len(row) != len(columns):
                 raise csv.Error(f"row has {len(row)} fields, expected {len(columns)}")
             yield msgspec.convert(dict(zip(columns, row, strict=True)), record_type)
     except (csv.Error, msgspec.ValidationError) as error:
-        raise DatasetError(f"line {reader.line_num}: {error}") from error
+        raise DatasetError(f"line {line_number}: {error}") from error
 
 
 def _escape_quoted_terms(lines: Iterator[str], delimiter: str) -> Iterator[str]:
@@ -143,13 +158,29 @@ def _escape_quoted_terms(lines: Iterator[str], delimiter: str) -> Iterator[str]:
     return (cell.sub(lambda match: '"' + match[1].replace('"', '""') + '"', line) for line in lines)
 
 
-def _read_nonempty_rows(reader: "Reader") -> Iterator[list[str]]:
-    first_line_number = 1
+def _is_ambiguous_tsv_row(row: list[str], lines: list[str]) -> bool:
+    """Return whether each of `lines` is also a complete row from a writer that quotes no cell."""
+    tab_counts = [line.count("\t") for line in lines if line.strip("\r\n")]
+    has_escaped_quote = any('"' in cell for cell in row if "\n" in cell or "\r" in cell)
+    return len(tab_counts) > 1 and set(tab_counts) == {len(row) - 1} and not has_escaped_quote
+
+
+def _read_rows(lines: Iterator[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:
+    """Yield each row with the number of its first line."""
+    lines, source_lines = itertools.tee(lines)
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    first_line_number, previous_line = 1, ""
     try:
         for row in reader:
-            if "".join(row).strip():
-                yield row
-            first_line_number = reader.line_num + 1
+            row_lines = [next(source_lines) for _ in range(first_line_number, reader.line_num + 1)]
+            if delimiter == "\t" and _is_ambiguous_tsv_row(row, row_lines):
+                raise csv.Error(
+                    f"its quotation marks join {len(row_lines)} lines that look like rows"
+                )
+            # A writer in text mode on Windows ends a row with CR CR LF.
+            if not (previous_line.endswith("\r") and row_lines == ["\r\n"]):
+                yield first_line_number, row
+            first_line_number, previous_line = reader.line_num + 1, row_lines[-1]
     except csv.Error as error:
         raise DatasetError(
             f"line {first_line_number}: a cell is too long or wrongly quoted ({error}). If a cell "
