@@ -53,6 +53,8 @@ def test_embedding_equals_that_of_sentence_transformers(tmp_path, options, expec
     ("options", "expected_count"),
     [
         ({TOKENIZER: {"model_max_length": 24}}, 24),
+        ({TOKENIZER: {"max_len": 24}}, 24),
+        ({TOKENIZER: {"max_len": 24, "model_max_length": 30}}, 30),
         ({TOKENIZER: {"model_max_length": 24}, SENTENCE: {"max_seq_length": 50}}, 50),
         ({TOKENIZER: {"model_max_length": 10**30}}, 100),
     ],

@@ -55,14 +55,18 @@ class _TokenizerConfig(msgspec.Struct):
     do_lower_case: bool = True
     strip_accents: bool | None = None
     tokenize_chinese_chars: bool = True
-    model_max_length: float | None = None
+    model_max_length: float | msgspec.UnsetType | None = msgspec.UNSET
+    # The older name of `model_max_length`.
+    max_len: float | None = None
 
 
 def read_max_token_count(directory: Path) -> int:
     """Return the token count beyond which the source library would truncate a text."""
     count: float | None = read_sentence_settings(directory).max_token_count
     if count is None:
-        count = read_json(directory / "tokenizer_config.json", _TokenizerConfig).model_max_length
+        config = read_json(directory / "tokenizer_config.json", _TokenizerConfig)
+        length = config.model_max_length
+        count = config.max_len if length is msgspec.UNSET else length
     if count is not None and count <= CONTROL_TOKEN_COUNT:
         raise CheckpointError(f"a max_seq_length or model_max_length of {count:.0f} fits no text")
     return int(min(count or MAX_TOKEN_COUNT, MAX_TOKEN_COUNT))
