@@ -74,3 +74,9 @@ async def test_misnumbered_records_are_not_stored(network, tmp_path):
         with pytest.raises(public_log.PublicLogError, match="expected 0"):
             await export_public_log(gateway.url, tmp_path)
     assert not (tmp_path / "epochs").exists()
+
+
+async def test_export_of_an_auditor_is_private_in_an_existing_directory(network, tmp_path):
+    async with serve_gateways(network, 1) as [gateway]:
+        await export_public_log(gateway.url, tmp_path, auditor_key="key")
+    assert {path.stat().st_mode & 0o777 for path in tmp_path.rglob("*.json*")} == {0o600}

@@ -1,21 +1,27 @@
 """A client with an operator's CA, and two HTTPS servers of which one has a revoked certificate."""
 
+import asyncio
 import contextlib
+from pathlib import Path
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from cryptography import x509
 
+from tests.support.commands import invoke_command
 from venire.client import revocations
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import UnavailableError
 from venire.client.export import export_public_log
+from venire.deploy.network import RemoteNetwork
 from venire.transport.authority import create_authority, issue_crl, issue_tls_files
+from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_server_context
 
 
-async def test_revoked_gateway_receives_no_api_key(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_bundle", [False, True])
+async def test_revoked_gateway_receives_no_api_key(tmp_path, monkeypatch, network, is_bundle):
     monkeypatch.setattr(revocations, "_FIRST_REFRESH_TIMEOUT_S", 60)
     authority, urls, authorized_names, crls = create_authority(), {}, [], {"stolen": ""}
 
@@ -46,6 +52,8 @@ async def test_revoked_gateway_receives_no_api_key(tmp_path, monkeypatch):
             )
             servers.push_async_callback(server.close)
             urls[name] = f"https://127.0.0.1:{server.port}"
+        if is_bundle:
+            tls.ca_path.write_text(create_authority().certificate_pem + tls.ca_path.read_text())
         # The CA has not signed this revocation of the honest gateway.
         crls["stolen"] = issue_crl(create_authority(), [certificate.serial_number])
         # The second client reaches no honest gateway, and reads the first one's file.
@@ -56,5 +64,29 @@ async def test_revoked_gateway_receives_no_api_key(tmp_path, monkeypatch):
             await export_public_log(
                 urls["stolen"], tmp_path / "log", ca_path=tls.ca_path, auditor_key="key"
             )
+        with pytest.raises(UnavailableError, match="revoked"):
+            await export_public_log(urls["stolen"], tmp_path / "public", ca_path=tls.ca_path)
+        arguments = ("status", "--url", urls["stolen"], "--ca", tls.ca_path)
+        assert "revoked" in (await asyncio.to_thread(invoke_command, *arguments)).output
+        remote = RemoteNetwork(network.genesis, list(urls.values()), tls.ca_path)
+        replies = await asyncio.to_thread(remote._fetch_objects, "/v1/status")
+        assert replies == [{"pem": crls["honest"]}]
         await call_gateway("honest", urls)
     assert authorized_names == ["honest"]
+
+
+async def test_stored_revocations_do_not_stop_the_client_of_another_user(tmp_path, monkeypatch):
+    authority, ca_path = create_authority(), tmp_path / "ca.pem"
+    ca_path.write_text(authority.certificate_pem)
+    stored = RevocationSet(ca_path)
+    stored.merge_pem(issue_crl(authority, [7]))
+    stored.synchronize_file()
+    assert (tmp_path / "revocations.pem").stat().st_mode & 0o777 == 0o644
+
+    def deny_access(path, **options):
+        raise PermissionError(path)
+
+    monkeypatch.setattr(Path, "read_text", deny_access)
+    await create_session(ca_path=ca_path, gateway_urls=["https://gateway.invalid"]).close()
+    with pytest.raises(PermissionError):
+        RevocationSet(ca_path)

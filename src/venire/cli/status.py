@@ -16,7 +16,7 @@ from venire.protocol.api import GatewayStatus
 @click.option("--json", "is_json", is_flag=True, help="Print each gateway's status by URL.")
 def command(gateway_urls: tuple[str, ...], ca_path: Path | None, is_json: bool) -> None:
     """Show the network and each gateway. The exit status is 0 only if all can certify requests."""
-    results = asyncio.run(fetch_statuses(gateway_urls, ca_path=ca_path))
+    results = asyncio.run(fetch_statuses(gateway_urls, ca_path=ca_path, checks_revocations=True))
     statuses = [result for result in results.values() if isinstance(result, GatewayStatus)]
     if is_json:
         click.echo(msgspec.json.encode(results, enc_hook=lambda error: {"error": str(error)}))

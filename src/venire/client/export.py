@@ -22,7 +22,6 @@ from venire.runtime import cancel_tasks, run_together
 _READ_TIMEOUT_S: Final = 8.0
 _DOWNLOADS_PER_GATEWAY: Final = 2
 _ATTEMPTS_PER_GATEWAY: Final = 4
-_FILE_MODE: Final = 0o644
 
 
 async def export_public_log(
@@ -42,8 +41,9 @@ async def export_public_log(
     if auditor_key:
         for url in urls:
             require_private_transport(url)
-        # The mode of the directory keeps an auditor's export private.
         create_directory(output_directory, mode=0o700)
+    # An auditor's export must stay private in a directory that already existed too.
+    mode = 0o600 if auditor_key else 0o644
     manifest_path = output_directory / public_log.MANIFEST_NAME
     previous = public_log.read_manifest(output_directory) if manifest_path.exists() else None
     if previous is None and any((output_directory / s.name).exists() for s in (EPOCHS, ROUNDS)):
@@ -56,14 +56,14 @@ async def export_public_log(
         )
 
     def write_manifest(manifest: LogManifest) -> LogManifest:
-        write_file_atomically(manifest_path, msgspec.json.encode(manifest) + b"\n", mode=_FILE_MODE)
+        write_file_atomically(manifest_path, msgspec.json.encode(manifest) + b"\n", mode=mode)
         return manifest
 
     async with create_session(
         api_key=auditor_key,
         ca_path=ca_path,
         read_timeout_s=_READ_TIMEOUT_S,
-        gateway_urls=urls if auditor_key else (),
+        gateway_urls=urls,
     ) as session:
         endpoints = [Endpoint(session, url) for url in urls]
         head = await _fetch_head(endpoints)
@@ -84,8 +84,8 @@ async def export_public_log(
                 f"but the gateway serves network {head.network_id.hex()}"
             )
         last_round = head.round if include_rounds else 0
-        await _export_series(endpoints, output_directory, EPOCHS, head.epoch, previous.epoch)
-        await _export_series(endpoints, output_directory, ROUNDS, last_round, previous.round)
+        await _export_series(endpoints, output_directory, EPOCHS, head.epoch, previous.epoch, mode)
+        await _export_series(endpoints, output_directory, ROUNDS, last_round, previous.round, mode)
     return write_manifest(
         msgspec.structs.replace(
             previous,
@@ -123,6 +123,7 @@ async def _export_series(
     series: Series[Any],
     last_number: int,
     last_exported_number: int,
+    file_mode: int,
 ) -> None:
     pages = series.iterate_pages(last_number)
 
@@ -144,7 +145,7 @@ async def _export_series(
                     endpoint_index += 1
                     await asyncio.sleep(compute_backoff_s(error, failure_count))
             content = b"\n".join([*lines, b""])
-            await asyncio.to_thread(write_file_atomically, path, content, mode=_FILE_MODE)
+            await asyncio.to_thread(write_file_atomically, path, content, mode=file_mode)
 
     await run_together(*map(export_pages, range(_DOWNLOADS_PER_GATEWAY * len(endpoints))))
 

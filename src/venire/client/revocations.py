@@ -28,7 +28,7 @@ class RevocationCheckingConnector(ShieldedConnector):
     """It asks every gateway, because one that is impersonated conceals its own revocation."""
 
     def __init__(self, context: ssl.SSLContext, ca_path: Path, gateway_urls: Sequence[str]) -> None:
-        self._revocations = RevocationSet(ca_path)
+        self._revocations = RevocationSet(ca_path, skips_unreadable_file=True)
         super().__init__(context)
         self._context = context
         self._gateway_urls = gateway_urls

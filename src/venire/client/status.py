@@ -13,10 +13,14 @@ _READ_TIMEOUT_S: Final = 2.0
 
 
 async def fetch_statuses(
-    gateway_urls: Sequence[str], *, ca_path: Path | None = None
+    gateway_urls: Sequence[str], *, ca_path: Path | None = None, checks_revocations: bool = False
 ) -> dict[str, GatewayStatus | GatewayError]:
     """Return each gateway's status by URL, or the reason why it gave none."""
-    async with create_session(ca_path=ca_path, read_timeout_s=_READ_TIMEOUT_S) as session:
+    async with create_session(
+        ca_path=ca_path,
+        read_timeout_s=_READ_TIMEOUT_S,
+        gateway_urls=gateway_urls if checks_revocations else (),
+    ) as session:
 
         async def fetch_status(url: str) -> GatewayStatus | GatewayError:
             try:

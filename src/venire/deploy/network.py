@@ -95,7 +95,8 @@ class RemoteNetwork:
 
     def fetch_statuses(self) -> list[GatewayStatus]:
         """Return the status of each gateway that responds."""
-        results = asyncio.run(fetch_statuses(self._gateway_urls, ca_path=self._ca_path)).values()
+        call = fetch_statuses(self._gateway_urls, ca_path=self._ca_path, checks_revocations=True)
+        results = asyncio.run(call).values()
         statuses = [result for result in results if isinstance(result, GatewayStatus)]
         if not statuses:
             raise DeploymentError("; ".join(map(str, results)))
@@ -233,18 +234,23 @@ class RemoteNetwork:
         """Return the result of each gateway that gives a valid one within `timeout_s`."""
         results: list[Result] = []
 
-        async def call_gateway(url: str) -> None:
-            async with create_session(ca_path=self._ca_path) as session:
-                with suppress(GatewayError, VerificationError, TimeoutError):
-                    results.append(await asyncio.wait_for(call(Endpoint(session, url)), timeout_s))
+        async def call_gateway(endpoint: Endpoint) -> None:
+            with suppress(GatewayError, VerificationError, TimeoutError):
+                results.append(await asyncio.wait_for(call(endpoint), timeout_s))
 
-        asyncio.run(run_together(*map(call_gateway, self._gateway_urls)))
+        async def call_gateways() -> None:
+            urls = self._gateway_urls
+            async with create_session(ca_path=self._ca_path, gateway_urls=urls) as session:
+                await run_together(*(call_gateway(Endpoint(session, url)) for url in urls))
+
+        asyncio.run(call_gateways())
         return results
 
     def _call_gateways(self, call: Callable[[Endpoint], Coroutine[Any, Any, Result]]) -> Result:
         async def run_call() -> Result:
-            async with create_session(ca_path=self._ca_path) as session:
-                pool = GatewayPool([Endpoint(session, url) for url in self._gateway_urls])
+            urls = self._gateway_urls
+            async with create_session(ca_path=self._ca_path, gateway_urls=urls) as session:
+                pool = GatewayPool([Endpoint(session, url) for url in urls])
                 try:
                     return await HedgedCall(pool, call).run(_CALL_TIMEOUT_S)
                 finally:

@@ -31,19 +31,26 @@ _CRL_END: Final = "-----END X509 CRL-----"
 class RevocationSet:
     """Stored in `revocations.pem`, in the directory of `ca_path`."""
 
-    def __init__(self, ca_path: Path) -> None:
+    def __init__(self, ca_path: Path, *, skips_unreadable_file: bool = False) -> None:
         self._ca_path = ca_path
         self._path = ca_path.with_name("revocations.pem")
         self._crls_by_serial: dict[int, str] = {}
+        self._issuers_by_serial: dict[int, x509.Certificate] = {}
         self._connections: WeakKeyDictionary[FrameConnection, int] = WeakKeyDictionary()
         # Equal for sets with the same serial numbers.
         self.digest = b""
         self._synchronized_state = ("", self.digest)
-        self.synchronize_file()
+        try:
+            self.synchronize_file()
+        except PermissionError as error:
+            if not skips_unreadable_file:
+                raise
+            logger.warning("Cannot read the stored revocations: %s", error)
 
     @cached_property
-    def _authority(self) -> x509.Certificate:
-        return x509.load_pem_x509_certificate(self._ca_path.read_bytes())
+    def _authorities(self) -> list[x509.Certificate]:
+        """TLS trusts every certificate of `ca_path`, so each may revoke those that it issued."""
+        return x509.load_pem_x509_certificates(self._ca_path.read_bytes())
 
     def list_serial_numbers(self) -> list[int]:
         return sorted(self._crls_by_serial)
@@ -57,7 +64,8 @@ class RevocationSet:
         if not is_checked or _get_serial_number(transport) not in self._crls_by_serial:
             return False
         data = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        return is_issued_by(x509.load_der_x509_certificate(data), self._authority)
+        issuer = self._issuers_by_serial[_get_serial_number(transport)]
+        return is_issued_by(x509.load_der_x509_certificate(data), issuer)
 
     def admit_connection(self, connection: FrameConnection) -> None:
         """Raise TlsError if the peer's certificate is revoked. A later revocation aborts it."""
@@ -73,14 +81,14 @@ class RevocationSet:
             serial_number, crl = _parse_crl(text)
             if serial_number in self._crls_by_serial:
                 continue
-            key = self._authority.public_key()
-            if isinstance(key, ec.EllipticCurvePublicKey) and crl.is_signature_valid(key):
-                new_crls[serial_number] = crl
+            if issuer := self._find_issuer(crl):
+                new_crls[serial_number] = crl, issuer
             elif not skips_other_issuers:
                 raise TlsError("a revocation is not signed by this network's CA")
         if not new_crls:
             return
-        for serial_number, crl in new_crls.items():
+        for serial_number, (crl, issuer) in new_crls.items():
+            self._issuers_by_serial[serial_number] = issuer
             self._crls_by_serial[serial_number] = crl.public_bytes(Encoding.PEM).decode().strip()
         self.digest = hashlib.sha256(str(self.list_serial_numbers()).encode()).digest()
         logger.info("loaded revocations", extra={"revoked_count": len(self._crls_by_serial)})
@@ -91,6 +99,13 @@ class RevocationSet:
                 and self.is_revoked_peer(connection.transport)
             ):
                 connection.abort()
+
+    def _find_issuer(self, crl: x509.CertificateRevocationList) -> x509.Certificate | None:
+        for authority in self._authorities:
+            key = authority.public_key() if authority.subject == crl.issuer else None
+            if isinstance(key, ec.EllipticCurvePublicKey) and crl.is_signature_valid(key):
+                return authority
+        return None
 
     def synchronize_file(self) -> None:
         """Make both this set and its file hold their union."""
@@ -104,7 +119,8 @@ class RevocationSet:
             raise TlsError(f"cannot load {self._path}: {error}") from error
         if self._crls_by_serial.keys() - {_parse_crl(text)[0] for text in _split_crls(pem)}:
             pem = self.encode_pem()
-            write_file_atomically(self._path, pem.encode())
+            # The CRLs are public, and other users' clients may share `ca_path`.
+            write_file_atomically(self._path, pem.encode(), mode=0o644)
         self._synchronized_state = (pem, self.digest)
 
     async def follow_file(self) -> None:
