@@ -1,18 +1,25 @@
 """The blocking client: an `AsyncClient` on an event loop in a background thread."""
 
 import asyncio
+import os
 import threading
 from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import CancelledError
 from functools import wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from venire.client.asynchronous import DEFAULT_RETRY_TIMEOUT_S, AsyncClient
 from venire.client.config import load_client_config
+from venire.errors import VenireError
 from venire.runtime import cancel_tasks
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
+
+
+class ClientStateError(VenireError):
+    """The client is closed, or cannot serve a call from this thread or process."""
 
 
 def _make_blocking(
@@ -44,6 +51,10 @@ class Client:
         )
         self.tenant_id = self._client.tenant_id
         self.genesis = self._client.genesis
+        self._process_id = os.getpid()
+        # Every call is either scheduled before `_cancel_calls`, or sees `_is_closed`.
+        self._lock = threading.RLock()
+        self._is_closed = False
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
@@ -68,19 +79,44 @@ class Client:
     fetch_epoch_records = _make_blocking(AsyncClient.fetch_epoch_records)
 
     def close(self) -> None:
-        if not self._loop.is_closed():
-            self._run_coroutine(self._cancel_calls())
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
+        """End the calls of other threads with ClientStateError."""
+        if os.getpid() != self._process_id:
+            return  # The connections belong to the parent process.
+        self._check_caller()
+        with self._lock:
+            if self._is_closed:
+                return
+            self._is_closed = True
+        asyncio.run_coroutine_threadsafe(self._cancel_calls(), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def _check_caller(self) -> None:
+        if os.getpid() != self._process_id:
+            raise ClientStateError("this Client was created before fork: create one per process")
+        if threading.current_thread() is self._thread:
+            raise ClientStateError(
+                "handle_reply must not call its own Client: use another, or call it afterward"
+            )
 
     async def _cancel_calls(self) -> None:
         await cancel_tasks(*(t for t in asyncio.all_tasks() if t is not asyncio.current_task()))
         await self._client.close()
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
-        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        try:
+            self._check_caller()
+            with self._lock:
+                if self._is_closed:
+                    raise ClientStateError("the client is closed")
+                future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        except ClientStateError:
+            coroutine.close()
+            raise
         try:
             return future.result()
+        except CancelledError:
+            raise ClientStateError("the client was closed during the call") from None
         finally:
             future.cancel()  # KeyboardInterrupt must not leave the call running.
