@@ -130,3 +130,26 @@ def test_mutated_log_never_crashes_or_accepts_a_forgery(
     with suppress(PublicLogError):
         numbers = [signed.header.round for signed in iterate_rounds(directory)]
         assert numbers == list(range(1, len(numbers) + 1))
+
+
+@pytest.mark.parametrize(
+    "line",
+    [b'{"request_id": "a', b'{"text":', b'{"text": "\xc3', b"notes", b"x" * 3_000_000],
+    ids=len,
+)
+def test_lines_after_a_malformed_one_are_verified(run_verify, documents, line):
+    genuine, altered = (json.dumps(documents[0] | edit).encode() for edit in ({}, {"text": "A."}))
+    result = run_verify(b"\n".join([genuine, line, genuine, altered, genuine]))
+    assert "FAILED reply 2, line 2: malformed JSON" in result.stderr
+    assert "FAILED reply 4 (line 4)" in result.stderr
+    assert "2 of 5 replies do not verify" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "has_category"),
+    [("The sky is blue.", False), ("This Agreement is governed by the laws of Oregon.", True)],
+)
+def test_category_may_be_omitted_only_if_it_is_null(run_verify, network, text, has_category):
+    document = json.loads(msgspec.json.encode(network.infer(text)))
+    assert (document["output"].pop("category") is not None) == has_category
+    assert run_verify(json.dumps(document)).exit_code == int(has_category)

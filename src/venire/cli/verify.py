@@ -12,7 +12,11 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 
 
 @click.command()
-@click.argument("answers_file", metavar="ANSWERS|BUNDLE", type=click.File(encoding="utf-8-sig"))
+@click.argument(
+    "answers_file",
+    metavar="ANSWERS|BUNDLE",
+    type=click.File(encoding="utf-8-sig", errors="surrogateescape"),
+)
 @click.option(
     "--log",
     "log_directory",
@@ -93,6 +97,10 @@ def _verify_answers(
         if isinstance(document, dict) and "replies" in document and reply_count == 0:
             raise click.UsageError(f"{answers_file.name} is a bundle: omit --log.")
         reply_count += 1
+        if isinstance(document, VerificationError):
+            failure_count += 1
+            click.echo(f"FAILED reply {reply_count}, line {line_number}: {document}", err=True)
+            continue
         try:
             reply = convert_reply(document)
             verifier.verify_reply(reply, tenant_id=tenant_id, model=model)

@@ -14,28 +14,39 @@ from venire.protocol.strict_json import check_unique_names
 # Longer than a reply whose text is all escapes, however it is indented.
 _MAX_REPLY_LENGTH: Final = 1024 * 1024
 _SEPARATORS: Final = re.compile(r"[\s,\[\]\ufeff]*")
+# After malformed JSON, reading resumes at the next line that starts with an object.
+_NEXT_OBJECT: Final = "\n{"
+_UNDECODED_BYTE: Final = re.compile(r"[\udc80-\udcff]")
 
 
 def iterate_documents(file: TextIO) -> Iterator[tuple[int, object]]:
-    """Yield the line number and the JSON value of each reply, in constant memory."""
+    """Yield the line number and the JSON value or VerificationError of each reply.
+
+    `file` must be opened with errors="surrogateescape". The memory use is constant.
+    """
     decoder = json.JSONDecoder(object_pairs_hook=_build_object)
-    buffer, offset, line_number, has_more = "", 0, 1, True
+    buffer, offset, line_number, has_more, is_skipping = "", 0, 1, True, False
     while has_more or offset < len(buffer):
-        try:
-            if has_more and len(buffer) - offset < _MAX_REPLY_LENGTH:
-                chunk = file.read(_MAX_REPLY_LENGTH)
-                buffer, offset, has_more = buffer[offset:] + chunk, 0, bool(chunk)
-                continue
-            if (separators := _SEPARATORS.match(buffer, offset)) and separators.end() > offset:
-                end = separators.end()
-            else:
+        if has_more and len(buffer) - offset < _MAX_REPLY_LENGTH:
+            chunk = file.read(_MAX_REPLY_LENGTH)
+            buffer, offset, has_more = buffer[offset:] + chunk, 0, bool(chunk)
+            continue
+        if is_skipping:
+            end = buffer.find(_NEXT_OBJECT, offset)
+            if is_skipping := end < 0:
+                end = len(buffer) - 1 if has_more else len(buffer)
+        elif (separators := _SEPARATORS.match(buffer, offset)) and separators.end() > offset:
+            end = separators.end()
+        else:
+            try:
                 document, end = decoder.raw_decode(buffer, offset)
-                yield line_number, document
-        except UnicodeError:
-            raise VerificationError("the file is not UTF-8; save it with that encoding") from None
-        except (ValueError, RecursionError) as error:
-            cause = error.msg if isinstance(error, json.JSONDecodeError) else error
-            raise VerificationError(f"line {line_number}: malformed JSON: {cause}") from error
+            except (ValueError, RecursionError) as error:
+                cause = error.msg if isinstance(error, json.JSONDecodeError) else error
+                document = VerificationError(f"malformed JSON: {cause}")
+                end, is_skipping = offset + 1, True
+            if _UNDECODED_BYTE.search(buffer, offset, end):
+                document = VerificationError("the text is not UTF-8; save it with that encoding")
+            yield line_number, document
         line_number += buffer.count("\n", offset, end)
         offset = end
 

@@ -107,7 +107,8 @@ def check_output(output: Output, expected_output: Output) -> None:
     """Raise VerificationError, naming the first field that differs, unless the two are equal."""
     for name in Output.__struct_fields__:
         value, expected_value = getattr(output, name), getattr(expected_output, name)
-        if value != expected_value:
+        # A serializer may omit a null member.
+        if value != expected_value and not (value is UNSET and expected_value is None):
             raise VerificationError(
                 f"the {name} is {value!r:.80}, "
                 f"but the certified output implies {expected_value!r:.80}"
