@@ -2,6 +2,7 @@ import subprocess
 import sys
 from functools import partial
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from venire.client.config import ClientConfigError
 from venire.client.hedge_policy import HedgePolicy
 from venire.gateway.frontend.problems import build_problem
 from venire.protocol import api
+from venire.protocol.certificate import Reply
 from venire.protocol.errors import VerificationError
 from venire.protocol.verifier import Verifier
 
@@ -185,3 +187,14 @@ def test_client_imports_no_server_stack():
     code = "import sys; from venire.client import Client; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
     assert not modules & {"numpy", "numba", "rocksdict", "aiohttp.web", "venire.gateway"}
+
+
+async def test_reply_with_a_repeated_member_is_rejected(network, gateways, genesis_path):
+    def repeat_text(*item):
+        return msgspec.Raw(b'{"text":"Forged.",' + msgspec.json.encode(network.infer(*item))[1:])
+
+    gateways[0].compute_result = repeat_text
+    async with AsyncClient([gateways[0].url], API_KEY, genesis_path) as client:
+        body = msgspec.json.encode(api.Submission("repeated", "Clause."))
+        with pytest.raises(errors.UnavailableError, match="same name"):
+            await client._pool.endpoints[0].fetch_value("/v1/requests", Reply, body)

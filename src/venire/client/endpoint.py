@@ -14,6 +14,7 @@ from venire.client.connector import ShieldedConnector
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
 from venire.client.revocations import RevocationCheckingConnector
 from venire.protocol.api import Problem
+from venire.protocol.strict_json import decode_strict_json
 
 Value = TypeVar("Value")
 
@@ -79,7 +80,7 @@ class Endpoint:
 
     def decode_value(self, data: bytes, value_type: type[Value]) -> Value:
         try:
-            return msgspec.json.decode(data, type=value_type)
+            return decode_strict_json(data, type=value_type)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             raise UnavailableError(f"{self.url} sent a malformed response: {error}") from error
 
