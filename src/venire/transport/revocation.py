@@ -102,7 +102,7 @@ class RevocationSet:
 
     def _find_issuer(self, crl: x509.CertificateRevocationList) -> x509.Certificate | None:
         for authority in self._authorities:
-            key = authority.public_key() if authority.subject == crl.issuer else None
+            key = authority.public_key()
             if isinstance(key, ec.EllipticCurvePublicKey) and crl.is_signature_valid(key):
                 return authority
         return None
