@@ -10,6 +10,8 @@ of the tenant's, and `review` certified 4 of 12 contracts with the wrong model.
 
 **Fix.** A route declares whether its response depends on the key. The model routes and `/v1/log/rounds`
 then answer 401 or 503. The other public routes ignore such a key, so probes work without a lease.
+A valid key that is not an auditor's damaged an export in the same way, so `export` asks for unredacted
+rounds, and gets 403 with such a key.
 
 **Tests.** `test_invalid_key_is_not_served_as_anonymous` in `tests/api/test_tenants.py`, and
 `test_key_that_cannot_be_checked_is_not_served_as_anonymous` in `tests/api/test_resource_limits.py`.

@@ -1,3 +1,4 @@
+import asyncio
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -7,6 +8,8 @@ import pytest
 from tests.api.harness import Caller, assert_problem, generate_id, read_response
 from tests.support.commands import invoke_command, list_operator_options
 from tests.support.waiting import wait_until
+from venire.client.errors import GatewayError
+from venire.client.export import export_public_log
 from venire.gateway.tenants import TenantsError, hash_api_key
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.requests import compute_request_key
@@ -144,11 +147,17 @@ def test_invalid_key_is_not_served_as_anonymous(shared_cluster, path):
     assert_problem(Caller(url, "invalid").send_request("GET", path), 401)
 
 
-def test_unredacted_rounds_need_an_auditor(shared_cluster, caller):
-    auditor, _ = create_caller(shared_cluster, "unredacted", is_auditor=True)
-    path = "/v1/log/rounds?count=1&unredacted=1"
-    assert auditor.send_request("GET", path).status == 200
-    assert_problem(caller.send_request("GET", path), 403, "auditor")
+def test_export_with_the_key_of_no_auditor_stores_no_round(shared_cluster, tmp_path):
+    def export_log(api_key):
+        url = shared_cluster.gateway_urls[0]
+        return asyncio.run(export_public_log(url, tmp_path, auditor_key=api_key))
+
+    _, auditor_key = create_caller(shared_cluster, "unredacted", is_auditor=True)
+    for api_key, status in (("invalid", 401), (shared_cluster.api_key, 403)):
+        with pytest.raises(GatewayError, match=f"HTTP {status}"):
+            export_log(api_key)
+    assert not (tmp_path / "rounds").exists()
+    assert export_log(auditor_key).round > 0
 
 
 def test_head_response_has_no_body(caller):

@@ -85,7 +85,15 @@ async def export_public_log(
             )
         last_round = head.round if include_rounds else 0
         await _export_series(endpoints, output_directory, EPOCHS, head.epoch, previous.epoch, mode)
-        await _export_series(endpoints, output_directory, ROUNDS, last_round, previous.round, mode)
+        await _export_series(
+            endpoints,
+            output_directory,
+            ROUNDS,
+            last_round,
+            previous.round,
+            mode,
+            is_unredacted=bool(auditor_key),
+        )
     return write_manifest(
         msgspec.structs.replace(
             previous,
@@ -124,6 +132,8 @@ async def _export_series(
     last_number: int,
     last_exported_number: int,
     file_mode: int,
+    *,
+    is_unredacted: bool = False,
 ) -> None:
     pages = series.iterate_pages(last_number)
 
@@ -137,7 +147,9 @@ async def _export_series(
             while len(lines) < len(numbers):
                 endpoint = endpoints[endpoint_index % len(endpoints)]
                 try:
-                    lines += await _fetch_lines(endpoint, series, numbers[len(lines) :])
+                    lines += await _fetch_lines(
+                        endpoint, series, numbers[len(lines) :], is_unredacted
+                    )
                 except (UnavailableError, PublicLogError) as error:
                     failure_count += 1
                     if failure_count == _ATTEMPTS_PER_GATEWAY * len(endpoints):
@@ -161,8 +173,12 @@ def _read_valid_lines(path: Path, series: Series[Any], first_number: int) -> lis
     return lines
 
 
-async def _fetch_lines(endpoint: Endpoint, series: Series[Any], numbers: range) -> list[bytes]:
+async def _fetch_lines(
+    endpoint: Endpoint, series: Series[Any], numbers: range, is_unredacted: bool
+) -> list[bytes]:
     path = f"/v1/log/{series.name}?first={numbers.start}&count={len(numbers)}"
+    if is_unredacted:
+        path += "&unredacted=1"
     lines: list[bytes] = []
     async with aclosing(endpoint.stream_lines(path)) as stream:
         async for line in stream:
