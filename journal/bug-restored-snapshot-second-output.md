@@ -32,6 +32,10 @@ Five tests required progress after a restart with one of three log members, or t
 The running processes cannot tell that state from this bug's, because only those that are down hold later
 evidence. These tests now pass `--trust-data`, and keep their assertions.
 
+The fix first made a change of the CA wait forever beside a lost log member or signer, which
+`tests/faults/test_deployment.py` showed. That change restarts every process, and must precede the
+replacement, so `deploy apply` now lets the remaining ones skip the confirmation for that one start.
+
 **Cost.** A restart needs both other log members of 3, and 3 other signers of 5, or else an operator with
 `--trust-data`. Two corrupt signers can keep a restarted one from signing. A log member starts etcd two or
 three times. `Status` has one more field, which earlier releases ignore; their statuses confirm only signed

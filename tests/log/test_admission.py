@@ -12,6 +12,7 @@ from tests.support.waiting import wait_until_async
 from venire.log.etcd.channel import messages
 from venire.log.etcd.command import get_peer_url
 from venire.log.interface import LogUnavailableError
+from venire.restart_approval import consume_restart_approval, write_restart_approval
 
 PAYLOADS = [b"%d" % index for index in range(20)]
 
@@ -166,3 +167,13 @@ async def test_restart_of_a_voter_while_another_member_is_a_learner(cluster):
     cluster.start_members(1)
     await cluster.wait_for_voters(*cluster.indices)
     assert await read_payloads(cluster, 0) == PAYLOADS
+
+
+async def test_restart_approval_applies_to_one_start(cluster):
+    await append_payloads(cluster)
+    cluster.kill_members(*cluster.indices)
+    for config in cluster.configs[:2]:
+        write_restart_approval(config.state_directory)
+    cluster.start_members(0, 1)
+    assert await read_payloads(cluster, 0) == PAYLOADS
+    assert not any(consume_restart_approval(config.state_directory) for config in cluster.configs)

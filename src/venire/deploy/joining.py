@@ -20,7 +20,9 @@ from venire.deploy.network import RemoteNetwork
 from venire.deploy.services import is_process_ready, restart_unit
 from venire.files import create_directory, write_file_atomically
 from venire.gateway.secret_file import unseal_secrets, write_secrets
+from venire.log.config import LogMemberConfig
 from venire.protocol.policy import Genesis, decode_genesis
+from venire.restart_approval import write_restart_approval
 from venire.signer.config import SignerConfig, load_signer_keys
 
 _PROBE_INTERVAL_S: Final = 0.1
@@ -68,7 +70,11 @@ class MachineSetup:
                 self._report("The signer has no keys, so it starts only after a resharing.")
                 processes = [process for process in processes if process.role != "signer"]
         self._client.send_file("configured")
-        self._client.receive_file("start")
+        approved_roles = self._client.receive_file("start").decode().split()
+        with _switch_to_owner(self._directory):
+            for process in processes:
+                if process.role in approved_roles:
+                    self._approve_restart(process.role)
         self._start_processes([process.role for process in processes], uses_systemd=uses_systemd)
         self._client.send_file("ready")
         self._client.receive_file("in-force")
@@ -163,6 +169,14 @@ class MachineSetup:
             if previous_content:
                 write_file_atomically(directory / "previous-config.toml", previous_content)
             write_file_atomically(path, content)
+
+    def _approve_restart(self, role: str) -> None:
+        path = self._directory / role / "config.toml"
+        if role == "log":
+            write_restart_approval(load_config(LogMemberConfig, path).state_directory)
+        else:
+            write_restart_approval(load_config(SignerConfig, path).data_directory)
+        self._report(f"Too few machines remain to confirm that the {role}'s disk is current.")
 
     def _start_processes(self, roles: Iterable[str], *, uses_systemd: bool) -> None:
         config_paths = {role: self._directory / role / "config.toml" for role in roles}

@@ -325,10 +325,28 @@ class Rollout:
         running = [name for name, box in self._mailboxes.items() if "running" in box.received]
         if self._has_new_authority:
             running = []  # A restarted log member cannot reach one that has the previous CA.
+        approved_roles = self._list_unconfirmable_roles() if self._has_new_authority else []
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
-                self._mailboxes[name].sent["start"] = b""
+                self._mailboxes[name].sent["start"] = " ".join(approved_roles).encode()
             self._wait_for_file("ready", names)
+
+    def _list_unconfirmable_roles(self) -> list[str]:
+        """Return the roles that lost so many processes that the others cannot confirm a restart.
+
+        A lost process can be replaced only after the change of the CA, which restarts all others.
+        """
+        counts = Counter(process.role for process in self._inventory.iterate_processes())
+        started_counts = Counter(process.role for process in self._processes)
+        started_counts["signer"] -= sum(
+            "lacks-keys" in mailbox.received for mailbox in self._mailboxes.values()
+        )
+        return [
+            role
+            for role in ("log", "signer")
+            if started_counts[role] < counts[role]
+            and started_counts[role] - 1 <= counts[role] - compute_threshold(counts[role])
+        ]
 
     def _unlist_unknown_gateways(self) -> None:
         """A gateway that a holder of the previous keys listed has no certificate to revoke."""

@@ -1,6 +1,7 @@
 """Starts a signer."""
 
 from venire.replica.replica import VerifierPools
+from venire.restart_approval import consume_restart_approval
 from venire.runtime import tune_garbage_collector
 from venire.service import run_service
 from venire.signer.config import SignerConfig
@@ -9,6 +10,7 @@ from venire.signer.signer import Signer
 
 
 def run_signer(config: SignerConfig, *, trust_data: bool = False) -> None:
+    trust_data |= consume_restart_approval(config.data_directory)
     tune_garbage_collector()
     run_service(_serve(config, VerifierPools(config), trust_data=trust_data), name=config.name)
 

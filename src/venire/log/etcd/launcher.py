@@ -22,6 +22,7 @@ from venire.log.etcd.raft_log import EMPTY_LOG_END, announce_log_end
 from venire.log.etcd.rejoin import connect_to_quorum, rejoin_cluster
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
+from venire.restart_approval import consume_restart_approval
 from venire.runtime import run_until_first, tune_garbage_collector
 from venire.service import run_service
 from venire.transport.revocation import RevocationSet
@@ -40,11 +41,12 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
         raise LogError(f"--trust-data requires an etcd database in {config.data_directory}")
     state = DataState.CURRENT if trust_data else detector.get_state()
     write_crl(config, RevocationSet(config.tls.ca_path))
+    skips_admission = consume_restart_approval(config.state_directory) or trust_data
     etcd: install.Etcd | None = None
 
     async def prepare_member() -> None:
         nonlocal etcd
-        etcd = await _prepare_data_directory(config, state, trust_data=trust_data)
+        etcd = await _prepare_data_directory(config, state, skips_admission=skips_admission)
 
     run_service(prepare_member(), name=config.name)
     if etcd is None:
@@ -77,14 +79,14 @@ def launch_member(config: LogMemberConfig, *, trust_data: bool) -> None:
 
 
 async def _prepare_data_directory(
-    config: LogMemberConfig, state: DataState, *, trust_data: bool
+    config: LogMemberConfig, state: DataState, *, skips_admission: bool
 ) -> install.Etcd:
     version_path = config.state_directory / "etcd-version"
     if state is DataState.CURRENT:
         version = install.parse_version(version_path.read_text()) if version_path.exists() else None
         etcd = install.select_member_etcd(config, version or install.guess_unrecorded_version())
         _record_version(version_path, etcd)
-        if not (trust_data or await wait_for_admission(config, etcd.path)):
+        if not (skips_admission or await wait_for_admission(config, etcd.path)):
             state = DataState.UNUSABLE
     if state is DataState.NEW and await _is_new_cluster(config):
         etcd = install.select_member_etcd(config)
