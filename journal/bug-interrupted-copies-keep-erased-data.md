@@ -13,7 +13,8 @@ and a repeated restore deletes the latter. A backup is staged as the visible `NA
 and the next backup into that directory deletes each one that no command has locked.
 
 **Test.** `tests/replica/test_interrupted_copies.py`. **Scripts:**
-`crash_during_backup_keeps_erased_text`, `interrupted_restore_keeps_erased_data`.
+`crash_during_backup_keeps_erased_text`, and a copy of `interrupted_restore_keeps_erased_data` that waits
+for the new names.
 
 **Cost.** A replica cannot start while a restore into its directory runs. Copies that 0.3.0 left must
 be deleted by hand.

@@ -18,7 +18,7 @@ from venire.ledger.history import read_stored_rounds
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.ledger.sweeps import drop_pruned_outputs, drop_version_1_copies
-from venire.protocol.entries import Accept, Erase, ErasureTarget
+from venire.protocol.entries import Accept, Erase, ErasureTarget, Sync
 from venire.protocol.payloads import encode_mask
 from venire.protocol.requests import compute_request_key
 
@@ -123,6 +123,26 @@ def test_pruning_removes_an_output_that_was_settled_after_the_pruned_round(netwo
     run_background_work(network)
     assert decrypt_store(network) == (["b"], 1)
     network.assert_certified([network.get_reply("b")])
+
+
+def test_prune_sweep_repeats_the_deletions_of_a_discarded_round(network):
+    upgrade_rules(network)
+    submit_together(network, "a")
+    pruned_round = network.log.cut_round().round
+    network.run_until_idle()
+    assert network.log.change_policy(pruned_round=pruned_round)
+    network.log.advance_epoch()
+    ledger, settled_round = network.ledger, network.ledger.header.round
+    for _ in range(16):
+        network.log.cut_round()
+    sweep = drop_pruned_outputs(ledger)
+    for _ in range(settled_round // 16 - pruned_round // 16 + 1):
+        next(sweep)
+    network.log.apply_entry(Sync(bytes(32)), is_valid=False)
+    ledger.discard_open_round()
+    list(sweep)
+    run_background_work(network)
+    assert decrypt_store(network) == ([], 0)
 
 
 @pytest.mark.parametrize("seed", range(4))

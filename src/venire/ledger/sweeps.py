@@ -37,10 +37,12 @@ def drop_pruned_outputs(ledger: Ledger) -> Iterator[None]:
     if pruned_round == (ledger.tables.cursors.get(_PRUNED_CURSOR) or 0):
         return
     pruned, last_round = ledger.tables.rounds[pruned_round].header, ledger.header.round
-    end_time_ms = pruned.time_ms + 2 * MAX_DEADLINE_MS
+    tables, end_time_ms = ledger.tables, pruned.time_ms + 2 * MAX_DEADLINE_MS
     while number < last_round and ledger.tables.rounds[number].header.time_ms <= end_time_ms:
         number += 1
         ledger.erasures.drop_pruned_outputs(number, pruned_position=pruned.log_position)
         if number % _ROUNDS_PER_STEP == 0:
             yield
+            if ledger.tables is not tables:
+                return  # A reload has discarded the buffered deletions, so the next call restarts.
     ledger.tables.cursors[_PRUNED_CURSOR] = pruned_round
