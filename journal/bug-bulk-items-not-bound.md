@@ -11,11 +11,16 @@ batch settled: after the erasure's cutoff, or never. One that had waited 500 ms 
 **Fix.** Admission binds every bulk item, and applies the backlog limit of `respond-async` to it. Since it cannot
 be shed later, it gets 429 if it has spent half of its deadline in the gateway's queue of calls.
 
-**Tests.** In `tests/gateway/test_admission.py`: `test_waiting_bulk_items_are_bound_on_arrival_and_outlive_their_call`
-and `test_bulk_items_without_a_quorum_are_refused_rather_than_shed`.
+A waiting `POST` with a long deadline escaped an erasure in the same way. A gateway now binds a tenant's waiting requests
+when its cutoff advances, and `admin erase` then advances it again. A submission that no gateway has admitted by then
+counts as sent after the erasure.
+
+**Tests.** In `tests/gateway/test_admission.py`: `test_waiting_bulk_items_are_bound_on_arrival_and_outlive_their_call`,
+`test_erasure_binds_the_tenants_waiting_requests` and `test_bulk_items_without_a_quorum_are_refused_rather_than_shed`.
 
 **Scripts.** `requests/bulk_items_are_not_bound`, `requests/missing_quorum_gives_429`,
 `tenants/erase_misses_queued_bulk_items`.
 
 **Cost.** A backlog that its caller abandons is still executed and billed. A call that is admitted
-with a deadline too short for its size ends in refusals, where it used to get some 429s.
+with a deadline too short for its size ends in refusals, where it used to get some 429s. `admin erase` makes one more
+change, which takes 5 s while a gateway is down.

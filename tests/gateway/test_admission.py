@@ -180,3 +180,15 @@ def test_light_gateways_retry_does_not_get_the_429_of_its_sources_request(networ
     cluster.loop.run_for(0.1)
     retry = call_gateway(clients, light, "id", "text")
     assert (first.error, retry.get_status()) == (OverloadedError, "UnavailableError")
+
+
+def test_erasure_binds_the_tenants_waiting_requests(network):
+    cluster, clients = network
+    block_tasks(cluster)
+    clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=60_000)
+    cluster.loop.run_for(0.1)
+    with pytest.MonkeyPatch.context() as patch:
+        # A stalled gateway would bind the request anyway.
+        patch.setattr(RequestService, "release_waiting_requests", lambda _: None)
+        store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
+    assert count_bound_requests(cluster, ["id"]) == 1

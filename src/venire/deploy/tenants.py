@@ -101,12 +101,14 @@ class TenantAdministrator:
         Gateways complete the erasure even if this call is interrupted.
         """
         network = self._network
-        header = network.fetch_latest_header()
 
         def advance_cutoff(tenants: list[Tenant]) -> None:
             tenant = _get_tenant(tenants, tenant_name)
-            tenant.erased_before_ms = max(tenant.erased_before_ms, header.time_ms + 1)
+            time_ms = network.fetch_latest_header().time_ms
+            tenant.erased_before_ms = max(tenant.erased_before_ms, time_ms + 1)
 
+        # The first cutoff makes the gateways bind the waiting requests, which the second covers.
+        self._edit_tenants(advance_cutoff)
         _, tenants_round = self._edit_tenants(advance_cutoff)
         while True:
             reports = [item for item in network.fetch_progress() if item.erased_round is not None]

@@ -42,10 +42,12 @@ from venire.gateway.store.operations import LedgerOperations
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.store.takeover import Takeover
+from venire.gateway.tenancy.bindings import OwnBindings
 from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.gateway.tenancy.usage import UsageMeter
 from venire.protocol.api import GatewayProgress
+from venire.protocol.entries import Accept
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
 from venire.replica.metrics import register_replica_metrics
@@ -87,7 +89,8 @@ class Gateway(ABC):
         self._tasks = BackgroundTasks()
         self._pools = children.pools
         self._confirmed_round = 0
-        binder = RequestBinder(store, keyring, self._tasks)
+        bindings = OwnBindings(self._find_accept)
+        binder = RequestBinder(store, keyring, self._tasks, bindings.add_append)
         self.registrar = registrar
         self.driver = Driver(
             GatewayIdentity(config.name, network_id, keyring),
@@ -102,9 +105,14 @@ class Gateway(ABC):
         self._health = Health(store, self.driver)
         self._records = SharedRecords(store, keyring)
         self.tenant_directory = TenantDirectory(
-            store, self._records, keyring, genesis=genesis, tenants_path=config.tenants_path
+            store,
+            self._records,
+            keyring,
+            genesis=genesis,
+            tenants_path=config.tenants_path,
+            has_ledger=config.has_ledger,
         )
-        self._usage = UsageMeter(config.name, self._records, self.tenant_directory)
+        self._usage = UsageMeter(config.name, self._records, self.tenant_directory, bindings)
         self._requests = RequestService(
             store=store,
             reads=reads,
@@ -143,6 +151,10 @@ class Gateway(ABC):
 
     def _create_frontend_handler(self) -> CallHandler:
         return self._router
+
+    def _find_accept(self, request_key: bytes) -> Accept | None:
+        """Return the entry that bound the key, if this gateway stores it."""
+        return None
 
     @abstractmethod
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...
@@ -205,9 +217,7 @@ class Gateway(ABC):
             completed = update.completed
             self.registrar.handle_round()
             self._handle_store_round(update)
-            if update.is_single_round:
-                own_requests = filter(None, map(self.driver.requests.get, completed.bound_keys))
-                self._usage.record_requests(own_requests, time_ms=completed.header.time_ms)
+            self._usage.handle_round(completed)
             self.driver.handle_round(
                 RoundSummary(
                     SignedHeader(completed.header, update.signature),
@@ -238,6 +248,7 @@ class Gateway(ABC):
         # Log time is known once a lease has begun.
         log_time_ms = store.estimate_log_time_ms() if math.isfinite(lease_end_ms) else -math.inf
         offset_ms = log_time_ms - read_boot_time_ms()
+        self._requests.bind_erased_requests(directory.tenants)
         acknowledgements = [
             frontend.update_settings(
                 settings, lease_end_ms=lease_end_ms, log_time_offset_ms=offset_ms
@@ -300,6 +311,12 @@ class LedgerGateway(Gateway):
     def _get_erased_round(self) -> int | None:
         """Without a lease, a gateway cannot erase, so the operator does not wait for it."""
         return self._eraser.erased_round if self._store.lease.is_valid() else None
+
+    def _find_accept(self, request_key: bytes) -> Accept | None:
+        ledger = self.follower.ledger
+        state = ledger.requests.get_state(request_key)
+        logged = None if state is None else ledger.tables.entries.get(state.accept_position)
+        return logged.entry if logged and isinstance(logged.entry, Accept) else None
 
     async def _adopt_requests(self) -> None:
         while True:

@@ -31,6 +31,7 @@ from venire.gateway.store.binder import RequestBinder
 from venire.gateway.store.inputs import BULK_DEADLINE_MS, build_request, commit_input
 from venire.gateway.store.interface import CallKey, Reads, RoundUpdate, Store
 from venire.gateway.tenancy.rate_limits import RateLimits
+from venire.gateway.tenants import Tenant
 from venire.runtime import BackgroundTasks, run_together
 
 # The bulk calls whose admission is remembered. Their items arrive within a second.
@@ -84,6 +85,7 @@ class RequestService:
         self._leases: dict[bytes, dict[CallKey, Submit]] = {}
         # The tenants that may hold tokens which were leased for a submission, but not taken.
         self._surplus_tenant_ids: set[bytes] = set()
+        self._tenants: Sequence[Tenant] = ()
         self._atomic_calls = AtomicCalls()
         self._tasks = BackgroundTasks()
 
@@ -122,6 +124,21 @@ class RequestService:
                     if request.model_id not in served_model_ids and not self._is_overloaded(request)
                 ]
             )
+
+    def bind_erased_requests(self, tenants: Sequence[Tenant]) -> None:
+        """Bind the waiting requests of each tenant whose erasure has begun, which covers them."""
+        if tenants is self._tenants:
+            return
+        cutoffs_ms = {item.tenant_id: item.erased_before_ms for item in self._tenants}
+        self._tenants = tenants
+        tenant_ids = {
+            item.tenant_id
+            for item in tenants
+            if item.erased_before_ms > cutoffs_ms.get(item.tenant_id, 0)
+        }
+        self._binder.bind_requests(
+            [key for key, item in self._binder.unbound.items() if item.tenant_id in tenant_ids]
+        )
 
     async def run(self) -> None:
         await run_together(self._tasks.run(), self._serve_queues(), self._follow_appends())

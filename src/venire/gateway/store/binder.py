@@ -1,7 +1,7 @@
 """Binds requests to their IDs, by appending them in groups as `Accept` entries."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 from venire.gateway.executor.request import Request
@@ -40,7 +40,14 @@ def build_accept(
 
 
 class RequestBinder:
-    def __init__(self, store: Store, keyring: Keyring, tasks: BackgroundTasks) -> None:
+    def __init__(
+        self,
+        store: Store,
+        keyring: Keyring,
+        tasks: BackgroundTasks,
+        record_append: Callable[[Accept, Sequence[Request]], None],
+    ) -> None:
+        self._record_append = record_append
         self._store = store
         self._keyring = keyring
         self._tasks = tasks
@@ -87,5 +94,6 @@ class RequestBinder:
             gateway=self._store.name,
             rules_version=self._store.get_epoch().policy.rules_version,
         )
+        self._record_append(entry, requests)
         is_durable = await self._store.append_entry(entry, payload)
         await self._appends.put((entry.request_keys, is_durable))

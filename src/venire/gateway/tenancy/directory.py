@@ -20,7 +20,9 @@ from venire.gateway.tenancy.migration import (
 from venire.gateway.tenants import Tenant, decrypt_tenants
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.api import StoredTenants
+from venire.protocol.authorization import verify_entry_signatures
 from venire.protocol.entries import ChangeTenants
+from venire.protocol.errors import VerificationError
 from venire.protocol.policy import Genesis
 
 logger = logging.getLogger(__name__)
@@ -37,7 +39,10 @@ class TenantDirectory:
         *,
         genesis: Genesis,
         tenants_path: Path | None,
+        has_ledger: bool,
     ) -> None:
+        self._genesis = genesis
+        self._has_ledger = has_ledger
         self._store = store
         self._records = records
         self._keyring = keyring
@@ -67,6 +72,7 @@ class TenantDirectory:
         if isinstance(source, SharedRecord):
             try:
                 entry = msgspec.msgpack.decode(source.value, type=ChangeTenants)
+                self._verify_entry(entry)
                 self._entry_round, self._entry = source.version, entry
                 self.tenants = decrypt_tenants(entry.value, self._keyring)
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
@@ -95,6 +101,17 @@ class TenantDirectory:
         return StoredTenants(
             self._store.name, self._entry_round, self._entry, file_record, fingerprints
         )
+
+    def _verify_entry(self, entry: ChangeTenants) -> None:
+        """A ledger has checked the entry itself, but a light gateway has it from its source.
+
+        After a rotation, any earlier operator key may have signed it, and no policy lists those.
+        """
+        if self._has_ledger or self._store.get_epoch().policy.operator_key:
+            return
+        genesis = self._genesis
+        if not verify_entry_signatures(entry, genesis.compute_network_id(), genesis.operator_key):
+            raise VerificationError("the source sent tenants without the operator's signature")
 
     def _list_published_files(self) -> list[tuple[TenantsRecord, bool]]:
         """Return each record, and whether the policy lists the gateway that wrote it."""

@@ -8,9 +8,10 @@ from datetime import UTC, datetime
 from typing import Final, TypeAlias, TypeVar
 
 from venire.gateway.errors import UnavailableError
-from venire.gateway.executor.request import Request
 from venire.gateway.store.records import SharedRecords, UsageRecord
+from venire.gateway.tenancy.bindings import BilledRequest, OwnBindings
 from venire.gateway.tenancy.directory import TenantDirectory
+from venire.ledger.ledger import CompletedRound
 from venire.protocol.api import MonthlyUsage, UsageReport
 
 Key = TypeVar("Key")
@@ -24,8 +25,13 @@ _SHARD_COUNT: Final = 16
 
 class UsageMeter:
     def __init__(
-        self, gateway_name: str, records: SharedRecords, tenant_directory: TenantDirectory
+        self,
+        gateway_name: str,
+        records: SharedRecords,
+        tenant_directory: TenantDirectory,
+        bindings: OwnBindings,
     ) -> None:
+        self._bindings = bindings
         self._tenant_directory = tenant_directory
         self._gateway_name = gateway_name
         self._records = records
@@ -34,12 +40,15 @@ class UsageMeter:
         self._writes: dict[bytes, tuple[int, UsageRecord]] = {}
         self._lock = asyncio.Lock()
 
-    def record_requests(self, requests: Iterable[Request], *, time_ms: int) -> None:
+    def handle_round(self, completed: CompletedRound) -> None:
+        self._record_requests(self._bindings.take_round_bindings(completed))
+
+    def _record_requests(self, requests: Iterable[BilledRequest]) -> None:
         sizes: defaultdict[bytes, list[int]] = defaultdict(list)
         for request in requests:
-            sizes[request.tenant_id].append(len(request.text))
+            sizes[request.tenant_id].append(request.text_size_bytes)
         for tenant_id, sizes_bytes in sizes.items():
-            month = f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m}"
+            month = f"{datetime.fromtimestamp(self._bindings.time_ms / 1000, UTC):%Y-%m}"
             label = f"usage/{self._gateway_name}/{month}/{tenant_id[0] % _SHARD_COUNT}".encode()
             key = self._records.derive_key(label, is_owned=True)
             increment = self._increments.setdefault(key, UsageRecord(month, {}))
@@ -86,6 +95,7 @@ class UsageMeter:
             await self.publish_usage()
 
     async def publish_usage(self) -> None:
+        self._record_requests(self._bindings.take_stored_bindings())
         if self._records.is_shared():
             async with self._lock:
                 await asyncio.gather(*map(self._write_record, self._increments | self._writes))

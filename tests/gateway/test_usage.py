@@ -1,0 +1,82 @@
+"""Usage equals the bindings in the log, in the simulator. gateway-2 is a light gateway."""
+
+import pytest
+
+from tests.gateway.test_admission import block_tasks
+from tests.gateway.test_light import call_gateway
+from tests.gateway.test_tenant_directory import start_network, store_tenant
+from tests.simulation.clients import TENANT
+from tests.simulation.storage import LogConnection
+from venire.gateway.tenancy.usage import UsageMeter
+from venire.log.interface import LogUnavailableError
+from venire.protocol.entries import Accept, decode_record
+
+
+@pytest.fixture
+def network():
+    with start_network(3) as (cluster, clients):
+        store_tenant(cluster)
+        yield cluster, clients
+
+
+def read_request_count(cluster):
+    cluster.loop.run_for(11)
+    gateway = cluster.gateways[cluster.machines["gateway-1"].process]
+    return sum(row.request_count for row in gateway._usage.build_report(TENANT.tenant_id).usage)
+
+
+def test_id_that_every_gateway_receives_counts_once(network):
+    cluster, clients = network
+    first_count = read_request_count(cluster)
+    for index in range(5):
+        for machine in cluster.list_machines("gateway"):
+            clients.start_operation(machine, str(index), "text")
+        assert clients.wait_for_calls(timeout_s=10)
+    assert read_request_count(cluster) == first_count + 5
+
+
+@pytest.mark.parametrize("name", ["gateway-0", "gateway-2"])
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_request_whose_append_is_not_confirmed_counts_once(network, monkeypatch, name, is_retried):
+    async def append_without_accepts(connection, data):
+        if isinstance(decode_record(data)[0], Accept):
+            records.append(data)
+            raise LogUnavailableError("no confirmation")
+        await append(connection, data)
+
+    cluster, clients = network
+    first_count, records, append = read_request_count(cluster), [], LogConnection.append
+    machine, options = cluster.machines[name], {"wait_ms": 0, "deadline_ms": 20_000}
+    with monkeypatch.context() as patch:
+        patch.setattr(LogConnection, "append", append_without_accepts)
+        assert call_gateway(clients, machine, "id", "text", **options).error
+    cluster.loop.run_for(2)
+    block_tasks(cluster)
+    cluster.log.append_record(records[0])
+    cluster.loop.run_for(0.2)
+    if is_retried:
+        assert call_gateway(clients, machine, "id", "text", **options).reply
+    assert read_request_count(cluster) == first_count + 1
+
+
+def test_request_whose_round_is_skipped_counts(network, monkeypatch):
+    cluster, clients = network
+    first_count = read_request_count(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(UsageMeter, "handle_round", lambda *_: None)
+        assert call_gateway(clients, cluster.machines["gateway-0"], "id", "text").has_outcome()
+    assert read_request_count(cluster) == first_count + 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Counts are in memory until they are published"
+)
+def test_crash_loses_no_count(network):
+    cluster, clients = network
+    first_count, machine = read_request_count(cluster), cluster.machines["gateway-0"]
+    call_gateway(clients, machine, "id", "text")
+    machine.process.crash()
+    cluster.loop.run_for(0.1)
+    cluster.start_machine(machine)
+    cluster.loop.run_for(10)
+    assert read_request_count(cluster) == first_count + 1
