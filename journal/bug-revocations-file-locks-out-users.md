@@ -1,0 +1,14 @@
+# One user's `revocations.pem` stopped the others' clients
+
+**Found by** a model's independent test of the clients, `revocations_file_locks_out_other_users`.
+
+**Symptom.** After one call as root, other users' clients failed with "Permission denied".
+
+**Cause.** The public CRLs were written with mode 0600, and the client required the file to be readable.
+
+**Fix.** The mode is 0644. A client that cannot read the file warns, and relies on what the gateways report. A
+server still refuses to start.
+
+**Test.** `tests/client/test_revocations.py::test_stored_revocations_do_not_stop_the_client_of_another_user`.
+
+**Cost.** None.
