@@ -1,10 +1,13 @@
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.review.bundles import V2_DIRECTORY
 from tests.support.network import TENANT_ID, InMemoryNetwork
 from venire.protocol.api import ModelDescription
+from venire.protocol.policy import ModelSettings
 from venire.review.bundle import read_bundle, verify_bundle
 from venire.review.certification import certify_document
 from venire.review.document import DocumentIdentity, read_document
@@ -91,3 +94,25 @@ async def test_concurrent_reviews_of_equal_names_keep_every_file(tmp_path):
                 in (tmp_path / path.name.replace(".bundle", "")).with_suffix(suffix).read_text()
             )
     assert sorted(stored_texts) == texts
+
+
+async def test_model_name_selects_its_current_model(tmp_path):
+    client, paths = RefusingClient(set()), get_output_paths(tmp_path / "lease.txt")
+    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    arguments = (client, document, [Redaction("The Buyer shall pay.", ())], paths)
+    options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
+    settings = ModelSettings(model_id=client.network.keys.model_id, name="clauses")
+    client.network = InMemoryNetwork(model_settings=(settings,))
+    client.genesis = client.network.genesis
+    await certify_document(*arguments, **options)
+    (description,) = await client.list_models()
+    client.infer_many = AsyncMock(side_effect=ConnectionError)
+    await certify_document(*arguments, model="clauses", **options)
+
+    client.list_models = AsyncMock(return_value=[replace(description, model_id="ab" * 32)])
+    with pytest.raises(ConnectionError):
+        await certify_document(*arguments, model="clauses", **options)
+    assert client.infer_many.call_args.kwargs["model"] == "ab" * 32
+
+    client.list_models.side_effect = ConnectionError
+    await certify_document(*arguments, model=description.model_id, **options)

@@ -1,9 +1,11 @@
 """Certification of a document's clauses by the network, resumable at any point."""
 
 import asyncio
+import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from random import SystemRandom
+from typing import Final
 
 from venire.client import AsyncClient
 from venire.client.errors import PrunedError
@@ -21,6 +23,8 @@ from venire.review.errors import BundleError, IncompleteReviewError
 from venire.review.outputs import OutputPaths, store_review
 from venire.review.redaction import Redaction
 
+_MODEL_ID: Final = re.compile("[0-9a-f]{64}")
+
 
 async def certify_document(
     client: AsyncClient,
@@ -37,6 +41,9 @@ async def certify_document(
 
     `advance_progress` receives the number of clauses finished since its last call.
     """
+    # The operator can move a name to another model, which a stored bundle does not show.
+    if model and not _MODEL_ID.fullmatch(model):
+        model = (await _resolve_classifier(client, model)).hex()
     bundle = await asyncio.to_thread(
         _load_matching_bundle, paths.bundle, document, clauses, client, model
     )
