@@ -20,3 +20,15 @@ def test_unreadable_directory_does_not_hide_other_files(tmp_path, monkeypatch):
     selection = select_files(tmp_path)
     assert selection.document_paths == [contract_path]
     assert "Permission denied" in selection.failures[private_directory]
+
+
+def test_name_with_leading_dot_is_selected_or_listed(tmp_path):
+    (tmp_path / ".NET licenses").mkdir()
+    for name in (".NET Agreement.txt", "._lease.docx", ".NET licenses/reseller.txt", "~$ase.docx"):
+        (tmp_path / name).touch()
+    selection = select_files(tmp_path)
+    assert selection.document_paths == [tmp_path / ".NET Agreement.txt"]
+    assert sorted(path.name for path in selection.skipped_paths) == [
+        ".NET licenses",
+        "._lease.docx",
+    ]

@@ -179,7 +179,7 @@ def _print_results(batch: ReviewBatch) -> None:
         )
         for warning in result.warnings:
             click.echo(f"WARNING {report_name}: {warning}", err=True)
-    for path in sorted(batch.skipped_paths):
-        click.echo(f"SKIPPED {click.format_filename(path)}: not .txt, .docx or .pdf", err=True)
+    for path, cause in sorted(batch.skipped_paths.items()):
+        click.echo(f"SKIPPED {click.format_filename(path)}: {cause}", err=True)
     for path, cause in sorted(batch.failures.items()):
         click.echo(f"FAILED {click.format_filename(path)}: {cause}", err=True)

@@ -45,7 +45,7 @@ class ReviewBatch:
         self.clause_count = 0
         self.results: list[ReviewResult] = []
         self.failures: dict[Path, str] = {}
-        self.skipped_paths: list[Path] = []
+        self.skipped_paths: dict[Path, str] = {}
         self._output_directory = output_directory
         self._min_confidence = min_confidence
         self._deadline_ms = deadline_ms
@@ -62,7 +62,9 @@ class ReviewBatch:
         """Split and redact the file at `source_path`, or each supported file under it."""
         root, paths, self.skipped_paths, self.failures = select_files(source_path)
         if not paths and not self.failures:
-            raise DocumentError(f"{source_path} holds no .txt, .docx or .pdf file")
+            raise DocumentError(
+                f"{source_path} holds no .txt, .docx or .pdf file outside hidden directories"
+            )
 
         def read_or_record_failure(path: Path) -> tuple[DocumentIdentity, list[Redaction]] | None:
             try:
