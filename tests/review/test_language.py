@@ -29,3 +29,15 @@ def test_other_language_is_detected_alone_and_beside_english(language):
 @pytest.mark.parametrize("clauses", [CLAUSES, ["Fees apply."], ["Apples | 40 Cases | $5"] * 50, []])
 def test_english_or_tabular_text_gives_no_warning(clauses):
     assert not is_foreign_language(clauses)
+
+
+ENGLISH = "The Supplier shall not be liable for any damage that arises from late collection."
+BILINGUAL_CLAUSES = [
+    *(f"{text[:-1]} | {ENGLISH}" for text in TRANSLATIONS.values()),
+    f"{TRANSLATIONS['chinese']}{ENGLISH}",
+]
+
+
+@pytest.mark.parametrize("clause", BILINGUAL_CLAUSES)
+def test_translation_is_detected_in_the_clause_of_its_original(clause):
+    assert is_foreign_language([clause] * 3)

@@ -1,3 +1,5 @@
+import pytest
+
 from venire.review.sections import assign_sections
 
 SECTIONS_BY_CLAUSE = {
@@ -20,3 +22,50 @@ SECTIONS_BY_CLAUSE = {
 
 def test_assign_sections_skips_list_items_and_names_attachments():
     assert list(assign_sections(SECTIONS_BY_CLAUSE)) == list(SECTIONS_BY_CLAUSE.values())
+
+
+OUTLINES = {
+    "no full stop": {
+        "1 Term": "§ 1",
+        "1.2 Either party may terminate.": "§ 1.2",
+        "2 Assignment": "§ 2",
+        "3 Governing law": "§ 3",
+        "The laws of England apply.": "§ 3",
+        "7 Notices": "",
+        "Notices are in writing.": "",
+    },
+    "Roman numerals": {
+        "I. TERM": "§ I",
+        "H. The term is one year.": "§ I",
+        "I. It renews.": "§ I",
+        "III. GOVERNING LAW": "§ III",
+        "V. Patel": "§ III",
+        "IV. NOTICES": "§ IV",
+        "V. WAIVER": "§ V",
+    },
+    "section sign": {"1.1 It lasts.": "§ 1.1", "§ 2 Governing Law": "§ 2", "§ 1 applies.": "§ 2"},
+    "address": {"1. Notices go to this address.": "§ 1", "12 Main Street": "§ 1", "2 Fees": ""},
+    "list of exhibits": {
+        "1.1 These exhibits apply.": "§ 1.1",
+        "Exhibit A - Services": "",
+        "Exhibit B - Fees": "",
+        "2. Liability": "§ 2",
+        "ARTICLE III": "ARTICLE III",
+        "Schedule 1 - Prices": "",
+        "ARTICLE IV": "ARTICLE IV",
+        "Exhibit A": "Exhibit A",
+        "1. Apples cost $5.": "Exhibit A, § 1",
+        "2. Pears cost $6.": "Exhibit A, § 2",
+    },
+    "other scripts": {
+        "Article \uff12 Governing Law": "Article \uff12",
+        "\u0663. Fees": "§ \u0663",
+        "1. Fees are due.": "§ \u0663",
+        "ART\u0130CLE 4": "ART\u0130CLE 4",
+    },
+}
+
+
+@pytest.mark.parametrize("name", OUTLINES)
+def test_clause_never_cites_an_earlier_section(name):
+    assert list(assign_sections(OUTLINES[name])) == list(OUTLINES[name].values())

@@ -15,12 +15,42 @@ const LABEL_PATTERNS = [
   String.raw`\d{1,3}(?:\.\d{1,3})+|(?:\d{1,3}|(?!0|19|20|\d\d00)\d{4})(?=\.)`,
 ];
 const SECTION_NUMBER = new RegExp(
-  `^(${LABEL_PATTERNS.join("|")})[.:]?(?:$| (?:[-–—|] |\\([\\p{L}\\p{N}_]\\) )?["“‘'\\[]?[A-Z])`,
+  `^(${LABEL_PATTERNS.join("|").replaceAll("\\d", "\\p{Nd}")})[.:]?(?:$| (?:[-–—|] |\\([\\p{L}\\p{N}_]\\) )?["“‘'\\[]?[A-Z])`,
   "u",
 );
 
+const TITLE_START = ` (?:[-–—|] )?["“‘'\\[]?[A-Z]`;
+const SIGNED_NUMBER = new RegExp(
+  String.raw`^§ ?(\p{Nd}{1,4}[a-z]?(?:\.\p{Nd}{1,3})*)[.:]?(?:$|${TITLE_START})`,
+  "u",
+);
+const BARE_NUMBER = new RegExp(String.raw`^(\p{Nd}{1,3})${TITLE_START}`, "u");
+const LETTER_LABEL = new RegExp(String.raw`^([IVX]{2,7}|[A-Z])\.${TITLE_START}`, "u");
+const ROMAN_VALUES = { I: 1, V: 5, X: 10, L: 50 };
+const PRECEDING_NUMERALS = { V: "IV", X: "IX" };
+
+/** Python also matches the Turkish forms of "i", and the long "s". */
 function ignoreCase(words) {
-  return `(?:${words.replace(/[a-z]/g, (letter) => `[${letter}${letter.toUpperCase()}]`)})`;
+  const variants = { i: "İı", s: "ſ" };
+  const formatClass = (letter) => `[${letter}${letter.toUpperCase()}${variants[letter] ?? ""}]`;
+  return `(?:${words.replace(/[a-z]/g, formatClass)})`;
+}
+
+/** Unicode encodes the digits of each script consecutively, from zero. */
+function parseDigit(digit) {
+  let count = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint(digit.codePointAt(0) - count - 1))) count++;
+  return count % 10;
+}
+
+function parseNumbers(label) {
+  const numeral = label.split(" ").at(-1);
+  if (!/^[IVXL]+$/.test(numeral))
+    return (label.replace(/\p{Nd}/gu, parseDigit).match(/\d+/g) ?? []).map(Number);
+  const values = Array.from(numeral, (letter) => ROMAN_VALUES[letter]);
+  return [
+    values.reduce((sum, value, index) => sum + (value < values[index + 1] ? -value : value), 0),
+  ];
 }
 
 function isHeadingText(text) {
@@ -33,31 +63,121 @@ function isHeadingText(text) {
   );
 }
 
-/** Return `rows` with `isHeading`, and with the last section number at or before each as `section`. */
-export function assignSections(rows) {
-  let [attachment, section, topLevelNumber, listItemNumber] = ["", "", 0, 0];
-  let hasBodyStarted = false;
-  return rows.map((row) => {
-    const label = row.text.match(SECTION_NUMBER)?.[1] ?? "";
-    const isHeading = isHeadingText(row.text);
-    const number = parseInt(label, 10);
-    const isListItem =
-      /^\d+$/.test(label) &&
+/** `_Outline` of venire.review.sections. */
+class Outline {
+  section = "";
+  numbers = [];
+  topLevelNumber = 0;
+  listItemNumber = 0;
+  hasMarkedNumbers = false;
+  lastLetter = "";
+
+  constructor(attachment, lastNumeral) {
+    Object.assign(this, { attachment, lastNumeral });
+  }
+
+  parseLabel(text) {
+    const signedNumber = text.match(SIGNED_NUMBER)?.[1];
+    if (signedNumber) return `§ ${signedNumber}`;
+    const label = text.match(LETTER_LABEL)?.[1];
+    if (!label) return text.match(SECTION_NUMBER)?.[1] ?? "";
+    if (
+      label.length > 1 ||
+      (label === "I" && this.lastLetter !== "H") ||
+      PRECEDING_NUMERALS[label] === this.lastNumeral
+    ) {
+      [this.lastNumeral, this.lastLetter] = [label, ""];
+      return `§ ${label}`;
+    }
+    this.lastLetter = label;
+    return "";
+  }
+
+  isContinuedBy(numbers) {
+    const index = numbers.findIndex((number, index) => number !== this.numbers[index]);
+    return (
+      numbers[index] > (this.numbers[index] ?? -1) &&
+      numbers[0] < this.numbers[0] + 2 &&
+      numbers.some((number) => number > 1)
+    );
+  }
+
+  addLabel(label, isHeading) {
+    const numbers = parseNumbers(label);
+    const isInteger = /^\p{Nd}+$/u.test(label);
+    if (!/^\p{Nd}/u.test(label)) {
+      [this.section, this.numbers, this.topLevelNumber] = [label, numbers, 0];
+      this.hasMarkedNumbers = !/^part/i.test(label);
+    } else if (
+      isInteger &&
       !isHeading &&
-      number !== topLevelNumber + 1 &&
-      (number <= topLevelNumber || number === listItemNumber + 1);
-    if (ATTACHMENT.test(label))
-      [attachment, section, topLevelNumber] = [hasBodyStarted ? label : "", "", 0];
-    else if (isListItem) listItemNumber = number;
-    else if (!Number.isNaN(number))
-      [section, topLevelNumber, listItemNumber] = [`§ ${label}`, number, 0];
-    else if (label) [section, topLevelNumber] = [label, 0];
-    hasBodyStarted ||= section !== "" && row.text.endsWith(".") && !isHeading;
-    const wordCount = row.text.slice(label.length).match(/[A-Za-z][^ ]*/g)?.length ?? 0;
-    return {
+      numbers[0] !== this.topLevelNumber + 1 &&
+      (numbers[0] <= this.topLevelNumber || numbers[0] === this.listItemNumber + 1)
+    ) {
+      this.listItemNumber = numbers[0];
+    } else {
+      this.startSection(label);
+      this.hasMarkedNumbers ||= isInteger;
+    }
+  }
+
+  addBareNumber(label, text, hasBodyStarted) {
+    const [number] = parseNumbers(label);
+    const isNext = number === this.topLevelNumber + 1;
+    const isListItem = this.listItemNumber > 0 && number === this.listItemNumber + 1;
+    if (this.hasMarkedNumbers) {
+      if (isNext && number > 1) this.section = "";
+    } else if (
+      text.split(" | ").length <= 2 &&
+      ((number === 1 && !hasBodyStarted) || (isNext && !isListItem))
+    ) {
+      this.startSection(label);
+    } else {
+      [this.section, this.listItemNumber] = ["", number];
+    }
+  }
+
+  startSection(label) {
+    [this.section, this.numbers] = [`§ ${label}`, parseNumbers(label)];
+    [this.topLevelNumber, this.listItemNumber] = [this.numbers[0], 0];
+  }
+}
+
+/**
+ * Return `rows` with `isHeading`, and with the last section number at or before each as `section`,
+ * which is empty if it is uncertain.
+ */
+export function assignSections(rows) {
+  const results = [];
+  let outline = new Outline("", "");
+  let [previousOutline, attachmentIndex, hasBodyStarted] = [null, 0, false];
+  for (const row of rows) {
+    const label = outline.parseLabel(row.text);
+    const bareLabel = row.text.match(BARE_NUMBER)?.[1];
+    const isHeading = isHeadingText(row.text);
+    if (ATTACHMENT.test(label)) {
+      if (!previousOutline && hasBodyStarted)
+        [previousOutline, attachmentIndex] = [outline, results.length];
+      outline = new Outline(hasBodyStarted ? label : "", outline.lastNumeral);
+    } else if (label || bareLabel) {
+      if (previousOutline && (label || !previousOutline.hasMarkedNumbers)) {
+        if (previousOutline.isContinuedBy(parseNumbers(label || bareLabel))) {
+          outline = Object.assign(previousOutline, { lastNumeral: outline.lastNumeral });
+          for (const result of results.slice(attachmentIndex)) result.section = "";
+        }
+        previousOutline = null;
+      }
+      if (label) outline.addLabel(label, isHeading);
+      else outline.addBareNumber(bareLabel, row.text, hasBodyStarted);
+    }
+    hasBodyStarted ||= outline.section !== "" && row.text.endsWith(".") && !isHeading;
+    const title = row.text.slice(row.text.match(SECTION_NUMBER)?.[1].length);
+    const wordCount = title.match(/[A-Za-z][^ ]*/g)?.length ?? 0;
+    results.push({
       ...row,
       isHeading: isHeading && wordCount <= MAX_TITLE_WORD_COUNT,
-      section: [attachment, section].filter(Boolean).join(", "),
-    };
-  });
+      section: [outline.attachment, outline.section].filter(Boolean).join(", "),
+    });
+  }
+  return results;
 }

@@ -5,14 +5,17 @@ const OMISSION_NOTICE = /\[Not reviewed: ([a-z\d ]{1,60})\.\]/g;
 const ENGLISH_WORD =
   /^(?:the|and|or|to|shall|any|by|with|this|that|such|be|not|from|which|its|under|other|you|your)$/;
 const WORD = /[\p{L}\p{Nl}\p{No}]{2,}/gu;
+const NON_LATIN_LETTER = /(?![\0-\u036f\u1e00-\u2bff])[\p{L}\p{Nl}\p{No}]/gu;
 const MIN_PASSAGE_LETTER_COUNT = 50;
 const MAX_LETTERS_PER_ENGLISH_WORD = 100;
 const MIN_FOREIGN_SHARE = 0.2;
 
 function isForeignLanguage(rows) {
   let [letterCount, foreignLetterCount, passageLetterCount, englishWordCount] = [0, 0, 0, 0];
-  for (const { text } of rows) {
-    for (const [word] of text.matchAll(WORD)) {
+  let nonLatinCount = 0;
+  for (const cell of rows.flatMap(({ text }) => text.split(" | "))) {
+    nonLatinCount += cell.match(NON_LATIN_LETTER)?.length ?? 0;
+    for (const [word] of cell.replace(NON_LATIN_LETTER, " ").matchAll(WORD)) {
       if (word !== word.toLowerCase()) continue;
       passageLetterCount += Array.from(word).length;
       englishWordCount += ENGLISH_WORD.test(word);
@@ -23,7 +26,8 @@ function isForeignLanguage(rows) {
       foreignLetterCount += passageLetterCount;
     passageLetterCount = englishWordCount = 0;
   }
-  return foreignLetterCount > MIN_FOREIGN_SHARE * letterCount;
+  if (nonLatinCount < MIN_PASSAGE_LETTER_COUNT) nonLatinCount = 0;
+  return foreignLetterCount + nonLatinCount > MIN_FOREIGN_SHARE * (letterCount + nonLatinCount);
 }
 
 export function listWarnings(rows) {

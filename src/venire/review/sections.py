@@ -1,35 +1,139 @@
-"""The section reference of each clause, such as "§ 3.4" or "Exhibit A, § 1"."""
+"""The section reference of each clause, such as "§ 3.4" or "Exhibit A, § 1".
 
-from collections.abc import Iterable, Iterator
+web/src/sections.js has the same rules.
+"""
 
-from venire.review.structure import ATTACHMENT_KINDS, is_heading, parse_section_number
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from typing import Final
+
+from venire.review.structure import (
+    ATTACHMENT_KINDS,
+    CELL_SEPARATOR,
+    is_heading,
+    parse_section_number,
+)
+
+# These forms are too ambiguous to split clauses on, so `parse_section_number` omits them.
+_TITLE_START: Final = r" (?:[-\u2013\u2014|] )?[\"\u201c\u2018'\[]?[A-Z]"
+_SIGNED_NUMBER: Final = re.compile(
+    rf"\xa7 ?(\d{{1,4}}[a-z]?(?:\.\d{{1,3}})*)[.:]?(?:$|{_TITLE_START})"
+)
+_BARE_NUMBER: Final = re.compile(rf"(\d{{1,3}}){_TITLE_START}")
+_LETTER_LABEL: Final = re.compile(rf"([IVX]{{2,7}}|[A-Z])\.{_TITLE_START}")
+_ROMAN_NUMERAL: Final = re.compile("[IVXL]+")
+_ROMAN_VALUES: Final = {"I": 1, "V": 5, "X": 10, "L": 50}
+# The label that must precede a letter for it to be a Roman numeral.
+_PRECEDING_NUMERALS: Final = {"V": "IV", "X": "IX"}
 
 
-def assign_sections(clauses: Iterable[str]) -> Iterator[str]:
-    """Yield for each clause the last section number at or before it, or ""."""
-    attachment = section = ""
-    top_level_number = list_item_number = 0
-    # Before the first numbered sentence, "Exhibit A" is a filing label or in a table of contents.
-    has_body_started = False
-    for clause in clauses:
-        label = parse_section_number(clause)
-        if label is None:
-            pass
-        elif label.lower().startswith(ATTACHMENT_KINDS):
-            attachment, section, top_level_number = label if has_body_started else "", "", 0
-        elif not label[0].isdigit():
-            section, top_level_number = label, 0
+@dataclass
+class _Outline:
+    attachment: str = ""
+    # Empty if it is uncertain.
+    section: str = ""
+    # The parts of the last section number.
+    numbers: tuple[int, ...] = ()
+    top_level_number: int = 0
+    list_item_number: int = 0
+    # Whether the last top-level number had a full stop, a keyword or a section sign.
+    has_marked_numbers: bool = False
+    last_letter: str = ""
+    last_numeral: str = ""
+
+    def parse_label(self, clause: str) -> str:
+        """Return the marked section number that starts `clause`, or ""."""
+        if match := _SIGNED_NUMBER.match(clause):
+            return f"\xa7 {match[1]}"
+        if not (match := _LETTER_LABEL.match(clause)):
+            return parse_section_number(clause) or ""
+        label = match[1]
+        if (
+            len(label) > 1
+            or (label == "I" and self.last_letter != "H")
+            or _PRECEDING_NUMERALS.get(label) == self.last_numeral
+        ):
+            self.last_numeral, self.last_letter = label, ""
+            return f"\xa7 {label}"
+        self.last_letter = label
+        return ""
+
+    def is_continued_by(self, numbers: tuple[int, ...]) -> bool:
+        return () < self.numbers < numbers < (self.numbers[0] + 2,) and max(numbers) > 1
+
+    def add_label(self, label: str, clause: str) -> None:
+        numbers = _parse_numbers(label)
+        if not label[0].isdigit():
+            self.section, self.numbers, self.top_level_number = label, numbers, 0
+            self.has_marked_numbers = not label.lower().startswith("part")
         elif (
             label.isdigit()
             and not is_heading(clause)
-            and int(label) != top_level_number + 1
-            and (int(label) <= top_level_number or int(label) == list_item_number + 1)
+            and numbers[0] != self.top_level_number + 1
+            and (numbers[0] <= self.top_level_number or numbers[0] == self.list_item_number + 1)
         ):
-            list_item_number = int(label)
+            self.list_item_number = numbers[0]
         else:
-            # The sign also keeps a spreadsheet from reading 3.10 as a number or a date.
-            section = f"\N{SECTION SIGN} {label}"
-            top_level_number, list_item_number = int(label.partition(".")[0]), 0
-        if section and clause.endswith(".") and not is_heading(clause):
+            self._start_section(label)
+            self.has_marked_numbers |= label.isdigit()
+
+    def add_bare_number(self, label: str, clause: str, *, has_body_started: bool) -> None:
+        """Only its sequence tells "3 Governing law" from "3 Main Street" or a table's row."""
+        number = int(label)
+        is_next = number == self.top_level_number + 1
+        if self.has_marked_numbers:
+            if is_next and number > 1:
+                self.section = ""
+        elif clause.count(CELL_SEPARATOR) <= 1 and (
+            (number == 1 and not has_body_started)
+            or (is_next and not 0 < self.list_item_number == number - 1)
+        ):
+            self._start_section(label)
+        else:
+            self.section, self.list_item_number = "", number
+
+    def _start_section(self, label: str) -> None:
+        # The sign also keeps a spreadsheet from reading 3.10 as a number or a date.
+        self.section, self.numbers = f"\xa7 {label}", _parse_numbers(label)
+        self.top_level_number, self.list_item_number = self.numbers[0], 0
+
+
+def _parse_numbers(label: str) -> tuple[int, ...]:
+    if _ROMAN_NUMERAL.fullmatch(numeral := label.rpartition(" ")[2]):
+        values = [_ROMAN_VALUES[letter] for letter in numeral]
+        pairs = zip(values, [*values[1:], 0], strict=True)
+        return (sum(-value if value < next_value else value for value, next_value in pairs),)
+    return tuple(map(int, re.findall(r"\d+", label)))
+
+
+def assign_sections(clauses: Iterable[str]) -> list[str]:
+    """Return for each clause the last section number at or before it, or "" if it is uncertain."""
+    references: list[str] = []
+    outline = _Outline()
+    # The outline before the attachments that have no section yet, and the index of their first.
+    previous_outline, attachment_index = None, 0
+    # Before the first numbered sentence, "Exhibit A" is a filing label or in a table of contents.
+    has_body_started = False
+    for clause in clauses:
+        label = outline.parse_label(clause)
+        bare_label = match[1] if (match := _BARE_NUMBER.match(clause)) else ""
+        if label.lower().startswith(ATTACHMENT_KINDS):
+            if previous_outline is None and has_body_started:
+                previous_outline, attachment_index = outline, len(references)
+            outline = _Outline(label if has_body_started else "", last_numeral=outline.last_numeral)
+        elif label or bare_label:
+            if previous_outline and (label or not previous_outline.has_marked_numbers):
+                # The numbering continues, so the attachments were only listed.
+                if previous_outline.is_continued_by(_parse_numbers(label or bare_label)):
+                    outline = replace(previous_outline, last_numeral=outline.last_numeral)
+                    references[attachment_index:] = [""] * (len(references) - attachment_index)
+                previous_outline = None
+            if label:
+                outline.add_label(label, clause)
+            else:
+                outline.add_bare_number(bare_label, clause, has_body_started=has_body_started)
+        if outline.section and clause.endswith(".") and not is_heading(clause):
             has_body_started = True
-        yield ", ".join(filter(None, (attachment, section)))
+        references.append(", ".join(filter(None, (outline.attachment, outline.section))))
+    return references
