@@ -1,3 +1,4 @@
+import re
 from unittest.mock import patch
 
 import pytest
@@ -8,6 +9,7 @@ from tests.review.bundles import build_redaction
 from venire.review.errors import RedactionError
 from venire.review.redaction import redact_texts
 from venire.review.redaction.rules import WORD, ReplacementRules, check_boundaries
+from venire.review.splitting import split_clauses
 
 LIABILITY = "Acme Ltd shall NOT indemnify 5 buyers, CANNOT sue and WON'T pay."
 CAPITALS = "QUILLON IS IN THE STATE OF NEW YORK WITH CLEAR POWER LTD."
@@ -157,6 +159,13 @@ def list_redacted_texts(*texts, **options):
         ("(1) Clear Power Ltd agrees.", "(1) [NAME] agrees."),
         ("Pay 5000 over three years.", "Pay [AMOUNT] over three years."),
         ("Pay $7,950 Additional Hours.", "Pay $[AMOUNT] Additional Hours."),
+        ("The royalty is 7-9% of sales.", "The royalty is [AMOUNT]-[AMOUNT]% of sales."),
+        ("It is 7 to 9 percent.", "It is [AMOUNT] to [AMOUNT] percent."),
+        ("It is between 7 and 9%.", "It is between [AMOUNT] and [AMOUNT]%."),
+        ("Pay $500-600 each.", "Pay $[AMOUNT]-[AMOUNT] each."),
+        ("It rises under Section 5 to 9%.", "It rises under Section 5 to [AMOUNT]%."),
+        ("Reach the buyer at 252.227-7014.", "Reach the buyer at [PHONE]."),
+        ("It pays in Year 1 - 5%.", "It pays in Year 1 - [AMOUNT]%."),
         ("Pay 1500/month.", "Pay [AMOUNT]/month."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
     ],
@@ -182,6 +191,8 @@ def test_confidential_value_is_replaced(text, expected):
         "The Tenant pays a deposit of 3 full months' rent.",
         "The warranty lasts for 2500 operating hours, or 12,000 engine flight hours.",
         "Invoices are paid in USD 30 days after delivery.",
+        "DFARS 252.227-7013 and 252.227-7014 apply.",
+        "The Supplier follows NIST SP 800-171, NIST guidance and RCW 42.56.",
         "UNEARNED FEES AND IMPUTED INTEREST ARE REFUNDED.",
     ],
 )
@@ -214,6 +225,51 @@ def test_dates_in_a_birth_column_are_replaced():
         "pipe | 01/02/2031",
     ]
     assert list_redacted_texts(*rows)[1::2] == ["clerk | [ACCOUNT] | 01/02/2030", rows[3]]
+
+
+def test_price_keeps_its_column_if_a_sentence_ends_in_its_row():
+    rows = [
+        "Item | Description | Unit price | Quantity",
+        "filter | Paper. It is thin. Sold in pairs. | 295 | 40",
+        "valve | It is brass. | 385 | 20",
+        "pump | steel | 475 | 12",
+    ]
+    text = " ".join(list_redacted_texts(*split_clauses(rows)))
+    assert text == re.sub("295|385|475", "[AMOUNT]", " ".join(rows))
+
+
+@pytest.mark.parametrize(
+    "month",
+    [
+        "March",
+        pytest.param(
+            "May",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="verifiers protect the verb 'may'"
+            ),
+        ),
+    ],
+)
+def test_month_in_a_birth_column_is_replaced(month):
+    assert month not in list_redacted_texts("Role | Date of birth", f"clerk | 12 {month} 1980")[1]
+
+
+def test_domain_is_replaced_if_the_recognizer_misses_it():
+    with patch("venire.review.redaction.recognizer.tag_entities", lambda texts: [{}] * len(texts)):
+        texts = list_redacted_texts("It hosts zorblatt.io, e.g. at quillon.co.uk.")
+    assert texts == ["It hosts [NAME], e.g. at [NAME].co.uk."]
+
+
+def test_hyphenated_name_is_not_sent():
+    texts = ["Quillon Ltd agrees.", "It binds Quil-lon and Zor-blatt."]
+    assert list_redacted_texts(*texts, names=["Zorblatt"])[1] == "It binds [NAME] and [NAME]."
+    with pytest.raises(RedactionError, match="'Overlook' cannot be replaced in clause 2"):
+        redact_texts(["It is Overlook.", "It is called Over-look."], names=["Overlook"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verifiers protect the word 'Save'")
+def test_party_name_is_replaced_whole():
+    assert list_redacted_texts("It binds Quillon Save Ltd.") == ["It binds [NAME]."]
 
 
 def test_given_name_is_replaced():

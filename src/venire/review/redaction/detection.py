@@ -40,7 +40,7 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
     finder = NameFinder(spaced_texts, names)
     clauses = list(map(ClauseWords, texts))
     candidates = [
-        [*values, *finder.find_names(text)]
+        [*values, *_find_hyphenated_names(text, names), *finder.find_names(text)]
         for text, values in zip(spaced_texts, find_formatted_values(spaced_texts), strict=True)
     ]
     redactions: list[Redaction] = []
@@ -51,15 +51,42 @@ def redact_texts(texts: Iterable[str], *, names: Iterable[str] = ()) -> list[Red
             Redaction(clause.text, tuple(_resolve_candidates(clause, items, rules)))
             for clause, items in zip(clauses, candidates, strict=True)
         ]
+    for name in names:
+        _check_hyphenated_name_removed(name, redactions)
     for name in (*names, *finder.uppercase_names):
         _check_removed(name, redactions)
     return redactions
 
 
 def compile_name_pattern(name: str) -> re.Pattern[str]:
-    """Match the words of `name` in any case, with any punctuation between them."""
-    words = r"[\W_]+".join(map(re.escape, WORD.findall(name) or [name]))
+    """Match the words of `name` in any case, with any punctuation between them.
+
+    A line's end can put a hyphen inside a word.
+    """
+    words = r"[\W_]+".join("-?".join(map(re.escape, word)) for word in WORD.findall(name) or [name])
     return re.compile(rf"(?<!{LETTER}){words}(?!{LETTER})", re.IGNORECASE)
+
+
+def _find_hyphenated_names(text: str, names: Iterable[str]) -> Iterator[Replacement]:
+    for name in names if "-" in text else ():
+        for match in compile_name_pattern(name).finditer(text):
+            is_hyphenated = len(WORD.findall(match[0])) > max(len(WORD.findall(name)), 1)
+            if is_hyphenated and (name.islower() or not match[0].islower()):
+                yield Replacement(*match.span(), "name")
+
+
+def _check_hyphenated_name_removed(name: str, redactions: list[Redaction]) -> None:
+    """The "look" of "Over-look" is an ordinary word, which no replacement may remove."""
+    for number, redaction in enumerate(redactions, start=1):
+        for match in _find_hyphenated_names(redaction.text, [name]):
+            for word in WORD.finditer(redaction.text, match.start, match.end):
+                if not any(
+                    item.start <= word.start() < item.end for item in redaction.replacements
+                ):
+                    raise RedactionError(
+                        f"{name=} cannot be replaced in clause {number}, where a hyphen makes "
+                        f"{word[0]!r} an ordinary word: review a copy without that hyphenation"
+                    )
 
 
 def _check_removed(name: str, redactions: list[Redaction]) -> None:

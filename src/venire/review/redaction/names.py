@@ -36,6 +36,8 @@ _NAME_SEPARATOR: Final = re.compile(r"\s{1,3}|[-/_*]|\s?[&+]\s?|\s\(|\)\s|['\u20
 # The recognizer misses many names with an ampersand or a digit, and domains.
 _IRREGULAR_NAME: Final = re.compile(
     r"\b(?!R&D|M&A|P&L|T&C)[A-Z]{1,4}&[A-Z]{1,4}\b|\b[\w-]{1,63}\.(?i:com|net|org)\b"
+    r"|(?<![\w.-])(?:[A-Za-z][\w-]{0,62}\.){0,3}[A-Za-z][\w-]{2,62}(?:\.(?:com?|org|ac))?"
+    r"\.(?:(?!of|to|or|an|on|if)[a-z]{2}|app|biz|dev|edu|info|tech|xyz|cloud|online)(?![\w-])"
     r"|(?<![\w.$/-])(?![2-5][DG]\b)\d(?:[A-Z]\b(?![.(-]\w)|-(?!Day|Week|Month|Year|Hour)[A-Z][a-z]+\b(?!-\d))"
 )
 # The recognizer reads only the Latin script.
@@ -104,6 +106,7 @@ class NameFinder:
         # The case-folded words of each name, and by first word the lengths that occur.
         self._names: set[tuple[str, ...]] = set()
         self._lengths: defaultdict[str, set[int]] = defaultdict(set)
+        self._rare_name_words: set[str] = set()
         # The names of several words that were recognized in capitals.
         self.uppercase_names: list[str] = []
         for name in known_names:
@@ -129,6 +132,11 @@ class NameFinder:
                     words.is_name_word(index) or words.is_name_word(name_indices[-1])
                 ):
                     indices.update(name_indices)
+            # A line's end can hyphenate a word of a name.
+            if words.text.startswith("-", words.matches[index].end()) and (
+                "".join(words.keys[index : index + 2]) in self._rare_name_words
+            ):
+                indices.update(range(len(words.keys))[index : index + 2])
         for run in words.group_indices(sorted(indices)):
             yield Replacement(words.matches[run[0]].start(), words.matches[run[-1]].end(), "name")
         for match in _IRREGULAR_NAME.finditer(text):
@@ -152,6 +160,7 @@ class NameFinder:
         if keys:
             self._names.add(tuple(keys))
             self._lengths[keys[0]].add(len(keys))
+            self._rare_name_words.update(key for key in keys if not is_ordinary_word(key))
 
     def _learn_name(self, words: _Words, indices: range) -> None:
         start, stop = indices.start, indices.stop

@@ -2,7 +2,8 @@
 
 import re
 from collections.abc import Iterable, Iterator
-from typing import Final
+from itertools import accumulate, count
+from typing import Final, NamedTuple
 
 from venire.review.redaction.replacements import Kind, Replacement
 from venire.review.redaction.rules import PATTERNS
@@ -102,9 +103,29 @@ _CODE: Final = (
 _IP_ADDRESS: Final = (
     r"(?<![\w.])(?=[\d.]{0,12}\d{3})((?:\d{1,3}\.){3}(?:[12]\d\d|\d\d?))\b(?![.,]\d)"
 )
+_RANGE_START: Final = (
+    rf"(?<![\w.,/-])(?!(?:19|20)\d\d\b)({_NUMBER})[-\u2013]{_NUMBER} ?(?:{_UNIT})(?! ?\d)"
+)
+# After a capitalized word, the first number is a label, as in "Year 1 - 5%".
+_SPACED_RANGE_START: Final = (
+    rf"(?:\b[a-z]{{1,20}} |[(:|] ?)(?!(?:19|20)\d\d\b)({_NUMBER}) (?:[-\u2013]|to) {_NUMBER} ?"
+    rf"(?:{_UNIT})(?! ?\d)"
+)
+_PHONE_NUMBER: Final = r"\b((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"
+# A clause of the DFARS, such as "252.227-7014", has the form of a telephone number.
+_DFARS_NUMBER: Final = re.compile(r"252\.2\d\d-7")
+_DFARS_NAME: Final = re.compile(r"\b(?:DFARS?|FAR|C\.?F\.?R|(?i:acquisition regulations?))\b")
+_ROW_INTERRUPTION: Final = re.compile(r"[.!?;:][\"'\u201d\u2019)\]]{0,3}$")
 _DIGIT: Final = re.compile(r"\d")
 # These do not apply after _REFERENCE_END.
-_NUMBER_PATTERNS: Final = (_LABELED_IDENTIFIER, _IP_ADDRESS, _BARE_AMOUNT, _CODE)
+_NUMBER_PATTERNS: Final = (
+    _LABELED_IDENTIFIER,
+    _IP_ADDRESS,
+    _BARE_AMOUNT,
+    _CODE,
+    _RANGE_START,
+    _SPACED_RANGE_START,
+)
 # In order of precedence. The first group of each is replaced. Currencies and units stay.
 _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("email", r"(?<![\w.+'-])([\w.+'-]{1,64}@[\w-]{1,63}(?:\.[\w-]{1,63}){1,5})"),
@@ -119,13 +140,17 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("account", r"\b([A-Z]{2}\d\d(?: ?[A-Z\d]{4}){3,7}(?: ?\d{1,3})?)\b"),
     ("amount", rf"(?:{_CURRENCY}) ?\.?({_NUMBER})"),
     ("amount", rf"\b({_NUMBER})\)? ?(?:{_UNIT})"),
+    # The ends of a range share one unit or currency.
+    ("amount", _RANGE_START),
+    ("amount", _SPACED_RANGE_START),
+    ("amount", rf"\b(?i:between) ({_NUMBER}) and {_NUMBER} ?(?:{_UNIT})"),
+    ("amount", rf"(?:{_CURRENCY}) ?{_NUMBER}[-\u2013]({_NUMBER})\b"),
     (
         "phone",
         rf"\b(?i:tel|telephone|phone|fax|facsimile|mobile|cell|call){_LABEL_END}"
         r"[+(]{0,2}(\d[\d ()./-]{5,20}\d)",
     ),
-    # "252.227-7014" is a clause of the DFARS.
-    ("phone", r"\b(?!252\.2\d\d-7)((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"),
+    ("phone", _PHONE_NUMBER),
     (
         "account",
         r"\b(?i:account|acct|a/c|routing|ABA|sort code|SSN|EIN|VAT|tax|passport|card|policy"
@@ -162,32 +187,118 @@ _COMPILED_PATTERNS: Final = [
 ]
 
 
+class _Cell(NamedTuple):
+    column: int
+    start: int
+    text: str
+
+    def build_replacement(self, kind: Kind) -> Replacement:
+        return Replacement(self.start, self.start + len(self.text), kind)
+
+
 def find_formatted_values(texts: Iterable[str]) -> Iterator[list[Replacement]]:
     """Yield each text's candidates, which may overlap, in order of precedence."""
-    amount_columns: set[int] = set()
-    birth_column: int | None = None
-    is_first_row = True
+    table = _Table()
     for text in texts:
         candidates = [
             Replacement(*match.span(1), kind)
             for kind, pattern, may_be_reference in _COMPILED_PATTERNS
             for match in pattern.finditer(text)
             if not (may_be_reference and _is_reference(text, match.start(1)))
+            and not (pattern.pattern == _PHONE_NUMBER and _is_dfars_clause(text, match.start(1)))
         ]
-        candidates = [item for item in candidates if not _is_period(text, item)]
-        if len(cells := text.split(CELL_SEPARATOR)) > 1:
-            if not any(_CELL_NUMBER.fullmatch(cell) for cell in cells):
-                columns = {index for index, cell in enumerate(cells) if _AMOUNT_HEADER.search(cell)}
-                amount_columns = columns or amount_columns
-            candidates += _find_cell_amounts(cells, amount_columns)
-            is_header = _DATE_HEADER.search(text) or (is_first_row and not _DIGIT.search(text))
-            if is_header and not any(map(_CELL_DATE.fullmatch, cells)):
-                indices = (index for index, cell in enumerate(cells) if _BIRTH_LABEL.search(cell))
-                birth_column = next(indices, None)
-            elif birth_column is not None:
-                candidates += _find_cell_birth_date(cells[: birth_column + 1])
-        is_first_row = len(cells) == 1
-        yield candidates
+        yield [*(item for item in candidates if not _is_period(text, item)), *table.add_text(text)]
+
+
+class _Table:
+    """The columns of the last table, whose rows are split into clauses where a sentence ends."""
+
+    def __init__(self) -> None:
+        self._amount_columns: set[int] = set()
+        self._birth_column: int | None = None
+        self._column_count = 0
+        self._is_first_row = True
+        # The column of the last cell, if its row can continue in the next text.
+        self._open_column = 0
+
+    def add_text(self, text: str) -> list[Replacement]:
+        """Return the candidates that only their column marks."""
+        # A text starts with the separator if the previous cell ends with a sentence.
+        padding = " " if text.startswith("| ") else ""
+        values = (padding + text).split(CELL_SEPARATOR)
+        if len(values) == 1:
+            self._is_first_row = True
+            if not _ROW_INTERRUPTION.search(text):
+                self._open_column = 0
+            return []
+        # A row omits its trailing empty cells, so a short text can also be a row of its own.
+        first_columns, column_count = [0], self._open_column + len(values)
+        if padding or column_count == self._column_count:
+            first_columns = [self._open_column]
+        elif self._open_column and column_count < self._column_count:
+            first_columns = [self._open_column, 0]
+        lengths = (len(value) + len(CELL_SEPARATOR) for value in values[:-1])
+        starts = list(accumulate(lengths, initial=-len(padding)))
+        rows = [list(map(_Cell, count(column), starts, values)) for column in first_columns]
+        self._read_header(rows[0], text)
+        self._is_first_row = False
+        self._open_column = rows[0][-1].column if _ROW_INTERRUPTION.search(text) else 0
+        return [
+            candidate
+            for cells in rows
+            for candidate in (*self._find_amounts(cells), *self._find_birth_date(cells))
+        ]
+
+    def _read_header(self, cells: list[_Cell], text: str) -> None:
+        is_continuation = cells[0].column > 0
+        is_first_header = self._is_first_row and not is_continuation and not _DIGIT.search(text)
+        if is_first_header:
+            self._column_count = 0
+        self._column_count = max(self._column_count, cells[-1].column + 1)
+        if not any(_CELL_NUMBER.fullmatch(cell.text) for cell in cells):
+            columns = {cell.column for cell in cells if _AMOUNT_HEADER.search(cell.text)}
+            # A row of text, such as "Filter | No charge.", can resemble a header.
+            if is_continuation or _ROW_INTERRUPTION.search(text):
+                self._amount_columns |= columns
+            elif columns:
+                self._amount_columns = columns
+        if (is_first_header or _DATE_HEADER.search(text)) and not any(
+            _CELL_DATE.fullmatch(cell.text) for cell in cells
+        ):
+            birth_columns = (cell.column for cell in cells if _BIRTH_LABEL.search(cell.text))
+            self._birth_column = next(
+                birth_columns, self._birth_column if is_continuation else None
+            )
+
+    def _find_amounts(self, cells: list[_Cell]) -> Iterator[Replacement]:
+        """A row that omits its empty cells can have its last number left of its column."""
+        last_column = max(self._amount_columns, default=0)
+        is_labeled = _AMOUNT_HEADER.search(cells[0].text) is not None
+        for index, cell in enumerate(cells):
+            if _CELL_NUMBER.fullmatch(cell.text) and (
+                cell.column in self._amount_columns
+                or (index > 0 and is_labeled)
+                or (index == len(cells) - 1 and cell.column < last_column)
+            ):
+                yield cell.build_replacement("amount")
+
+    def _find_birth_date(self, cells: list[_Cell]) -> Iterator[Replacement]:
+        """The kind `date` would need a label in the same clause, and `account` fits no month."""
+        if self._birth_column is None:
+            return
+        for cell in reversed(cells):
+            if cell.column <= self._birth_column and _CELL_DATE.fullmatch(cell.text):
+                yield cell.build_replacement("account")
+                if any(map(str.isalpha, cell.text)):
+                    yield cell.build_replacement("name")
+                return
+
+
+def _is_dfars_clause(text: str, start: int) -> bool:
+    return _DFARS_NUMBER.match(text, start) is not None and (
+        _is_reference(text, start)
+        or _DFARS_NAME.search(text, max(start - 500, 0), start + 100) is not None
+    )
 
 
 def _is_reference(text: str, start: int) -> bool:
@@ -204,24 +315,3 @@ def _is_period(text: str, candidate: Replacement) -> bool:
         and _PERIOD_UNIT.match(text, candidate.end) is not None
         and _CURRENCY_END.search(text, max(candidate.start - 5, 0), candidate.start) is None
     )
-
-
-def _find_cell_birth_date(cells: list[str]) -> Iterator[Replacement]:
-    """Yield the last date in `cells`. The kind `date` would need a label in the same clause."""
-    end = len(CELL_SEPARATOR.join(cells))
-    for cell in reversed(cells):
-        if _CELL_DATE.fullmatch(cell):
-            yield Replacement(end - len(cell), end, "account")
-            return
-        end -= len(cell) + len(CELL_SEPARATOR)
-
-
-def _find_cell_amounts(cells: list[str], amount_columns: set[int]) -> Iterator[Replacement]:
-    """A row omits its empty cells, so its last number can be left of its column."""
-    offset, last_column = 0, max(amount_columns, default=0)
-    is_labeled = _AMOUNT_HEADER.search(cells[0]) is not None
-    for index, cell in enumerate(cells):
-        is_amount = index in amount_columns or (index > 0 and is_labeled)
-        if _CELL_NUMBER.fullmatch(cell) and (is_amount or index == len(cells) - 1 < last_column):
-            yield Replacement(offset, offset + len(cell), "amount")
-        offset += len(cell) + len(CELL_SEPARATOR)

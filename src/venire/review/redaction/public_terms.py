@@ -38,12 +38,13 @@ ucc usc cfr cisg uncitral incoterms gaap ifrs iso vat gst sec irs fda ema ftc fc
 nasd nasdaq nyse aaa icc jams lcia cpi libor gmp cgmp gcp glp nda ind bla oem ip it 2d 3d 3g 4g 5g
 usd eur gbp rmb iban swift corporation inc llc ltd limited corp city dc am pm general counsel vp evp
 esq witnesseth recitals no number insurance annex securities food drug world wide web edi xml sow
-eula dob rs case national medicare medicaid mr mrs ms dr
+eula dob rs case national medicare medicaid mr mrs ms dr dfar dfars nist fips itar ofac rcw
 """
 _PUBLIC_KEYS: Final = JURISDICTIONS.union(_PUBLIC_WORDS.split())
 _PUBLIC_NAMES: Final = re.compile(
     "american arbitration association|international chamber|internal revenue service"
     "|(?:new york|london) stock exchange|wall street journal|federal reserve|directive|u.s.c|c.f.r"
+    r"|\bnist sp\b"
 )
 
 
