@@ -191,6 +191,7 @@ def test_verify_rejects_other_document(tmp_path):
     arguments = ("verify", tmp_path / "bundle.json", "--genesis", tmp_path / "genesis.json")
     result = invoke_command(*arguments)
     assert (result.exit_code, "not compared" in result.stdout) == (0, True)
+    assert read_bundle(tmp_path / "bundle.json").document.sha256.hex() not in result.stdout
     (tmp_path / "contract.txt").write_text("Fees are waived.")
     result = invoke_command(*arguments, "--document", tmp_path / "contract.txt")
     assert (result.exit_code, result.stdout) == (1, "")

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.review.bundles import certify_document
+from tests.review.bundles import build_redaction, certify_document
 from tests.support.network import InMemoryNetwork
 from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
@@ -52,3 +52,17 @@ def test_claim_of_earlier_version_confirms_no_other_clauses(version):
     bundle = certify_document(InMemoryNetwork(node_count=5), forged_document, version=version)
     with pytest.raises(BundleError, match="clause 3 of the file is only there"):
         verify_document(bundle, path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it verifies with a warning")
+def test_version_2_bundle_cannot_hide_operative_words():
+    network = InMemoryNetwork(node_count=5, rules_version=2)
+    clauses = [build_redaction("LICENSEE IS PROHIBITED FROM SELLING.", ("PROHIBITED FROM", "name"))]
+    document = read_document(RELEASE_DIRECTORY / "plain.txt")
+    with pytest.raises(BundleError, match="may not be replaced"):
+        verify_bundle(certify_document(network, document, clauses, version=2), network.genesis)
+
+
+@pytest.mark.xfail(strict=True, raises=BundleError, reason="only the current reading is compared")
+def test_genuine_earlier_bundle_matches_its_file():
+    verify_document(verify_release_bundle("amendments.pdf"), RELEASE_DIRECTORY / "amendments.pdf")

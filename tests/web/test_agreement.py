@@ -194,6 +194,7 @@ def test_layout_of_an_answer_file_does_not_change_its_rows(tmp_path):
         "lines": f"{line}\n{line}",
         "windows": f"\ufeff\r\n{line}\r\n \r\n{line}\r\n\r\n",
         "array": json.dumps([BASE["reply"]] * 2, indent=2, sort_keys=True, ensure_ascii=False),
+        "indented": (json.dumps(BASE["reply"], indent=2) + "\n") * 2,
         "truncated": f"{line}\n{line[:100]}",
     }
     inputs = {
@@ -201,7 +202,7 @@ def test_layout_of_an_answer_file_does_not_change_its_rows(tmp_path):
     }
     reports = create_reports(inputs, tmp_path)
     assert [row["status"] for row in reports["lines"]["rows"]] == ["certified"] * 2
-    assert reports["lines"] == reports["windows"] == reports["array"]
+    assert reports["lines"] == reports["windows"] == reports["array"] == reports["indented"]
     assert list(map(get_failed_step, reports["truncated"]["rows"])) == [None, "format"]
 
 

@@ -102,6 +102,10 @@ def observations(request, page_path, probe_socket, tmp_path_factory):
             ("clear", "[name=model]"),
             ("type", "[name=model]", f"Model clauses ({MODEL_ID[:40]} {MODEL_ID[40:]})"),
         ],
+        "model ID line": [
+            ("clear", "[name=model]"),
+            ("type", "[name=model]", f"Model ID {MODEL_ID}"),
+        ],
         "removed document": [
             *steps["other document"],
             ("click", "[name=document] + .remove"),
@@ -132,6 +136,7 @@ def test_page_states_each_verdict(observations):
         "dropped outside": certified,
         "expected model": certified,
         "model line": certified,
+        "model ID line": certified,
         "other model": ("invalid", "Not verified: another model gave these results"),
         "no epochs": no_epochs,
         "older export": no_epochs,
@@ -139,17 +144,17 @@ def test_page_states_each_verdict(observations):
         "epochs as evidence": no_evidence,
         "pending": ("incomplete", "Not verified yet: 1 of 1 reply still pending"),
         "many": ("invalid", "Not verified: 1 of 1,001 replies failed"),
-        "bundle": ("valid", "Verified: the review of 4 clauses is unaltered"),
+        "bundle": (
+            "incomplete",
+            "Verified only in part: the clauses were not compared with the file in box 3",
+        ),
         "edited bundle": edited,
         "chosen again": edited,
         "blanked clause": (
             "incomplete",
             "Verified only in part: the model may not have seen the meaning of 1 clause",
         ),
-        "other document": (
-            "incomplete",
-            "Not verified yet: box 3 does not hold the reviewed document",
-        ),
+        "other document": ("invalid", "Not verified: box 3 does not hold the reviewed document"),
         "removed document": ("valid", "Verified: the review of 4 clauses is unaltered"),
         "report": ("incomplete", "Not verified: a file cannot be read"),
     }

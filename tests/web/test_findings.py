@@ -67,7 +67,7 @@ def views(request, page_path, tmp_path_factory):
         "printed page": [("print", str(directory / "page.pdf"))],
         "category link": [("click", "#summary td button")],
         "custom page": [("type", "#threshold", "0.1")],
-        "chosen again": [("choose", {"document": paths["genesis"]}), ("wait", ".incomplete")],
+        "chosen again": [("choose", {"document": paths["genesis"]}), ("wait", ".invalid")],
         "reset": [("clear", "#threshold"), ("type", "#threshold", "0.8")],
         **{
             query: [("clear", SEARCH), ("type", SEARCH, query), ("read", "summary .match")]

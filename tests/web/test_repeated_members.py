@@ -51,3 +51,7 @@ def test_javascript_fails_at_the_expected_step(tmp_path):
     assert {name: get_failed_step(report) for name, report in reports.items()} == {
         case["name"]: case["failed_step"] for case in CASES
     }
+    types = {
+        reports[case["name"]]["type"] for case in CASES if case["target"] in ("reply", "bundle")
+    }
+    assert "unreadable" not in types

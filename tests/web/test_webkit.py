@@ -71,7 +71,7 @@ def test_verifier_checks_a_bundle_and_searches_it(session, page_path):
         ("evidence", BUNDLE_PATH),
     ):
         session.send_element_command(f"[name={name}]", "value", text=str(path))
-    assert "box 3 does not hold" in session.wait_for_texts(".incomplete h2")[0]
+    assert "box 3 does not hold" in session.wait_for_texts(".invalid h2")[0]
     session.send_element_command("[name=document] + .remove", "click")
     assert session.wait_for_texts(".valid h2")[0].startswith("Verified: the review of")
     session.send_element_command("[type=search]", "value", text="[name]")

@@ -2,7 +2,7 @@
 
 import { MAX_REPLY_COUNT } from "./protocol/bundle.js";
 import { VerificationError, checkStep } from "./protocol/errors.js";
-import { parseJson } from "./protocol/parsers.js";
+import { checkTokens, parseJson, parseJsonSyntax } from "./protocol/parsers.js";
 import { parseGenesis } from "./protocol/policy.js";
 import { parseEpochRecord } from "./protocol/records.js";
 
@@ -41,6 +41,12 @@ function* iterateNonBlankLines(text) {
   for (const [line] of text.matchAll(/[^ \t\r\n][^\n]*/g)) yield line;
 }
 
+/** Yield each line, or each indented object as `jq .` prints it. */
+function* iterateRecords(text) {
+  const pattern = /\{[ \t\r]*\n[^]*?(?:\}(?=[ \t\r]*\n[ \t\r\n]*\{)|$)|[^ \t\r\n][^\n]*/g;
+  for (const [record] of text.matchAll(pattern)) yield record;
+}
+
 export async function readGenesis(files) {
   const [genesis] = await readFiles("genesis", files, (bytes) =>
     parseGenesis(parseJson(decodeText(bytes)), "genesis"),
@@ -67,17 +73,25 @@ export async function readDocument(files) {
 }
 
 /**
- * Return `{bundleJson}`, `{replyLoaders}`, or `{otherFileType}` for JSON that is no evidence. A loader
- * returns one reply's JSON value or throws, so that a malformed line fails alone.
+ * Return `{bundleJson}`, `{bundleError}`, `{replyLoaders}`, or `{otherFileType}` for JSON that is no
+ * evidence. A loader returns one reply's JSON value or throws, so that a malformed line fails alone.
  */
 export async function readEvidence(files) {
   const [evidence] = await readFiles("evidence", files, (bytes) => {
     const text = decodeText(bytes);
     // Within one JSON value, "}" is never followed by "{", and a string has no line feed.
     if (/\}[ \t\r]*\n[ \t\r\n]*\{/.test(text))
-      return createReplyLoaders(iterateNonBlankLines(text), parseJson);
-    const json = parseJson(text);
-    if (json?.format !== undefined || json?.replies !== undefined) return { bundleJson: json };
+      return createReplyLoaders(iterateRecords(text), parseJson);
+    const json = parseJsonSyntax(text);
+    const isBundle = json?.format !== undefined || json?.replies !== undefined;
+    try {
+      checkTokens(text);
+    } catch (error) {
+      // The file is readable, so a repeated member is a failed check.
+      if (isBundle) return { bundleError: error };
+      return createReplyLoaders([text], parseJson);
+    }
+    if (isBundle) return { bundleJson: json };
     return createReplyLoaders(Array.isArray(json) ? json : [json], (value) => value);
   });
   return evidence;

@@ -67,7 +67,9 @@ export function isRedacted({ parts, text, submittedText }) {
  */
 export function listOtherModelRows(rows, expectedModel) {
   const text = expectedModel.trim().toLowerCase();
-  const modelIds = text.replace(/\s/g, "").match(/(?<![\da-f])[\da-f]{64}(?![\da-f])/g);
+  const modelIds = text
+    .match(/(?<![\da-z])[\da-f](?:\s*[\da-f]){63}(?![\da-z])/g)
+    ?.map((id) => id.replace(/\s/g, ""));
   const isExpected = ({ modelId, modelName }) => modelIds?.includes(modelId) ?? modelName === text;
   return rows.filter(({ batch }) => text && batch && !isExpected(batch));
 }

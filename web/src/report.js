@@ -16,7 +16,10 @@ import { listWarnings } from "./warnings.js";
 export async function createReport(inputs, reportProgress) {
   try {
     const genesis = await readGenesis(inputs.genesis);
-    const { bundleJson, replyLoaders, otherFileType } = await readEvidence(inputs.evidence);
+    const { bundleJson, bundleError, replyLoaders, otherFileType } = await readEvidence(
+      inputs.evidence,
+    );
+    if (bundleError) return { type: "invalidBundle", failure: describeFailure(bundleError) };
     if (otherFileType) {
       return {
         type: "wrongFile",

@@ -31,8 +31,12 @@ def verify_bundle_file(
     except BundleError as error:
         hint = ". To verify answers, pass --log." if error.step == "format" else ""
         raise click.ClickException(f"{error}{hint}") from error
-    click.echo(f"Document  {bundle.document.name!r}")
-    click.echo(f"SHA-256   {bundle.document.sha256.hex()}")
+    if document_path:
+        click.echo(f"Document  {bundle.document.name!r}")
+        click.echo(f"SHA-256   {bundle.document.sha256.hex()}")
+    else:
+        # An equal hash would suggest that the clauses are that file's, which only the file shows.
+        click.echo(f"Document  {bundle.document.name!r} (the submitter's claim, not checked)")
     click.echo(f"Review ID {bundle.compute_review_id().hex()}")
     click.echo(f"Tenant    {bundle.list_certificates()[0].tenant_id.hex()}")
     batches = bundle.summarize_batches()

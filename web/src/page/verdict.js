@@ -129,8 +129,8 @@ function renderRedactionNotice(rows, list) {
 function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
   if (failure) {
     return renderVerdict(
-      "incomplete",
-      "Not verified yet: box 3 does not hold the reviewed document",
+      "invalid",
+      "Not verified: box 3 does not hold the reviewed document",
       createElement(
         "p",
         {},
@@ -143,10 +143,15 @@ function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
     );
   }
   const doubtfulCount = rows.filter((row) => row.isDoubtful).length;
-  return renderVerdict(
-    doubtfulCount > 0 ? "incomplete" : "valid",
+  // A review of other clauses can name this file and its fingerprint.
+  const uncheckedPart =
     doubtfulCount > 0
-      ? `Verified only in part: the model may not have seen the meaning of ${formatCount(doubtfulCount, "clause")}`
+      ? `the model may not have seen the meaning of ${formatCount(doubtfulCount, "clause")}`
+      : hasDocument && "the clauses were not compared with the file in box 3";
+  return renderVerdict(
+    uncheckedPart ? "incomplete" : "valid",
+    uncheckedPart
+      ? `Verified only in part: ${uncheckedPart}`
       : `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
     createParagraph(
       "The account below submitted exactly these clauses, in this order, and the network's " +
@@ -154,8 +159,9 @@ function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
     ),
     createParagraph(
       hasDocument
-        ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording."
-        : "No original document was given. Put it in box 3 to compare its fingerprint.",
+        ? "The file in box 3 has the fingerprint that the review names. This page did not compare the clauses with its wording, " +
+            "and a submitter can name a file and submit other clauses. Compare them yourself, or run venire verify --document."
+        : "No original document was given. The document's name and fingerprint below are only the submitter's claim.",
     ),
   );
 }

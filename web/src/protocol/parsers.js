@@ -15,18 +15,22 @@ function rejectValue(path, expected) {
 }
 
 export function parseJson(text) {
-  let value;
-  try {
-    value = JSON.parse(text);
-  } catch (error) {
-    throw new VerificationError("format", `invalid JSON: ${error.message}`);
-  }
+  const value = parseJsonSyntax(text);
   checkTokens(text);
   return value;
 }
 
+/** The caller must also call `checkTokens`. */
+export function parseJsonSyntax(text) {
+  try {
+    return JSON.parse(text);
+  } catch (error) {
+    throw new VerificationError("format", `invalid JSON: ${error.message}`);
+  }
+}
+
 /** JSON.parse hides a repeated member name, and rounds 1.00000000000000000001 to an integer. */
-function checkTokens(text) {
+export function checkTokens(text) {
   const nameSets = [];
   let name;
   for (const match of text.matchAll(TOKEN_PATTERN)) {
