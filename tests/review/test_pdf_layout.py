@@ -177,3 +177,20 @@ def test_table_value_keeps_its_column(rules):
             " ".join(list_clauses(build_pdf(build_stream(content)))[1:])
             == f"Duty Seller Buyer {expected}"
         )
+
+
+@pytest.mark.parametrize("is_floated", [False, True])
+@pytest.mark.parametrize(
+    ("cap", "rest", "start"),
+    [("N", "o", "No"), ("A", "ny", "Any"), ("A", "third", "A third"), ("B", "Each", "B Each")],
+)
+def test_drop_cap_starts_its_paragraph(cap, rest, start, is_floated):
+    canvas = Canvas(None)
+    parts = [(38, 72, 665, cap), (12, 72, 720, "Fees apply.")][:: 1 if is_floated else -1]
+    x = 72 + canvas.stringWidth(cap, "Helvetica", 38)
+    parts += [(12, x, 687, f"{rest} party may assign"), (12, x, 673, "this Agreement.")]
+    for size, left, baseline, text in parts:
+        canvas.setFont("Helvetica", size)
+        canvas.drawString(left, baseline, text)
+    expected = ["Fees apply.", f"{start} party may assign this Agreement."]
+    assert list_clauses(canvas.getpdfdata()) == expected

@@ -1,18 +1,20 @@
 """The reading order of a PDF page.
 
-The stored order keeps columns and table cells apart, so it is kept. Only the values of fields, and
-words that were positioned into another line, move to where a reader sees them.
+The stored order keeps columns and table cells apart, so it is kept. Only the values of fields, drop
+caps, and words that were positioned into another line, move to where a reader sees them.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import groupby, pairwise
+from itertools import groupby, pairwise, takewhile
 from statistics import median_low
 from typing import Final, NamedTuple, TypeAlias
 
 from venire.review.extraction.pdf_glyphs import SPACE, Glyph
 from venire.review.extraction.pdf_objects import Bounds, enclose_points, rotate_point
 from venire.review.extraction.symbols import format_superscript
+from venire.review.redaction.rules import is_ordinary_word
 
 Line: TypeAlias = list[Glyph]
 
@@ -26,6 +28,8 @@ _MAX_LINE_SPACING: Final = 2.5
 _SUPERSCRIPT_RISES: Final = (0.15, 0.75)
 _MAX_SUPERSCRIPT_SIZE: Final = 0.9
 _MAX_SUPERSCRIPT_GAP: Final = 0.5
+_MIN_DROP_CAP_SIZE: Final = 1.8
+_DROP_CAP_HEIGHT: Final = 0.75
 # The lines that a fragment can join have their baselines within this distance.
 _MAX_BASELINE_OFFSET_POINTS: Final = 8
 
@@ -48,7 +52,7 @@ class _Extent(NamedTuple):
 
 def arrange_text(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) -> str:
     """Return the lines of a page, with a blank line wherever they are unusually far apart."""
-    lines = _join_superscripts([list(line) for line in lines if _list_inked(line)])
+    lines = _join_superscripts(_join_drop_caps([list(line) for line in lines if _list_inked(line)]))
     _move_stray_fragments(lines)
     lines = [line for line in lines if _list_inked(line)]
     for field, value in values:
@@ -86,6 +90,46 @@ def _is_superscript(glyph: Glyph, base: Glyph) -> bool:
 
 def _is_adjacent(previous: Glyph, glyph: Glyph, size: float) -> bool:
     return abs(glyph.left - previous.right) <= _MAX_SUPERSCRIPT_GAP * size
+
+
+def _join_drop_caps(lines: list[Line]) -> list[Line]:
+    """Move each large initial to the first line beside it, wherever it is stored."""
+    starts = [_list_inked(line)[0] for line in lines]
+    indices = sorted(range(len(lines)), key=lambda index: starts[index].baseline)
+    baselines = [starts[index].baseline for index in indices]
+    moved_indices = set()
+    for index, line in enumerate(lines):
+        *prefix, cap = glyphs = _list_inked(line)
+        if not cap.text.isupper() or any(item.text not in "\"'\u201c\u2018(" for item in prefix):
+            continue
+        low = bisect_left(baselines, cap.baseline)
+        high = bisect_left(baselines, cap.baseline + _DROP_CAP_HEIGHT * cap.size)
+        for host_index in reversed(indices[low:high]):
+            start = starts[host_index]
+            if (
+                host_index not in moved_indices
+                and start.angle == cap.angle
+                and cap.size >= _MIN_DROP_CAP_SIZE * start.size
+                and abs(start.left - cap.right) <= _MAX_WORD_GAP * start.size
+            ):
+                host = _strip_spaces(lines[host_index])
+                word = "".join(
+                    item.text for item in takewhile(lambda item: item.text.isalpha(), host)
+                )
+                # No space is stored between the initial and the next word in "A party".
+                is_word = (word.istitle() and len(word) > 1) or (
+                    cap.text in "AI"
+                    and is_ordinary_word(word)
+                    and not is_ordinary_word(cap.text + word)
+                )
+                lines[host_index] = [
+                    *(item._replace(baseline=start.baseline, size=start.size) for item in glyphs),
+                    *[SPACE] * is_word,
+                    *host,
+                ]
+                moved_indices.add(index)
+                break
+    return [line for index, line in enumerate(lines) if index not in moved_indices]
 
 
 def _join_superscripts(lines: list[Line]) -> list[Line]:
