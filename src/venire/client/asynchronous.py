@@ -1,5 +1,7 @@
 """The asyncio client."""
 
+import asyncio
+import math
 import secrets
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
@@ -104,10 +106,13 @@ class AsyncClient:
 
     async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
         """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
-        path = f"{_format_request_path(request_id)}&wait_ms={wait_ms}"
+        path, loop = _format_request_path(request_id), asyncio.get_running_loop()
+        start_time_s = loop.time()
 
         async def read_request(endpoint: Endpoint) -> Reply:
-            reply = await endpoint.fetch_value(path, Reply)
+            elapsed_ms = math.floor(1000 * (loop.time() - start_time_s))
+            remaining_ms = wait_ms - min(elapsed_ms, max(wait_ms, 0))
+            reply = await endpoint.fetch_value(f"{path}&wait_ms={remaining_ms}", Reply)
             if reply != Reply(request_id=request_id, status="pending", text=reply.text):
                 return await self._check_outcome(
                     endpoint, reply, Submission(request_id, reply.text)

@@ -2,10 +2,9 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import aclosing
-from dataclasses import dataclass
+from contextlib import aclosing, suppress
+from dataclasses import dataclass, field
 from typing import Final
 
 import msgspec
@@ -26,6 +25,8 @@ _CHUNK_SIZE: Final = 256
 _CHUNK_SIZE_BYTES: Final = 512 * 1024
 # A gateway that sends no result for this long is probed.
 _SILENCE_TIMEOUT_S: Final = 0.25
+# A call's connection is tested after this many silence timeouts without a result.
+_STALL_TIMEOUT_FACTOR: Final = 16
 _RESUBMISSION_SUFFIX: Final = "~retry"
 # A chunk logs its last error once, after failing for this share of its retry timeout.
 _NOTICE_TIMEOUT_RATIO: Final = 0.2
@@ -83,45 +84,61 @@ class ChunkSubmitter:
     deadline_s: float
     retry_timeout_s: float
     _line_count: int = 0
+    # The items for which the current call has sent no line.
+    _unanswered: dict[str, Item] = field(default_factory=dict)
+    _end_time_s: float = 0.0
+    _stall_count: int = 0
 
     async def run(self) -> None:
+        """Retry until `retry_timeout_s` after the deadline, which counts from the last result."""
+        loop = asyncio.get_running_loop()
         failure_count, first_failure_time_s = 0, 0.0
         distrusted: set[Endpoint] = set()
+        last_error: VenireError | None = None
         has_logged = False
+        self._extend_timeout()
         while self.pending:
             endpoints = self.pool.order_endpoints()
             endpoint = next(item for item in endpoints if item not in distrusted)
             pending_count = len(self.pending)
             try:
                 await self._call_gateway(endpoint)
-                failure_count = 0
+                failure_count, last_error = 0, None
             except (UnavailableError, VerificationError) as error:
                 if isinstance(error, VerificationError):
                     distrusted.add(endpoint)
-                timeout_s = self.retry_timeout_s
-                if isinstance(error, OverloadedError):
-                    timeout_s += self.deadline_s
-                else:
+                if not isinstance(error, OverloadedError):
                     self.pool.mark_unhealthy(endpoint)
-                if failure_count == 0 or len(self.pending) < pending_count:
-                    failure_count, first_failure_time_s = 0, time.monotonic()
-                failed_s = time.monotonic() - first_failure_time_s
-                if failed_s >= timeout_s or len(distrusted) == len(self.pool.endpoints):
+                if len(distrusted) == len(self.pool.endpoints):
                     raise
+                if loop.time() >= self._end_time_s:
+                    raise last_error or error from None
+                if failure_count == 0 or len(self.pending) < pending_count:
+                    failure_count, first_failure_time_s = 0, loop.time()
+                failed_s, remaining_s = loop.time() - first_failure_time_s, self._get_remaining_s()
+                is_expected = isinstance(error, OverloadedError)
+                timeout_s = self.retry_timeout_s + (self.deadline_s if is_expected else 0)
                 if not has_logged and failed_s >= _NOTICE_TIMEOUT_RATIO * timeout_s:
                     has_logged = True
-                    _logger.info("Retrying for up to %g s. Last error: %s", timeout_s, error)
-                await asyncio.sleep(compute_backoff_s(error, failure_count))
-                failure_count += 1
+                    _logger.info("Retrying for up to %.0f s. Last error: %s", remaining_s, error)
+                await asyncio.sleep(min(compute_backoff_s(error, failure_count), remaining_s))
+                failure_count, last_error = failure_count + 1, error
+
+    def _extend_timeout(self) -> None:
+        timeout_s = self.deadline_s + self.retry_timeout_s
+        self._end_time_s = asyncio.get_running_loop().time() + timeout_s
+
+    def _get_remaining_s(self) -> float:
+        return self._end_time_s - asyncio.get_running_loop().time()
 
     async def _call_gateway(self, endpoint: Endpoint) -> None:
-        """Submit the pending items, and abandon the call if the gateway stops serving."""
+        """Submit the pending items, and abandon the call if its gateway or connection fails."""
         task = asyncio.create_task(self._read_results(endpoint))
-        end_time_s = time.monotonic() + self.deadline_s + self.retry_timeout_s
+        stall_task = asyncio.create_task(self._wait_for_stall(endpoint))
         try:
-            while time.monotonic() < end_time_s:
+            while self._get_remaining_s() > 0 and not stall_task.done():
                 line_count = self._line_count
-                await asyncio.wait([task], timeout=_SILENCE_TIMEOUT_S)
+                await asyncio.wait([task], timeout=min(_SILENCE_TIMEOUT_S, self._get_remaining_s()))
                 # Silence alone is normal: a chunk can wait in the background for many seconds.
                 is_live = (
                     task.done()
@@ -136,10 +153,41 @@ class ChunkSubmitter:
                         break
             raise UnavailableError(f"{endpoint.url} stopped responding")
         finally:
-            await cancel_tasks(task)
+            await cancel_tasks(task, stall_task)
+
+    async def _wait_for_stall(self, endpoint: Endpoint) -> None:
+        """Return once another connection has received an outcome that the current call has not.
+
+        The delay doubles with each stall, so that a slow transfer eventually completes.
+        """
+        timeout_s = delay_s = _STALL_TIMEOUT_FACTOR * _SILENCE_TIMEOUT_S * 2**self._stall_count
+        while True:
+            line_count = self._line_count
+            await asyncio.sleep(delay_s)
+            if self._line_count > line_count:
+                continue
+            if await self._probe_outcome(endpoint, timeout_s):
+                await asyncio.sleep(delay_s)
+                if self._line_count == line_count:
+                    self._stall_count += 1
+                    return
+            timeout_s *= 2
+
+    async def _probe_outcome(self, endpoint: Endpoint, timeout_s: float) -> bool:
+        """Submit one unanswered item again, and return whether the current call is overdue."""
+        if (item := next(iter(self._unanswered.values()), None)) is None:
+            return True
+        body = msgspec.json.encode(BulkSubmission([item.submission]))
+        with suppress(GatewayError, TimeoutError):
+            lines = endpoint.stream_lines("/v1/bulk", body)
+            async with asyncio.timeout(timeout_s), aclosing(lines):
+                async for line in lines:
+                    result = _decode_result(endpoint, line)
+                    return isinstance(result, Reply) or result.status in (400, 409, 410)
+        return False
 
     async def _read_results(self, endpoint: Endpoint) -> None:
-        unanswered = dict(self.pending)
+        unanswered = self._unanswered = dict(self.pending)
         body = msgspec.json.encode(BulkSubmission([i.submission for i in unanswered.values()]))
         error: VenireError | None = None
         async with aclosing(endpoint.stream_lines("/v1/bulk", body)) as lines:
@@ -161,6 +209,7 @@ class ChunkSubmitter:
                     error = item_error
                 else:
                     del self.pending[item.submission.request_id]
+                    self._extend_timeout()
                     self.handle_result(item.index, item_error)
         if error:
             raise error
@@ -169,6 +218,7 @@ class ChunkSubmitter:
 
     def _finish_item(self, item: Item, reply: Reply) -> None:
         del self.pending[reply.request_id]
+        self._extend_timeout()
         if reply.status == "refused" and item.resubmission_count < self.max_resubmission_count:
             request_id = derive_request_id(reply.request_id)
             if request_id not in self.pending:

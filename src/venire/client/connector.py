@@ -2,7 +2,9 @@
 
 import asyncio
 import ssl
+import time
 from collections import defaultdict
+from contextvars import ContextVar
 from typing import Any, Final
 
 import aiohttp
@@ -18,6 +20,10 @@ from venire.transport.tls_threads import HandshakeThreads
 # longer one. A further call takes the first connection that is free or new.
 _MAX_HANDSHAKE_COUNT: Final = 8
 
+# If set, the task's next call first closes the gateway's connections that are idle for longer.
+# Whatever stalled one connection, such as the restart of a NAT, has probably stalled those too.
+max_idle_time_s: Final[ContextVar[float | None]] = ContextVar("max_idle_time_s", default=None)
+
 
 class ShieldedConnector(aiohttp.TCPConnector):
     """The connection of a cancelled call joins the pool, so its handshake is not wasted."""
@@ -32,6 +38,12 @@ class ShieldedConnector(aiohttp.TCPConnector):
         self, req: aiohttp.ClientRequest, *arguments: Any, **options: Any
     ) -> Connection:
         key = req.connection_key
+        if (idle_time_s := max_idle_time_s.get()) is not None:
+            max_idle_time_s.set(None)
+            # aiohttp orders the idle connections by the time of their release.
+            idle_connections = self._conns.get(key)
+            while idle_connections and idle_connections[0][1] < time.monotonic() - idle_time_s:
+                idle_connections.popleft()[0].abort()
         if connection := await self._get(key, []):
             return connection
         task = asyncio.create_task(super().connect(req, *arguments, **options))

@@ -16,6 +16,8 @@ _PROBE_INTERVAL_S: Final = 0.5
 # The timeout doubles after each failed probe, so a distant gateway eventually passes one.
 _MIN_PROBE_TIMEOUT_S: Final = 0.4
 _MAX_PROBE_TIMEOUT_S: Final = 5.0
+# A probe may take this multiple of the last successful one, since it may need a new connection.
+_PROBE_TIMEOUT_FACTOR: Final = 4
 _MIN_BACKOFF_S: Final = 0.05
 _MAX_BACKOFF_S: Final = 0.5
 # An attempt that lost to its hedge may still finish within this time, and keep its connection.
@@ -33,6 +35,7 @@ class GatewayPool:
         self.endpoints = list(endpoints)
         self.balancer = LoadBalancer[Endpoint]()
         self.hedge_policy = HedgePolicy(endpoints)
+        self._probe_timeouts_s = dict.fromkeys(endpoints, _MIN_PROBE_TIMEOUT_S)
         self._draining_tasks: dict[asyncio.Task[Any], asyncio.TimerHandle] = {}
         # An unhealthy gateway is tried last, until its task sees it ready.
         self._recovery_tasks: dict[Endpoint, asyncio.Task[None]] = {}
@@ -63,14 +66,16 @@ class GatewayPool:
         if self.is_healthy(endpoint):
             self._recovery_tasks[endpoint] = asyncio.create_task(self._await_recovery(endpoint))
 
-    async def probe_readiness(
-        self, endpoint: Endpoint, timeout_s: float = _MIN_PROBE_TIMEOUT_S
-    ) -> bool:
+    async def probe_readiness(self, endpoint: Endpoint, min_timeout_s: float = 0.0) -> bool:
+        loop = asyncio.get_running_loop()
+        start_time_s = loop.time()
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(max(min_timeout_s, self._probe_timeouts_s[endpoint])):
                 await endpoint.fetch_value("/readyz", dict)
         except (GatewayError, TimeoutError):
             return False
+        timeout_s = max(_PROBE_TIMEOUT_FACTOR * (loop.time() - start_time_s), _MIN_PROBE_TIMEOUT_S)
+        self._probe_timeouts_s[endpoint] = min(timeout_s, _MAX_PROBE_TIMEOUT_S)
         return True
 
     async def _await_recovery(self, endpoint: Endpoint) -> None:

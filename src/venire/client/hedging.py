@@ -1,10 +1,12 @@
 """Completes one idempotent call on whichever gateway answers first."""
 
 import asyncio
+import contextvars
 import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, Final, Generic, TypeVar
 
+from venire.client.connector import max_idle_time_s
 from venire.client.endpoint import Endpoint
 from venire.client.errors import OverloadedError, UnavailableError
 from venire.client.failover import GatewayPool, compute_backoff_s
@@ -16,6 +18,8 @@ from venire.runtime import cancel_tasks
 Result = TypeVar("Result")
 
 _BUDGET_POLL_INTERVAL_S: Final = 0.2
+# A gateway is called on another connection after this time, which doubles with each repetition.
+_STALL_TIMEOUT_S: Final = 4.0
 # A call that takes this long logs its last error, once.
 _NOTICE_DELAY_S: Final = 2.0
 
@@ -30,10 +34,12 @@ class HedgedCall(Generic[Result]):
         self._policy = pool.hedge_policy
         self._loop = asyncio.get_running_loop()
         self._call_gateway = call_gateway
-        # The gateways without an attempt in progress, and when each may be called.
+        # The gateways whose latest attempt, if any, failed or stalled, and when each may be called.
         self._retry_times_s = dict.fromkeys(pool.order_endpoints(), 0.0)
         # The gateway and the start time of each attempt in progress.
         self._attempts: dict[asyncio.Task[Result], tuple[Endpoint, float]] = {}
+        # When the latest attempt at each of the other gateways counts as stalled.
+        self._stall_times_s: dict[Endpoint, float] = {}
         self._failure_count = 0
         self._error: VenireError | None = None
 
@@ -46,7 +52,9 @@ class HedgedCall(Generic[Result]):
                     notice_time_s = float("inf")
                     cause = f" Last error: {self._error}" if self._error else ""
                     _logger.info("No reply yet; timing out after %g s.%s", timeout_s, cause)
-                wake_time_s = min(self._start_due_attempt(), notice_time_s, end_time_s)
+                self._schedule_stalled_gateways()
+                due_time_s = min([self._start_due_attempt(), *self._stall_times_s.values()])
+                wake_time_s = min(due_time_s, notice_time_s, end_time_s)
                 for task in await self._wait_for_attempts(wake_time_s - self._loop.time()):
                     endpoint, _ = self._attempts.pop(task)
                     if isinstance(error := task.exception(), UnavailableError | VerificationError):
@@ -62,6 +70,12 @@ class HedgedCall(Generic[Result]):
         finally:
             if self._attempts:
                 await cancel_tasks(*self._attempts)
+
+    def _schedule_stalled_gateways(self) -> None:
+        """The stalled attempt continues, because its request may only be waiting in a queue."""
+        for endpoint, stall_time_s in list(self._stall_times_s.items()):
+            if stall_time_s <= self._loop.time():
+                self._retry_times_s[endpoint] = self._stall_times_s.pop(endpoint)
 
     def _start_due_attempt(self) -> float:
         """Return the time at which to call this method again."""
@@ -83,7 +97,11 @@ class HedgedCall(Generic[Result]):
         if not self._policy.claim_attempt(awaited, now_s):
             return now_s + _BUDGET_POLL_INTERVAL_S
         del self._retry_times_s[candidate]
-        task = asyncio.create_task(self._call_gateway(candidate))
+        context = contextvars.copy_context()
+        if stalled_count := awaited.count(candidate):
+            context.run(max_idle_time_s.set, _STALL_TIMEOUT_S)
+        self._stall_times_s[candidate] = now_s + _STALL_TIMEOUT_S * 2**stalled_count
+        task = asyncio.create_task(self._call_gateway(candidate), context=context)
         self._pool.balancer.record_start(candidate)
         task.add_done_callback(lambda _: self._pool.balancer.record_end(candidate))
         self._attempts[task] = candidate, now_s
@@ -100,6 +118,8 @@ class HedgedCall(Generic[Result]):
 
     def _handle_failure(self, endpoint: Endpoint, error: VenireError) -> None:
         """A gateway whose reply failed verification is not asked again."""
+        self._stall_times_s.pop(endpoint, None)
+        self._retry_times_s.pop(endpoint, None)
         if isinstance(error, UnavailableError):
             backoff_s = compute_backoff_s(error, self._failure_count)
             self._retry_times_s[endpoint] = self._loop.time() + backoff_s
