@@ -181,7 +181,7 @@ async def test_unreachable_gateway_is_logged_before_timeout(shared_cluster, capl
             [url], api_key, shared_cluster.genesis_path, retry_timeout_s=1.5
         ) as client:
             with pytest.raises(UnavailableError):
-                await client.infer_many(CLAUSES)
+                await client.infer_many(CLAUSES, deadline_ms=1)
     (message,) = caplog.messages
     assert f"Last error: {url}" in message
 
