@@ -55,3 +55,14 @@ def test_javascript_accepts_exactly_the_output_of_python(output_kind):
     assert json.loads(output) == [
         [manifest.compute_model_id().hex(), data.hex()] for data, _ in samples
     ]
+
+
+def test_javascript_accepts_an_omitted_null_category():
+    data = bytes(MANIFEST.output_size_bytes)
+    output = msgspec.to_builtins(build_output(MANIFEST, data, "Pay."))
+    assert output.pop("category") is None
+    cases = [{"manifest": MANIFEST, "text": "Pay.", "output": json.dumps(output)}]
+    result = run_node_command(
+        "node", "tests/build-outputs.js", input_text=msgspec.json.encode(cases).decode()
+    )
+    assert json.loads(result) == [[MANIFEST.compute_model_id().hex(), data.hex()]]

@@ -100,9 +100,11 @@ export function checkOutput(output, expectedOutput, certificateVersion) {
   }
   for (const name of Object.keys(EMPTY_OUTPUT)) {
     const expected = JSON.stringify(expectedOutput[name]);
+    // A serializer may omit a null member.
+    const isOmitted = output[name] === undefined && expectedOutput[name] === null;
     checkStep(
       "label",
-      JSON.stringify(output[name]) === expected,
+      isOmitted || JSON.stringify(output[name]) === expected,
       `the certified output implies the ${name} ${expected?.slice(0, 80)}`,
     );
   }
