@@ -234,6 +234,8 @@ STRUCK = "[Not reviewed: struck text.]"
                 (603, b"/BS<</W 14>>", [STRUCK]),
                 (603, b"/Border[0 0 14]", [HIDDEN]),
                 (603, b"/F 2", ["Secret $5,000."]),
+                (603, b"/CA 0", ["Secret $5,000."]),
+                (603, b"/CA 0.5", [STRUCK]),
                 (598, b"", ["Secret $5,000."]),
             ]
         ),

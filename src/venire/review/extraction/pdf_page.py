@@ -146,7 +146,9 @@ def _prepare_annotation(annotation: raw.FPDF_ANNOTATION) -> str | None:
 def _set_line_appearance(annotation: raw.FPDF_ANNOTATION) -> None:
     """PDFium generates none for a line. It exposes only /Border, so a /BS width counts as 1."""
     start, end, width = raw.FS_POINTF(), raw.FS_POINTF(), ctypes.c_float(1)
-    if raw.FPDFAnnot_GetLine(annotation, start, end):
+    opacity = ctypes.c_float(1)
+    raw.FPDFAnnot_GetNumberValue(annotation, b"CA", opacity)
+    if opacity.value > 0 and raw.FPDFAnnot_GetLine(annotation, start, end):
         raw.FPDFAnnot_GetBorder(annotation, ctypes.c_float(), ctypes.c_float(), width)
         stream = f"{width.value:f} w {start.x:f} {start.y:f} m {end.x:f} {end.y:f} l S"
         characters = (ctypes.c_ushort * (len(stream) + 1))(*stream.encode())

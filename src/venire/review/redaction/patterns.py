@@ -68,7 +68,7 @@ _REFERENCE_END: Final = re.compile(
     r"(?:\xa7|\b(?:(?:(?:sub)?(?:section|paragraph|clause)|article|chapter|rule|regulation|directive"
     r"|schedule|exhibit)s?|annex|appendix|(?:sec|art|reg|pub\. l)\.|law|executive order|part|form"
     r"|(?<!zip )(?<!postal )(?<!access )code|iso|iec|astm|ansi|ieee|u\.?s\.?c|c\.?f\.?r|amendment"
-    r"|(?-i:AS$|BS|DIN|EN|ILCS|IRS|NFPA|RFC|SI|STD|UL)))"
+    r"|(?-i:AS$|BS|DIN|EN|ILCS|IRS|NFPA|RFC|SI|STD|UL)))(?!,)"
     r"(?:(?:[ .(),\d/-]|and|or|no|eu|ec|\([a-z]\)|(?<=\d{3}) (?:to|through)"
     r"|(?<![a-z])[a-z](?![a-z])){0,24}| (?-i:[A-Z]{2,4})-?)$",
     re.IGNORECASE,
@@ -83,6 +83,8 @@ _BIRTH_LABEL: Final = re.compile(rf"\b(?i:{PATTERNS['birth_label']})\b")
 _DATE_HEADER: Final = re.compile(rf"\b(?i:dates?)\b|{_BIRTH_LABEL.pattern}")
 _PERIOD_UNIT: Final = re.compile(
     rf"(?: \([\d,]{{1,12}}(?=\)))?(?i:{PATTERNS['qualified_period_unit']})"
+    # A singular unit can describe a payment instead, as in "year-end bonus" or "day rate".
+    r"(?i:(?<=s)|(?![ -](?:end|rate|fee|bonus|salary|retainer)s?\b|-(?:on|over|to)-))"
 )
 _CURRENCY_END: Final = re.compile(rf"(?:{_CURRENCY}) ?$")
 _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1,4}"
