@@ -128,7 +128,7 @@ class Batch:
         # The settled evidence and its log position.
         self._settlement: tuple[Evidence, int] | None = None
         self._has_unaudited_replies = False
-        self._accused_nodes: set[NodeRecord] = set()
+        self._collected_proofs: set[Evict] = set()
 
     def get_commitment(self) -> bytes | None:
         return self._commit.commitment if self._commit else None
@@ -199,6 +199,16 @@ class Batch:
             check.handle_cached_delivery(nodes, fallback_ms, round_trip_count)
         else:
             self._pipeline.handle_cached_delivery(task_id, nodes, fallback_ms)
+
+    def is_requested_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> bool:
+        """Return whether `reply` is the first of `node` to a task that was sent to it."""
+        if check := self._checks.get(reply.task_id):
+            return check.is_requested_reply(node, reply, now_ms)
+        return self._pipeline.is_requested_reply(node, reply)
+
+    def is_in_grace_time(self, now_ms: float) -> bool:
+        """Return whether a checker's late vote can still cancel its timeout."""
+        return any(now_ms < check.grace_end_ms for check in self._checks.values())
 
     def handle_reply(
         self, node: NodeRecord, reply: TaskReply, epoch: Epoch, now_ms: float
@@ -316,7 +326,7 @@ class Batch:
         )
 
     def collect_evictions(self) -> list[Evict]:
-        """Return an unverified proof for each further node that contradicts the settlement."""
+        """Return an unverified proof for each further signature that contradicts the settlement."""
         if self._settlement is None or not self._has_unaudited_replies:
             return []
         self._has_unaudited_replies = False
@@ -324,15 +334,15 @@ class Batch:
         proofs = []
         for execution, draw, signatures in self._iterate_signed_executions():
             for node, signature in signatures.items() if evidence.contradicts(execution) else ():
-                if node not in self._accused_nodes:
-                    self._accused_nodes.add(node)
-                    proof = Evict(
-                        public_key=node.public_key,
-                        settle_position=position,
-                        execution=execution,
-                        draw=draw,
-                        signature=signature,
-                    )
+                proof = Evict(
+                    public_key=node.public_key,
+                    settle_position=position,
+                    execution=execution,
+                    draw=draw,
+                    signature=signature,
+                )
+                if proof not in self._collected_proofs:
+                    self._collected_proofs.add(proof)
                     proofs.append(proof)
         return proofs
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from typing import Final
+from typing import Final, TypeGuard
 
 from msgspec.structs import replace
 
@@ -85,6 +85,7 @@ class Check:
         self._scan_time_ms = self._scan_service_ms = 0.0
         self._needs_members = True
         self._quorum_signers: list[NodeRecord] | None = None
+        self.grace_end_ms = 0.0
         self.is_exhausted = False
         self.quorum_ranks: Sequence[int] = ()
         self.quorum_time_ms = 0.0
@@ -127,6 +128,12 @@ class Check:
                 fallback_ms, self._detector.get_round_trip_ms(node)
             )
 
+    def is_requested_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> bool:
+        """Return whether `reply` is a member's first, and a vote unless the task has expired."""
+        if node in self._reply_counts or (send_time_ms := self.send_times_ms.get(node)) is None:
+            return False
+        return self._is_well_formed(reply) or now_ms - send_time_ms >= self.task.ttl_ms
+
     def handle_reply(self, node: NodeRecord, reply: TaskReply, now_ms: float) -> Vote | None:
         """Record `reply`, and return it if it is a well-formed vote of a member with the task."""
         reply_count = self._reply_counts.get(node, 0)
@@ -135,7 +142,7 @@ class Check:
             return None
         self._reply_counts[node] = reply_count + 1
         was_awaited = self._awaited.pop(node, None) is not None
-        if not isinstance(reply, Vote) or len(reply.inner_roots) != self.task.segment_count - 1:
+        if not self._is_well_formed(reply):
             self._needs_members = True
             # A task that has expired on its way shows congestion, not a fault of the node.
             if was_awaited and now_ms - send_time_ms < self.task.ttl_ms:
@@ -192,10 +199,12 @@ class Check:
             del self._awaited[node]
             self._needs_members = True
             self._detector.record_missing_votes(self._vote_times.median_ms is not None)
+            grace_ms = self._load_ms + self._fallback_times_ms.get(node, 0.0)
+            self.grace_end_ms = max(self.grace_end_ms, now_ms + grace_ms)
             self._detector.record_timeout(
                 node,
                 now_ms,
-                grace_ms=self._load_ms + self._fallback_times_ms.get(node, 0.0),
+                grace_ms=grace_ms,
                 timeout_ms=timeout_ms if missing_share <= _MAX_INDIVIDUAL_FAILURE_SHARE else None,
             )
 
@@ -220,6 +229,9 @@ class Check:
         for node in nodes:
             self._detector.quarantine_node(node, now_ms)
         self._detector.record_missing_votes(len(nodes))
+
+    def _is_well_formed(self, reply: TaskReply) -> TypeGuard[Vote]:
+        return isinstance(reply, Vote) and len(reply.inner_roots) == self.task.segment_count - 1
 
     def _estimate_service_ms(self) -> float:
         max_service_ms = self.task.ttl_ms / 2

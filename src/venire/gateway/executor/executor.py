@@ -14,7 +14,7 @@ from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_ttl_ms
 from venire.gateway.executor.pings import PING_INTERVAL_MS, Pinger
 from venire.gateway.executor.scheduler import Scheduler
-from venire.gateway.executor.signatures import verify_eviction
+from venire.gateway.executor.signatures import find_valid_eviction
 from venire.gateway.executor.workers import WorkerPool
 from venire.protocol.entries import Commit, Entry, Evict, LoggedEntry, Settle
 from venire.protocol.epochs import Epoch
@@ -61,7 +61,7 @@ class Executor:
         self._batches: dict[int, Batch] = {}
         # The batches that are running or that await a reply.
         self._timed_batches: dict[Batch, None] = {}
-        self._evictions: dict[bytes, Evict] = {}  # Unverified, by public key.
+        self._evictions: dict[bytes, list[Evict]] = {}  # Unverified, by public key.
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
         self._timer_time_ms = self._progress_time_ms = self._sweep_time_ms = now_ms
         self._maintenance_time_ms = self._eviction_time_ms = self._retry_time_ms = now_ms
@@ -78,8 +78,11 @@ class Executor:
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> list[Effect]:
         """`public_key` must be the authenticated sender of `reply`."""
         node = self.detector.get_record(public_key)
-        self.detector.record_message(node, now_ms, is_ping_reply=False)
         batch = self._batches.get(reply.task_id >> _BATCH_ID_SHIFT)
+        if batch and batch.is_requested_reply(node, reply, now_ms):
+            self.detector.record_message(node, now_ms, is_ping_reply=False)
+        else:
+            self.detector.record_unrequested_reply(node, now_ms)
         return batch.handle_reply(node, reply, self._epoch, now_ms) if batch else []
 
     def handle_ping_reply(self, public_key: bytes, *, now_ms: float) -> None:
@@ -155,9 +158,9 @@ class Executor:
         if self._evictions and now_ms >= self._eviction_time_ms:
             interval_ms = _EVICTION_INTERVAL_MS * len(self._epoch.policy.gateways)
             self._eviction_time_ms = now_ms + interval_ms
-            proof = self._evictions.pop(next(iter(self._evictions)))
-            arguments = (proof, self._identity.network_id)
-            effects.append(RunJob(_EVICTION_JOB_ID, verify_eviction, arguments))
+            proofs = self._evictions.pop(next(iter(self._evictions)))
+            arguments = (proofs, self._identity.network_id)
+            effects.append(RunJob(_EVICTION_JOB_ID, find_valid_eviction, arguments))
         return effects + self.start_batches(now_ms=now_ms)
 
     def start_batches(self, *, now_ms: float) -> list[Effect]:
@@ -230,7 +233,7 @@ class Executor:
     def _collect_evictions(self, batch: Batch, now_ms: float) -> None:
         for proof in batch.collect_evictions():
             self.detector.quarantine_node(self.detector.get_record(proof.public_key), now_ms)
-            self._evictions.setdefault(proof.public_key, proof)
+            self._evictions.setdefault(proof.public_key, []).append(proof)
 
     def _expire_batches(self, *, cutoff_ms: float, now_ms: float) -> None:
         if not self._has_work():
@@ -238,7 +241,7 @@ class Executor:
         for batch_id, batch in list(self._batches.items()):
             if batch.is_closed:
                 self._collect_evictions(batch, now_ms)
-                if batch.has_timed_out(cutoff_ms):
+                if batch.has_timed_out(cutoff_ms) and not batch.is_in_grace_time(cutoff_ms):
                     del self._batches[batch_id]
             elif not batch.is_needed():
                 self._close_batch(batch, now_ms)

@@ -111,6 +111,7 @@ def _count_required_nodes(min_set_size: int, dishonest_count: int) -> int:
 class FailureDetector:
     def __init__(self, epoch: Epoch) -> None:
         self._records: dict[bytes, NodeRecord] = {}
+        # The latest roster member of each invite. Its holder can create any number of other keys.
         self._records_by_invite: dict[bytes, NodeRecord] = {}
         # The roster members in each state, in a deterministic order.
         self._members: dict[NodeState, dict[NodeRecord, None]] = {key: {} for key in NodeState}
@@ -226,18 +227,13 @@ class FailureDetector:
             record = self.get_record(public_key)
             record.is_member = public_key in self._roster
             self._set_state(record, record.state)
+            if record.is_member and record.connection.invite_key:
+                self._inherit_sanctions(record, self._readmission_time_ms)
 
     def set_connection(self, public_key: bytes, connection: NodeConnection, now_ms: float) -> None:
         record = self.get_record(public_key)
         record.connection, record.message_time_ms = connection, now_ms
-        previous = self._records_by_invite.get(connection.invite_key, record)
-        self._records_by_invite[connection.invite_key] = record
-        if previous is not record:
-            self._end_timeout(previous, now_ms)
-            record.penalty = max(record.penalty, previous.penalty)
-            record.release_time_ms = max(record.release_time_ms, previous.release_time_ms)
-            if previous.state is NodeState.QUARANTINED:
-                self._set_state(record, previous.state)
+        self._inherit_sanctions(record, now_ms)
         self._end_timeout(record, now_ms)
 
     def remove_connection(self, public_key: bytes) -> None:
@@ -256,6 +252,12 @@ class FailureDetector:
             del self._pending_timeouts[record]
         if record.timeout:
             self._end_timeout(record, now_ms, weight=1 + is_ping_reply)
+
+    def record_unrequested_reply(self, record: NodeRecord, now_ms: float) -> None:
+        """A node can send this without any work, so it cancels no timeout that has a penalty."""
+        timeout = self._pending_timeouts.get(record) or record.timeout
+        if not timeout or not now_ms < timeout.penalty_time_ms < math.inf:
+            self.record_message(record, now_ms, is_ping_reply=False)
 
     def record_timely_vote(self, record: NodeRecord, now_ms: float) -> None:
         record.vote_time_ms = now_ms
@@ -300,8 +302,10 @@ class FailureDetector:
             self._update_state(record)
 
     def quarantine_node(self, record: NodeRecord, now_ms: float) -> None:
-        record.release_time_ms = now_ms + _QUARANTINE_MS
-        self._set_state(record, NodeState.QUARANTINED)
+        """Also quarantine the member that has replaced `record` in its invite."""
+        for target in (record, self._records_by_invite.get(record.connection.invite_key, record)):
+            target.release_time_ms = now_ms + _QUARANTINE_MS
+            self._set_state(target, NodeState.QUARANTINED)
 
     def expire_timeouts(self, cutoff_ms: float) -> None:
         """Every message that arrived before `cutoff_ms` has been recorded."""
@@ -360,6 +364,20 @@ class FailureDetector:
             if self.count_eligible_nodes(model_id) + len(records) > self._dishonest_count
             and any(model_id in record.connection.model_ids for record in records)
         ]
+
+    def _inherit_sanctions(self, record: NodeRecord, now_ms: float) -> None:
+        previous = self._records_by_invite.get(record.connection.invite_key, record)
+        if record.is_member:
+            self._records_by_invite[record.connection.invite_key] = record
+        if previous is record:
+            return
+        if not previous.is_member:
+            self._end_timeout(previous, now_ms)
+        record.penalty = max(record.penalty, previous.penalty)
+        record.release_time_ms = max(record.release_time_ms, previous.release_time_ms)
+        if previous.state is NodeState.QUARANTINED:
+            self._set_state(record, previous.state)
+        self._update_state(record)
 
     def _suspect_node(self, record: NodeRecord, timeout: _Timeout) -> None:
         self._pending_timeouts.pop(record, None)

@@ -147,6 +147,10 @@ class Pipeline:
                 fallback_ms, self._detector.get_round_trip_ms(worker)
             )
 
+    def is_requested_reply(self, worker: NodeRecord, reply: TaskReply) -> bool:
+        assignment = self._assignments.get((reply.task_id, worker))
+        return assignment is not None and not assignment.reply_count
+
     def handle_reply(self, worker: NodeRecord, reply: TaskReply, now_ms: float) -> bool:
         """Return whether `reply` answers a task of this pipeline."""
         assignment = self._assignments.get((reply.task_id, worker))

@@ -22,6 +22,11 @@ def verify_eviction(proof: Evict, network_id: bytes) -> Evict | None:
     return replace(proof, signature=signature) if signature else None
 
 
+def find_valid_eviction(proofs: Sequence[Evict], network_id: bytes) -> Evict | None:
+    """Return the first of `proofs` that is valid, with its signature compressed."""
+    return next(filter(None, (verify_eviction(proof, network_id) for proof in proofs)), None)
+
+
 def aggregate_votes(message: bytes, quorum: Votes, unverified: Votes) -> bytes | list[bytes]:
     """Return the verified aggregate of `quorum`, or else the keys with invalid signatures.
 
