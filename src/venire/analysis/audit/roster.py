@@ -60,11 +60,13 @@ class RosterChecker:
             case entries.Join():
                 self._add_member(entry)
                 yield entry.public_key
-                if entry.invite.replaced_key and not self._issued_invites.get(
-                    entry.invite.invite_key
-                ):
-                    yield from self._end_invite(entry.invite.replaced_key)
-                self._issued_invites[entry.invite.invite_key] = True
+                invite = entry.invite
+                # Only the join that gives an invite its index has a verified operator signature.
+                if not self._issued_invites.get(invite.invite_key):
+                    if invite.replaced_key:
+                        yield from self._end_invite(invite.replaced_key)
+                    for key in (invite.invite_key, *invite.group_keys):
+                        self._issued_invites[key] = True
             case entries.Leave():
                 yield from self._remove_member(entry.public_key)
                 if is_indexed and (invite_key := self._key_invites.get(entry.public_key)):
