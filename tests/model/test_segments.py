@@ -1,14 +1,15 @@
 """An encoder's segments are mapped one at a time, and never computed on when corrupt."""
 
+import errno
+import mmap
 import os
 import tracemalloc
+from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
 from tests.model.samples import generate_encoder
-from venire.model import segments
 from venire.model.engine import Engine
 from venire.model.kernels.backends import list_supported_backends
 from venire.model.reference import ReferenceEngine
@@ -30,9 +31,15 @@ def list_segments(engine):
 
 def list_resident_indices(engine):
     """Ask the operating system which segments have pages in this process."""
-    sizes = {item.addr.split("-")[0]: item.rss for item in psutil.Process().memory_maps(False)}
-    addresses = [next(iter(item.tensors.values())).ctypes.data for item in list_segments(engine)]
-    return [index for index, address in enumerate(addresses) if sizes[f"{address:x}"]]
+
+    def has_present_page(segment):
+        address = next(iter(segment.tensors.values())).ctypes.data
+        with Path("/proc/self/pagemap").open("rb", buffering=0) as file:
+            file.seek(address // mmap.PAGESIZE * 8)
+            entries = memoryview(file.read(segment.size_bytes // mmap.PAGESIZE * 8)).cast("Q")
+        return any(entry >> 63 for entry in entries)
+
+    return [index for index, item in enumerate(list_segments(engine)) if has_present_page(item)]
 
 
 def test_least_recently_used_segment_of_any_engine_is_released(encoder):
@@ -85,16 +92,27 @@ def test_corrupt_word_embedding_gives_no_output(encoder):
         engine.compute_outputs(["a"])
 
 
-def test_page_that_is_read_again_during_a_task_is_verified_again(encoder, monkeypatch):
+def test_disk_cannot_change_a_verified_segment(encoder):
     engine = Engine(encoder)
     descriptor = list_segments(engine)[2].descriptor
     os.utime(descriptor, (0, 0))
-    engine.run_segment(2, [ACTIVATION])
+    expected = engine.run_segment(2, [ACTIVATION])
     # A faulty disk returns other bytes without a change of the file's metadata.
-    os.pwrite(descriptor, b"data", 70_000)
+    os.pwrite(descriptor, bytes(os.fstat(descriptor).st_size), 0)
     os.utime(descriptor, (0, 0))
-    monkeypatch.setattr(segments, "_count_major_faults", iter([0, 1]).__next__)
+    assert engine.run_segment(2, [ACTIVATION]) == expected
+    list_segments(engine)[2].release_pages()
     with pytest.raises(CorruptSegmentError):
+        engine.run_segment(2, [ACTIVATION])
+
+
+def test_unreadable_segment_gives_no_output(encoder, monkeypatch):
+    def fail_read(*arguments):
+        raise OSError(errno.EIO, "Input/output error")
+
+    engine = Engine(encoder)
+    monkeypatch.setattr(os, "preadv", fail_read)
+    with pytest.raises(CorruptSegmentError, match="Input/output error"):
         engine.run_segment(2, [ACTIVATION])
 
 

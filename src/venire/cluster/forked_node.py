@@ -18,7 +18,7 @@ from venire.cluster.slow_node import SlowNode
 from venire.files import read_json
 from venire.model.weights import InvalidModelError
 from venire.node.config import Identity, NodeConfig
-from venire.node.engines import load_shipped_engine, preload_model
+from venire.node.engines import load_preloaded_segments, load_shipped_engine, preload_model
 from venire.node.execution import run_task, sign_result
 from venire.node.main import run_node
 from venire.node.node import Node
@@ -44,10 +44,13 @@ def prepare_parent(layout: Layout, *, is_dishonest: bool) -> None:
     if is_dishonest:
         importlib.import_module("venire.cluster.dishonest.strategies")
     load_shipped_engine()
-    for path in layout.model_directory.glob("*.model"):
+    for path in (paths := list(layout.model_directory.glob("*.model"))):
         # Nodes report an invalid file if the policy lists it.
         with suppress(InvalidModelError):
             preload_model(path)
+    network = read_json(layout.settings_path, ClusterSettings).network if paths else None
+    if not (network and network.node_memory_limit):
+        load_preloaded_segments()
     _initialize_libraries()
     copy_task_pages()
     gc.collect()

@@ -1,13 +1,12 @@
-"""Segments that are mapped from disk, and the choice of which ones stay in memory."""
+"""Segments that are read from disk, and the choice of which ones stay in memory."""
 
 import math
 import mmap
 import os
-import resource
 import tempfile
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 from weakref import WeakKeyDictionary
@@ -41,7 +40,9 @@ class MappedSegment:
     """Tensors in the kernel's layout, in a file of their own.
 
     The layout depends on the CPU and the release, so the file has no name and ends with the
-    process. Its mapping is permanent, so the tensors' addresses are too.
+    process. It is read into an anonymous mapping, because the operating system may evict a page of
+    a mapped file and read it again unverified. That mapping is permanent, so the tensors'
+    addresses are too.
     """
 
     def __init__(self, tensors: Iterable[tuple[str, Tensor]], directory: Path | None) -> None:
@@ -56,10 +57,13 @@ class MappedSegment:
             checksum.update(padding := bytes(ALIGNMENT_BYTES))
             file.write(padding)
             file.flush()
+            self.size_bytes = file.tell()
             self.descriptor = retain_descriptor(self, file)
         self._checksum = checksum.intdigest()
-        self._memory = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
-        self.size_bytes = len(self._memory)
+        self._memory = mmap.mmap(-1, self.size_bytes, flags=mmap.MAP_PRIVATE)
+        # The advice exists only on Linux kernels that are built with transparent huge pages.
+        with suppress(AttributeError, OSError):
+            self._memory.madvise(mmap.MADV_HUGEPAGE)
         self.tensors: dict[str, Tensor] = {
             name: np.ndarray(shape, dtype, self._memory, offset)
             for name, (offset, dtype, shape) in layouts.items()
@@ -67,17 +71,29 @@ class MappedSegment:
         # The file's version when the resident pages were verified, or None if there are none.
         self._verified_version: tuple[int, int] | None = None
 
-    def verify_pages(self, *, is_forced: bool = False) -> None:
+    def verify_pages(self) -> None:
         """Read the segment into memory and check it, unless that has been done."""
         status = os.fstat(self.descriptor)
         version = status.st_size, status.st_mtime_ns
-        if version == self._verified_version and not is_forced:
+        if version == self._verified_version:
             return
-        # Reading beyond the end of a truncated file would raise SIGBUS.
-        if status.st_size != self.size_bytes or xxh3_64_intdigest(self._memory) != self._checksum:
+        try:
+            self._read_file()
+        except CorruptSegmentError:
             self.release_pages()
-            raise CorruptSegmentError(f"a segment of {self.size_bytes} bytes is corrupt on disk")
+            raise
         self._verified_version = version
+
+    def _read_file(self) -> None:
+        memory, offset = memoryview(self._memory), 0
+        try:
+            # One call reads at most 2 GiB.
+            while read_bytes := os.preadv(self.descriptor, [memory[offset:]], offset):
+                offset += read_bytes
+        except OSError as error:
+            raise CorruptSegmentError(f"cannot read a segment: {error.strerror}") from error
+        if offset != self.size_bytes or xxh3_64_intdigest(memory) != self._checksum:
+            raise CorruptSegmentError(f"a segment of {self.size_bytes} bytes is corrupt on disk")
 
     def release_pages(self) -> None:
         self._verified_version = None
@@ -120,16 +136,13 @@ class SegmentCache:
 
     @contextmanager
     def load_segment(self, segment: MappedSegment, scratch_bytes: int) -> Iterator[None]:
-        """Raise CorruptSegmentError, possibly on exit, unless the body saw the right weights."""
+        """Raise CorruptSegmentError unless the body will see the right weights."""
         with self._lock:
             self._sizes.pop(segment, None)
             self._trim_segments(self.capacity_bytes - segment.size_bytes - scratch_bytes)
             segment.verify_pages()
             self._sizes[segment] = segment.size_bytes
-            fault_count = _count_major_faults()
             yield
-            # The operating system may have evicted a verified page, and read it again.
-            segment.verify_pages(is_forced=_count_major_faults() != fault_count)
 
     def release_segments(self) -> None:
         with self._lock:
@@ -141,7 +154,3 @@ class SegmentCache:
                 break
             del self._sizes[segment]
             segment.release_pages()
-
-
-def _count_major_faults() -> int:
-    return resource.getrusage(resource.RUSAGE_SELF).ru_majflt

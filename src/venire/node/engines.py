@@ -55,6 +55,12 @@ def preload_model(path: Path) -> None:
         _PRELOADED_ENGINES[model.model_id] = _create_engine(model, path.parent)
 
 
+def load_preloaded_segments() -> None:
+    """Make the segments of every preloaded model resident, so that later forks share them."""
+    for engine in _PRELOADED_ENGINES.values():
+        engine.compute_outputs(["sample"])
+
+
 class EngineSet:
     def __init__(self, cache_directory: Path, *, memory_limit_bytes: int) -> None:
         self._cache_directory = cache_directory
