@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 import time
 from datetime import datetime
 from pathlib import Path
@@ -16,13 +17,14 @@ from venire.config import load_config
 from venire.files import create_directory
 from venire.node.config import NodeConfig, load_identity
 from venire.node.signals import CONTROL_SIGNALS, LEAVE_SIGNAL, STATUS_SIGNAL
-from venire.node.status import read_status
+from venire.node.status import StatusReport, read_status
 from venire.pidfile import acquire_pid_file, read_live_pid
 from venire.protocol.encoding import format_key
 from venire.protocol.messages import FINAL_STATUSES
 
 # A running node rewrites its status file within this time of being signaled.
 _STATUS_DELAY_S: Final = 0.2
+_LEAVE_TIMEOUT_S: Final = 120.0
 
 
 def _load_node_config(
@@ -40,7 +42,7 @@ def _get_pid_path(config: NodeConfig) -> Path:
     return config.identity_path.with_name(f"{config.identity_path.name}.pid")
 
 
-def _serve_node(config: NodeConfig, *, is_leaving: bool = False) -> None:
+def _serve_node(config: NodeConfig, *, is_leaving: bool = False) -> StatusReport:
     create_directory(config.identity_path.parent, mode=0o700)
     signal.pthread_sigmask(signal.SIG_BLOCK, CONTROL_SIGNALS)
     acquire_pid_file(_get_pid_path(config))
@@ -52,7 +54,32 @@ def _serve_node(config: NodeConfig, *, is_leaving: bool = False) -> None:
     from venire.node.main import run_node
     from venire.node.node import Node
 
-    run_node(Node(config), name="node")
+    node = Node(config)
+    timer = threading.Timer(_LEAVE_TIMEOUT_S, os.kill, (os.getpid(), signal.SIGTERM))
+    if is_leaving:
+        timer.start()
+    try:
+        run_node(node, name="node")
+    finally:
+        timer.cancel()
+    return node.report
+
+
+def _leave_running_node(config: NodeConfig) -> StatusReport | None:
+    """Return the final status of the running node, or None if there is none or it wrote none."""
+    if not (pid := read_live_pid(_get_pid_path(config))):
+        return None
+    os.kill(pid, LEAVE_SIGNAL)
+    deadline_s = time.monotonic() + _LEAVE_TIMEOUT_S
+    while read_live_pid(_get_pid_path(config)) == pid:
+        if time.monotonic() > deadline_s:
+            raise click.ClickException(
+                f"a majority of the gateways has not confirmed the departure within "
+                f"{_LEAVE_TIMEOUT_S:.0f} s; the node (PID {pid}) keeps trying to leave"
+            )
+        time.sleep(_STATUS_DELAY_S)
+    report = read_status(config.data_directory)
+    return report if report and report.pid == pid and report.status in FINAL_STATUSES else None
 
 
 def _add_location_options(callback: CallbackT) -> CallbackT:
@@ -176,13 +203,9 @@ def leave_network(**location: Any) -> None:
     if not config.identity_path.exists():
         raise click.ClickException(f"there is no node identity at {config.identity_path}")
     click.echo("Waiting for the network to record the departure.")
-    if pid := read_live_pid(_get_pid_path(config)):
-        os.kill(pid, LEAVE_SIGNAL)
-        while read_live_pid(_get_pid_path(config)) == pid:
-            time.sleep(_STATUS_DELAY_S)
-    else:
-        _serve_node(config, is_leaving=True)
-    report = read_status(config.data_directory)
-    if report is None or report.status not in FINAL_STATUSES:
-        raise click.ClickException("the node was stopped before it left; run this command again")
+    report = _leave_running_node(config) or _serve_node(config, is_leaving=True)
+    if report.status not in FINAL_STATUSES:
+        raise click.ClickException(
+            "a majority of the gateways has not confirmed the departure; run this command again"
+        )
     click.echo("The node has left the network.")

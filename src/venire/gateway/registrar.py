@@ -14,7 +14,9 @@ from venire.gateway.store.interface import Store
 from venire.ledger.validation import build_signature_check
 from venire.protocol import messages
 from venire.protocol.entries import Join, Leave
+from venire.protocol.header import SignedHeader
 from venire.protocol.messages import MembershipUpdate
+from venire.protocol.policy_proof import encode_policy_proof
 from venire.runtime import BackgroundTasks
 
 _LinkMessage: TypeAlias = messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None
@@ -165,7 +167,7 @@ class LedgerRegistrar(Registrar):
             # A ledger that is behind may lack the operator key that signed the invite.
             if self._follower.is_current():
                 update = MembershipUpdate("rejected", "the invite has an invalid signature")
-                deliver_message(update, [link])
+                self._send_membership(link, update)
             link.close()
         elif link.is_open:
             if is_member:
@@ -193,7 +195,7 @@ class LedgerRegistrar(Registrar):
             membership = MembershipUpdate("joining")
         if membership != link.membership:
             link.membership = membership
-            deliver_message(membership, [link])
+            self._send_membership(link, membership)
         if membership.status in messages.FINAL_STATUSES:
             link.close()
             return
@@ -205,18 +207,24 @@ class LedgerRegistrar(Registrar):
             link.append_time_ms = float("inf")
             self._tasks.start(self._append_missing_entry(link))
 
+    def _send_membership(self, link: Link, update: MembershipUpdate) -> None:
+        ledger, header = self._ledger, self._follower.signed_header
+        if signature := ledger.tables.signatures.get(header.round):
+            policy = ledger.epochs.get_epoch(header.epoch).policy
+            proof = encode_policy_proof(ledger.genesis, SignedHeader(header, signature), policy)
+            update = replace(update, policy_proof=proof)
+        deliver_message(update, [link])
+
     def _find_missing_entry(self, link: Link) -> Join | Leave | None:
         membership = self._ledger.membership
         if not link.is_open or not self._follower.is_current():
             return None
         if link.join.public_key in membership.members:
             return link.leave if link.leave and membership.can_leave(link.leave) else None
-        has_model = next(iter(self._epoch.manifests)) in link.model_ids
-        return (
-            link.join
-            if has_model and membership.can_join(link.join, self._ledger.time_ms)
-            else None
-        )
+        # A leaving node joins first, because another gateway may be appending its join already.
+        is_ready = link.model_ids or link.leave
+        can_join = is_ready and membership.can_join(link.join, self._ledger.time_ms)
+        return link.join if can_join else None
 
     async def _append_missing_entry(self, link: Link) -> None:
         async with self._append_slots:
@@ -249,4 +257,6 @@ class LedgerRegistrar(Registrar):
                 return replace(update, reason=error) if can_explain else update
             if error:
                 return MembershipUpdate("rejected", error)
+            if link.leave and join.use_count != use_count:
+                return MembershipUpdate("left", "it has never joined")
         return MembershipUpdate("joining", use_count=use_count)

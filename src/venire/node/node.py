@@ -53,7 +53,7 @@ class MembershipEndedError(VenireError):
 class Node:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
-        self.identity = load_identity(config)
+        self.identity = self._stored_identity = load_identity(config)
         self.secret_key = int.from_bytes(self.identity.secret_key)
         self._engine_set = EngineSet(
             config.data_directory / "models", memory_limit_bytes=config.compute_memory_limit()
@@ -249,9 +249,9 @@ class Node:
         self, session: Session, update: messages.MembershipUpdate
     ) -> None:
         reports, name = self._membership_reports, session.gateway_name
-        if update.status in messages.FINAL_STATUSES and update != reports.updates.get(name):
+        is_new = reports.record_update(name, update, network_id=self.identity.network_id)
+        if is_new and update.status in messages.FINAL_STATUSES:
             logger.warning("rejected by a gateway", extra={"gateway": name, "cause": update.reason})
-        reports.updates[name] = update
         membership = reports.compute_membership(self.identity.gateways)
         self._set_membership(membership)
         is_new_count = membership.use_count != self._use_count
@@ -324,11 +324,13 @@ class Node:
             self._finished.set_exception(error)
 
     def _load_authority(self, ca_pem: str) -> None:
-        self._tls_context = create_anonymous_client_context(ca_pem)
-        self._reported_ca_pems: dict[str, str] = {}  # By gateway name.
+        """An error changes nothing in memory, so the next `Challenge` repeats the call."""
+        tls_context = create_anonymous_client_context(ca_pem)
         if self._ca_path.exists() and self._ca_path.read_text() != ca_pem:
             write_file_atomically(self._ca_path, ca_pem.encode())
         self.revocations = RevocationSet(self._ca_path)
+        self._tls_context = tls_context
+        self._reported_ca_pems: dict[str, str] = {}  # By gateway name.
 
     def _handle_reported_authority(self, session: Session, reported_pem: str) -> None:
         """Trust only the CA that a majority reports, and end the sessions of the previous one."""
@@ -337,10 +339,21 @@ class Node:
         if ca_pem and ca_pem != self.identity.ca_pem:
             self._load_authority(ca_pem)
             self.identity = replace(self.identity, ca_pem=ca_pem)
-            save_identity(self.config.identity_path, self.identity)
+            self._store_identity()
             logger.info("replaced the CA")
             self._dialers.set_targets(())
             self._update_dialers()
+
+    def _store_identity(self) -> None:
+        """After a failed write, the next status update calls this again."""
+        if self.identity == self._stored_identity:
+            return
+        try:
+            save_identity(self.config.identity_path, self.identity)
+        except OSError as error:
+            logger.warning("cannot store the identity", extra={"error": error})
+        else:
+            self._stored_identity = self.identity
 
     def _store_revocations(self, pem: str) -> None:
         try:
@@ -357,12 +370,11 @@ class Node:
         session.unavailable_model_ids.clear()
         # Any gateway can add addresses to dial, but only a majority changes the stored list.
         lists = {item.gateway_name: listed.gateways for item, listed in self._sessions.items()}
-        gateways = find_majority(lists, self.identity.gateways)
-        if gateways and gateways != self.identity.gateways:
-            for name in self.identity.gateways.keys() - gateways.keys():
-                self._membership_reports.updates.pop(name, None)
+        reports = self._membership_reports
+        if gateways := find_majority(lists, reports.list_gateway_names(self.identity.gateways)):
+            reports.replace_gateways(old_names=self.identity.gateways, new_names=gateways)
             self.identity = replace(self.identity, gateways=gateways)
-            save_identity(self.config.identity_path, self.identity)
+            self._store_identity()
         self._update_dialers()
         self._remove_unlisted_models()
         self._downloader.directory_event.set()
@@ -420,6 +432,7 @@ class Node:
         )
 
     def _write_status(self) -> None:
+        self._store_identity()
         self.meter.charge_cpu_time()
         self.report.connected_gateways = sorted(session.gateway_name for session in self._sessions)
         self.report.model_errors = self._downloader.list_errors()

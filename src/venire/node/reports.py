@@ -1,15 +1,18 @@
 """What the gateways have told a node. Only the word of a majority has a lasting effect.
 
-A majority counts every stored gateway, reachable or not, and every other one that has reported.
+A majority counts every gateway of the latest proven policy, or else every stored one, reachable or
+not, and every other one that has reported.
 """
 
-from collections.abc import Iterable, Mapping
+import time
+from collections.abc import Collection, Iterable, Mapping
 from statistics import mode
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from venire.protocol.messages import FINAL_STATUSES, MembershipUpdate
+from venire.protocol.policy_proof import verify_policy_proof
 
 Value = TypeVar("Value")
 
@@ -25,15 +28,42 @@ class MembershipReports:
         self.updates: dict[str, MembershipUpdate] = {}
         # A gateway without a ledger reports no status, and so does not count.
         self.light_names: set[str] = set()
+        # The gateways of the latest proven policy, or none if the stored list replaces them.
+        self._proven_names: frozenset[str] = frozenset()
+        self._min_sequence = 0
 
-    def compute_membership(self, stored_names: Iterable[str]) -> MembershipUpdate:
+    def list_gateway_names(self, stored_names: Collection[str]) -> Collection[str]:
+        return self._proven_names or stored_names
+
+    def record_update(self, name: str, update: MembershipUpdate, *, network_id: bytes) -> bool:
+        """Return whether `update` differs from the previous one of gateway `name`."""
+        if policy := verify_policy_proof(
+            update.policy_proof,
+            network_id=network_id,
+            min_sequence=self._min_sequence,
+            time_ms=time.time() * 1000,
+        ):
+            self._min_sequence = policy.sequence + 1
+            self._proven_names = frozenset(spec.name for spec in policy.gateways)
+            self.light_names = {spec.name for spec in policy.gateways if not spec.has_ledger}
+        previous, self.updates[name] = self.updates.get(name), replace(update, policy_proof=b"")
+        return previous != self.updates[name]
+
+    def replace_gateways(self, *, old_names: Iterable[str], new_names: Collection[str]) -> None:
+        """Take the list that a majority reports."""
+        for name in {*old_names, *self._proven_names}.difference(new_names):
+            self.updates.pop(name, None)
+        self._proven_names = frozenset()
+
+    def compute_membership(self, stored_names: Collection[str]) -> MembershipUpdate:
         """Return a final status only if a majority reports one.
 
         The `use_count` is the highest that a majority has reached. A signature of a later one
         would let a gateway rejoin or remove the node in the future.
         """
         updates = [update for name, update in self.updates.items() if name not in self.light_names]
-        majority_count = len((self.updates.keys() | stored_names) - self.light_names) // 2 + 1
+        names = self.updates.keys() | self.list_gateway_names(stored_names)
+        majority_count = len(names - self.light_names) // 2 + 1
         final_updates = [update for update in updates if update.status in FINAL_STATUSES]
         if len(final_updates) >= majority_count:
             return mode(final_updates)

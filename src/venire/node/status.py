@@ -47,6 +47,14 @@ def read_status(data_directory: Path) -> StatusReport | None:
 def write_status(data_directory: Path, report: StatusReport) -> None:
     """Replace the file without fsync: the counts are informational."""
     data_directory.mkdir(parents=True, exist_ok=True)
+    path, content = data_directory / STATUS_FILE_NAME, msgspec.json.encode(report)
     temporary_path = data_directory / f".{STATUS_FILE_NAME}"
-    temporary_path.write_bytes(msgspec.json.encode(report))
-    temporary_path.replace(data_directory / STATUS_FILE_NAME)
+    try:
+        temporary_path.write_bytes(content)
+        temporary_path.replace(path)
+    except OSError:
+        if not path.exists():
+            raise
+        # A full disk has no block for a new file, but the existing file has one.
+        with path.open("r+b") as file:
+            file.write(content.ljust(path.stat().st_size))

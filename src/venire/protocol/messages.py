@@ -175,6 +175,8 @@ class MembershipUpdate(Message, frozen=True):
     reason: str = ""
     return_time_ms: Uint = 0  # When a suspension ends, in log time.
     use_count: Uint = 0  # What a `Rejoin` or a `Depart` must sign.
+    # Shows which gateways form the node's majority. See `venire.protocol.policy_proof`.
+    policy_proof: bytes = b""
 
 
 class Rejoin(Message, frozen=True):

@@ -1,0 +1,110 @@
+"""A node counts its majority against the gateways of the present policy."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway.test_tenant_directory import change_policy
+from tests.simulation.cluster import SimulatedCluster
+from tests.support.network import InMemoryNetwork
+from venire.files import read_json
+from venire.node import node
+from venire.node.config import Identity
+from venire.node.signals import LEAVE_SIGNAL
+from venire.protocol.header import SignedHeader
+from venire.protocol.policy_proof import MAX_PROOF_AGE_MS, encode_policy_proof, verify_policy_proof
+
+
+def leave_network(cluster, machine):
+    process = machine.process
+    process.call_soon(process.signal_handlers[LEAVE_SIGNAL])
+    assert cluster.loop.run_until(lambda: not process.is_alive, timeout_s=20)
+
+
+def wait_for_roster_size(cluster, roster_size):
+    assert cluster.loop.run_until(
+        lambda: cluster.read_header().roster_size == roster_size, timeout_s=20
+    )
+
+
+def return_and_leave(cluster, *, stopped_names, is_retired=False):
+    """Return the stored gateways of a node that was stopped while `stopped_names` went down."""
+    machine, *_ = [cluster.add_node() for _ in range(10)]
+    cluster.loop.run_for(0)
+    wait_for_roster_size(cluster, 10)
+    leave_network(cluster, machine)
+    if is_retired:
+        specs = cluster.keys.genesis.policy.gateways
+        change_policy(cluster, gateways=tuple(s for s in specs if s.name not in stopped_names))
+    for name in stopped_names:
+        cluster.machines[name].process.crash()
+    cluster.loop.run_for(3)
+    cluster.start_machine(machine)
+    wait_for_roster_size(cluster, 10)
+    cluster.loop.run_for(2)
+    leave_network(cluster, machine)
+    wait_for_roster_size(cluster, 9)
+    return read_json(cluster.directory / "node-0.json", Identity).gateways
+
+
+@pytest.mark.parametrize("stopped_count", [2, 4])
+def test_unreachable_light_gateways_do_not_count(stopped_count):
+    with SimulatedCluster(gateway_count=3, light_gateway_count=3) as cluster:
+        names = [f"gateway-{2 + index}" for index in range(stopped_count)]
+        assert len(return_and_leave(cluster, stopped_names=names)) == 6
+
+
+@pytest.mark.parametrize("remaining_count", [1, 2])
+def test_retired_gateways_do_not_count(remaining_count):
+    with SimulatedCluster(gateway_count=4) as cluster:
+        names = [f"gateway-{index}" for index in range(4)]
+        stored = return_and_leave(cluster, stopped_names=names[remaining_count:], is_retired=True)
+        assert list(stored) == names[:remaining_count]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a majority can confirm an invite's use count"
+)
+def test_node_returns_while_half_of_the_ledger_gateways_are_down():
+    with SimulatedCluster(gateway_count=2) as cluster:
+        return_and_leave(cluster, stopped_names=["gateway-1"])
+
+
+def test_gateway_list_is_stored_after_a_failed_write(cluster, monkeypatch):
+    def fail_write(path, identity):
+        raise OSError("No space left on device")
+
+    def count_stored_gateways():
+        return len(read_json(cluster.directory / "node-0.json", Identity).gateways)
+
+    with monkeypatch.context() as context:
+        context.setattr(node, "save_identity", fail_write)
+        change_policy(cluster, gateways=cluster.keys.genesis.policy.gateways[:2])
+        cluster.loop.run_for(3)
+    assert count_stored_gateways() == 3
+    process = cluster.machines["node-0"].process
+    process.call_soon(process.signal_handlers[node.STATUS_SIGNAL])
+    cluster.loop.run_for(0.1)
+    assert count_stored_gateways() == 2
+
+
+@pytest.mark.parametrize(
+    "fault", [None, "policy", "header", "genesis", "old", "future", "sequence", "truncated"]
+)
+def test_only_a_recent_signed_policy_is_proven(fault):
+    network = InMemoryNetwork(node_count=2)
+    genesis, header, policy = network.genesis, network.ledger.header, network.genesis.policy
+    signature = network.ledger.tables.signatures[header.round]
+    if fault in ("policy", "header"):
+        policy = replace(policy, gateways=policy.gateways[:1], sequence=1)
+    if fault == "header":
+        header = replace(header, policy_hash=policy.compute_hash())
+    if fault == "genesis":
+        genesis = replace(genesis, operator_key=bytes(32))
+    data = encode_policy_proof(genesis, SignedHeader(header, signature), policy)
+    proven = verify_policy_proof(
+        data[:-1] if fault == "truncated" else data,
+        network_id=network.keys.network_id,
+        min_sequence=int(fault == "sequence"),
+        time_ms=header.time_ms + {"old": 1, "future": -1}.get(fault, 0) * (MAX_PROOF_AGE_MS + 1),
+    )
+    assert proven == (None if fault else policy)
