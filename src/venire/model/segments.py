@@ -60,10 +60,11 @@ class MappedSegment:
             self.size_bytes = file.tell()
             self.descriptor = retain_descriptor(self, file)
         self._checksum = checksum.intdigest()
-        self._memory = mmap.mmap(-1, self.size_bytes, flags=mmap.MAP_PRIVATE)
+        # A further page without the advice keeps a huge page from spanning two segments.
+        self._memory = mmap.mmap(-1, self.size_bytes + mmap.PAGESIZE, flags=mmap.MAP_PRIVATE)
         # The advice exists only on Linux kernels that are built with transparent huge pages.
         with suppress(AttributeError, OSError):
-            self._memory.madvise(mmap.MADV_HUGEPAGE)
+            self._memory.madvise(mmap.MADV_HUGEPAGE, 0, self.size_bytes)
         self.tensors: dict[str, Tensor] = {
             name: np.ndarray(shape, dtype, self._memory, offset)
             for name, (offset, dtype, shape) in layouts.items()
@@ -85,7 +86,7 @@ class MappedSegment:
         self._verified_version = version
 
     def _read_file(self) -> None:
-        memory, offset = memoryview(self._memory), 0
+        memory, offset = memoryview(self._memory)[: self.size_bytes], 0
         try:
             # One call reads at most 2 GiB.
             while read_bytes := os.preadv(self.descriptor, [memory[offset:]], offset):
