@@ -5,7 +5,9 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
+from msgspec.structs import replace
 
+from venire.client.errors import UnavailableError
 from venire.deploy import rollout
 from venire.deploy.errors import DeploymentError
 from venire.deploy.inventory import Inventory, Machine
@@ -29,7 +31,7 @@ def build_inventory(moved_names=(), counts=COUNTS):
     return Inventory(enrollment_address="127.0.0.1:1", planned_size=4, machines=machines)
 
 
-def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=()):
+def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=(), **options):
     gateways, signers = applied.list_gateway_specs(), applied.iterate_processes("signer")
     policy = SimpleNamespace(
         signers=[
@@ -43,7 +45,9 @@ def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=()):
     network = MagicMock()
     network.fetch_policy.return_value = policy
     network.fetch_statuses.return_value = [
-        SimpleNamespace(name=spec.name, live_peers=live_names, serving_node_count=4, roster_size=4)
+        SimpleNamespace(
+            name=spec.name, round=1, live_peers=live_names, serving_node_count=4, roster_size=4
+        )
         for spec in gateways
         if spec.name in live_names
     ]
@@ -52,9 +56,17 @@ def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=()):
     operator.genesis_path.touch()
     write_json(directory / "applied-inventory.json", applied)
     monkeypatch.setattr(operator, "read_genesis", MagicMock())
-    monkeypatch.setattr(rollout, "RemoteNetwork", lambda *_: network)
+    if not live_names:
+        network.fetch_policy.side_effect = UnavailableError("cannot reach the log")
+    # The gateways serve HTTPS as `applied` configures it.
+    untrusted, ca_path = MagicMock(), None if applied.has_public_https() else operator.ca_path
+    untrusted.fetch_policy.side_effect = UnavailableError("certificate verify failed")
+    untrusted.fetch_statuses.side_effect = DeploymentError("certificate verify failed")
+    monkeypatch.setattr(
+        rollout, "RemoteNetwork", lambda _, urls, path: network if path == ca_path else untrusted
+    )
     monkeypatch.setattr(rollout, "load_checked_keyring", MagicMock())
-    rollout.Rollout(inventory, operator, print)
+    return rollout.Rollout(inventory, operator, print, **options)
 
 
 @pytest.mark.parametrize(
@@ -82,3 +94,20 @@ def test_only_log_member_cannot_move(tmp_path, monkeypatch):
     inventories = [build_inventory(names, COUNTS | {"log": 1}) for names in ([], ["log-0"])]
     with pytest.raises(DeploymentError, match="the only log member cannot move"):
         plan_rollout(tmp_path, monkeypatch, *inventories)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_gateways_switch_between_private_and_public_https(tmp_path, monkeypatch, step):
+    settings = {"gateway": {"https": {"certificate_path": "a.pem", "key_path": "b.pem"}}}
+    inventories = [build_inventory(), replace(build_inventory(), settings=settings)][::step]
+    names = plan_rollout(tmp_path, monkeypatch, *inventories).list_machine_names()
+    assert names == {"gateway-0", "gateway-1", "gateway-2"}
+
+
+def test_stopped_network_permits_only_a_renewal(tmp_path, monkeypatch):
+    inventory, options = build_inventory(), {"renewed_machines": ["log-0"]}
+    arguments = inventory, inventory, inventory.machines
+    plan = plan_rollout(tmp_path / "first", monkeypatch, *arguments, **options)
+    assert plan.list_machine_names() == {"log-0"}
+    with pytest.raises(UnavailableError):
+        plan_rollout(tmp_path / "second", monkeypatch, *arguments, **options, reshares_key=True)

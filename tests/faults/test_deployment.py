@@ -93,6 +93,27 @@ def test_signer_is_rebuilt_from_an_old_disk_and_during_a_change_of_the_authority
         certify_clause(site.config_path)
 
 
+def test_network_that_files_have_changed_adopts_an_inventory(tmp_path):
+    operator = OperatorDirectory(tmp_path / "operator")
+    with open_site(tmp_path) as site:
+        site.apply_inventory()
+        (tmp_path / "operator/applied-inventory.json").unlink()
+        operator.pending_authority_path.touch()  # A file-based change of the CA leaves it.
+        config_path = tmp_path / "machine-0/gateway/config.toml"
+        config_path.with_name("tenants.json").touch()
+        config_path.write_text(f'tenants_path = "tenants.json"\n{config_path.read_text()}')
+        site.set_machine(1, "log", "signer")
+        site.inventory["planned_size"] = 3
+        site.apply_inventory()
+        assert "tenants_path" in config_path.read_text()
+        urls = load_client_config(site.config_path).gateway_urls
+        network = RemoteNetwork(operator.read_genesis(), urls, operator.ca_path)
+        policy = network.fetch_policy()
+        assert (policy.planned_size, policy.secret_generation) == (3, 1)
+        certificate = operator.read_latest_certificate(role="gateway", name="gateway-1")
+        assert certificate.serial_number in network.fetch_revoked_serial_numbers(operator.ca_path)
+
+
 def list_share_counts(directory):
     paths = directory.glob("machine-*/signer/keys.json")
     return [len(load_signer_keys(path).shares) for path in paths]

@@ -43,3 +43,14 @@ def test_installed_certificate_belongs_to_the_service(service_directory, tmp_pat
         run_command(f"admin certificate install {tmp_path}/chain.pem --tls {tls}")
     assert (tls / "revocations.pem").exists()
     assert list_owners(service_directory) == {(SERVICE_ID, SERVICE_ID)}
+
+
+def test_signer_keys_belong_to_the_service(service_directory, tmp_path):
+    ceremony = f"--ceremony {tmp_path}/ceremony"
+    options = f"{ceremony} --keys {service_directory}/keys.json"
+    run_command(f"admin dkg announce {options} --name signer-0 --peer-address 127.0.0.1:1")
+    assert list_owners(service_directory) == {(SERVICE_ID, SERVICE_ID)}
+    plan_hash = run_command(f"admin dkg plan {ceremony}").split()[-1]
+    run_command(f"admin dkg deal {options} --plan-hash {plan_hash}")
+    run_command(f"admin dkg confirm {options}")
+    assert list_owners(service_directory) == {(SERVICE_ID, SERVICE_ID)}

@@ -1,5 +1,6 @@
 """Commands that are interrupted after each entry that they submit, and are then repeated."""
 
+import base64
 from contextlib import suppress
 
 import pytest
@@ -9,6 +10,7 @@ from tests.system.helpers import run_command
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol import ed25519
+from venire.transport.authority import generate_key_and_request
 
 
 class InterruptionError(Exception):
@@ -64,6 +66,8 @@ def test_repeated_commands_add_no_invite(operator):
 
 def test_repeated_commands_withdraw_the_old_keys(operator):
     network, directory = operator.network, operator.directory
+    # The secret must reach gateway-0 although it has not installed its latest certificate.
+    directory.issue_chain(generate_key_and_request()[1], role="gateway", name="gateway-0")
     operator.repeat_command("policy retire-gateway gateway-2")
     policy = network.fetch_policy()
     assert not policy.has_gateway("gateway-2")
@@ -80,3 +84,11 @@ def test_repeated_commands_withdraw_the_old_keys(operator):
     secret = directory.read_keys().operator_secret
     assert secret != leaked_secret
     assert network.fetch_policy().operator_key == ed25519.derive_public_key(secret)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no gateway reports whether a key is an invite's"
+)
+def test_revoking_a_key_of_no_invite_fails(shared_cluster, monkeypatch):
+    key = base64.b64encode(bytes(range(32))).decode()
+    Operator(shared_cluster, monkeypatch).run_admin(f"invite revoke {key}", expected_error="invite")

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from venire.deploy import dkg, sharing
 from venire.deploy.errors import DeploymentError
+from venire.deploy.ownership import create_service_directory, transfer_to_owner
 from venire.files import read_json, write_json
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Record
@@ -36,7 +37,9 @@ class Ceremony:
     def announce_signer(self, keys_path: Path, *, name: str, peer_address: str) -> dkg.Participant:
         """Create the signer's keys if they are absent, and publish their public halves."""
         if not keys_path.exists():
-            write_json(keys_path, SignerKeys(version=1, clock_secret=ed25519.generate_secret_key()))
+            _write_private_file(
+                keys_path, SignerKeys(version=1, clock_secret=ed25519.generate_secret_key())
+            )
         clock_secret = load_signer_keys(keys_path).clock_secret
         clock_key = ed25519.derive_public_key(clock_secret)
         path = self._get_message_path("announcement", name)
@@ -55,7 +58,7 @@ class Ceremony:
             encryption_key=sharing.derive_encryption_key(decryption_key),
         )
         key_file = _DecryptionKeyFile(1, decryption_key)
-        write_json(_get_decryption_key_path(keys_path, participant), key_file)
+        _write_private_file(_get_decryption_key_path(keys_path, participant), key_file)
         signature = ed25519.sign_message(clock_secret, participant.compute_hash())
         announcement = dkg.Announcement(version=1, participant=participant, signature=signature)
         write_json(path, announcement, is_public=True)
@@ -133,7 +136,7 @@ class Ceremony:
         if share is None:
             decryption_key = read_json(key_path, _DecryptionKeyFile).decryption_key
             share = dkg.compute_share(plan, dealings, index, decryption_key)
-            write_json(keys_path, replace(keys, shares=(*keys.shares, share.to_bytes(32))))
+            _write_private_file(keys_path, replace(keys, shares=(*keys.shares, share.to_bytes(32))))
         key_path.unlink(missing_ok=True)
         confirmation = dkg.Confirmation(
             version=1,
@@ -172,7 +175,7 @@ class Ceremony:
                 deleted_count = index
             elif any(spec.share_key == share_key for spec in resharing.signers):
                 deleted_count = index + 1
-        write_json(keys_path, replace(keys, shares=keys.shares[deleted_count:]))
+        _write_private_file(keys_path, replace(keys, shares=keys.shares[deleted_count:]))
         return deleted_count
 
     def _read_dealings(self, plan: dkg.Plan) -> list[dkg.Dealing]:
@@ -181,6 +184,12 @@ class Ceremony:
 
     def _get_message_path(self, kind: str, name: str) -> Path:
         return self.directory / format_file_name(kind, name)
+
+
+def _write_private_file(path: Path, value: object) -> None:
+    create_service_directory(path.parent)
+    write_json(path, value)
+    transfer_to_owner([path], path.parent)
 
 
 def _get_decryption_key_path(keys_path: Path, participant: dkg.Participant) -> Path:

@@ -164,6 +164,11 @@ class MachineSetup:
             create_directory(directory / "models")
         path, content = directory / "config.toml", process.config.encode()
         previous_content = path.read_bytes() if path.exists() else b""
+        # Until `venire admin policy upgrade`, that file may be the only copy of the tenants.
+        tenants_path = msgspec.toml.decode(previous_content.decode("utf-8-sig")).get("tenants_path")
+        if tenants_path and (directory / Path(tenants_path).expanduser()).exists():
+            table = {"tenants_path": tenants_path} | msgspec.toml.decode(content)
+            content = msgspec.toml.encode(table)
         if previous_content != content:
             write_file_atomically(directory / "restart-pending", b"")
             if previous_content:

@@ -205,9 +205,12 @@ class RemoteNetwork:
         return {reply["gateway"] for reply in self._fetch_objects(path, body) if "gateway" in reply}
 
     def fetch_revoked_serial_numbers(self, ca_path: Path) -> list[int]:
-        """Return the union of what the gateways that respond know."""
+        """Return the union of what the gateways that respond know. At least one must."""
         revocations = RevocationSet(ca_path)
-        for reply in self._fetch_objects(REVOCATIONS_PATH):
+        for reply in self._collect_results(
+            lambda item: item.fetch_value(REVOCATIONS_PATH, dict[str, str]),
+            timeout_s=_GATEWAY_TIMEOUT_S,
+        ):
             with suppress(TlsError):
                 revocations.merge_pem(reply.get("pem", ""))
         return revocations.list_serial_numbers()

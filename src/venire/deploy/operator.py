@@ -136,6 +136,10 @@ class OperatorDirectory:
             key=lambda item: (item.not_valid_before_utc, modification_times[item]),
         )
 
+    def read_certificates(self, *, role: str, name: str) -> list[x509.Certificate]:
+        paths = (self._issued_directory / role / name).glob("*.pem")
+        return [x509.load_pem_x509_certificate(path.read_bytes()) for path in paths]
+
     def record_certificate(self, certificate_pem: str, *, role: str, name: str) -> None:
         """Keep a copy of a certificate before it is released, so that it can be revoked."""
         if len(list(self._issued_directory.glob("*/*/*.pem"))) >= MAX_CERTIFICATE_COUNT:
@@ -147,8 +151,7 @@ class OperatorDirectory:
     def issue_revocations(self, *, role: str, name: str) -> str:
         """Return a PEM CRL for each certificate that has been issued to a process."""
         authority = self.read_keys().authority
-        paths = (self._issued_directory / role / name).glob("*.pem")
-        certificates = (x509.load_pem_x509_certificate(path.read_bytes()) for path in paths)
+        certificates = self.read_certificates(role=role, name=name)
         return "".join(issue_crl(authority, [item.serial_number]) for item in certificates)
 
     def create_genesis(self, beacon_key: bytes, policy: Policy) -> Genesis:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from venire.client.config import ClientConfig, load_client_config
+from venire.client.errors import GatewayError
 from venire.config import ConfigError, load_config
 from venire.deploy.ceremony import PLAN_FILE_NAME, Ceremony, format_file_name
 from venire.deploy.changes import Administrator
@@ -176,9 +177,20 @@ class Rollout:
         inventory, previous_inventories = self._inventory, self._list_previous_inventories()
         if self._operator.genesis_path.exists():
             self._policy = self._operator.read_genesis().policy
-            network = self._create_administrator().network
+            network = self._find_network()
             if self._applied or _is_running(network):
-                self._policy, statuses = network.fetch_policy(), network.fetch_statuses()
+                try:
+                    self._policy, statuses = network.fetch_policy(), network.fetch_statuses()
+                except GatewayError:
+                    # The network may have stopped for lack of the certificates to be renewed.
+                    is_unchanged = all(item == inventory for item in previous_inventories)
+                    has_resharing = reshares_key or self._attempts.has_resharing
+                    if has_resharing or not (
+                        self._applied and is_unchanged and self._renewed_machines
+                    ):
+                        raise
+                    self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
+                    return
                 check_signer_moves(inventory, self._policy, statuses)
                 check_gateway_moves(inventory, self._policy, statuses)
         addresses, listed = inventory.get_addresses("signer"), self._policy and self._policy.signers
@@ -218,10 +230,23 @@ class Rollout:
         write_json(self._attempts_path, attempts)
 
     def _create_administrator(self) -> Administrator:
+        return Administrator(self._operator, self._create_network(self._get_https_ca_path()))
+
+    def _create_network(self, ca_path: Path | None) -> RemoteNetwork:
         inventories = (*self._list_previous_inventories(), self._inventory)
         urls = list({url: None for item in inventories for url in item.list_gateway_urls()})
-        network = RemoteNetwork(self._operator.read_genesis(), urls, self._get_https_ca_path())
-        return Administrator(self._operator, network)
+        return RemoteNetwork(self._operator.read_genesis(), urls, ca_path)
+
+    def _find_network(self) -> RemoteNetwork:
+        """Until they restart, the gateways may have the other kind of HTTPS certificate."""
+        ca_path = self._get_https_ca_path()
+        network = self._create_network(ca_path)
+        other = self._create_network(None if ca_path else self._operator.ca_path)
+        # Public authorities are trusted only if an inventory has relied on them.
+        was_public = any(item.has_public_https() for item in self._list_previous_inventories())
+        if (was_public or not ca_path) and not _is_running(network) and _is_running(other):
+            return other
+        return network
 
     def _get_https_ca_path(self) -> Path | None:
         return None if self._inventory.has_public_https() else self._operator.ca_path
@@ -349,11 +374,18 @@ class Rollout:
         ]
 
     def _unlist_unknown_gateways(self) -> None:
-        """A gateway that a holder of the previous keys listed has no certificate to revoke."""
+        """A gateway that a holder of the previous keys listed has no certificate to revoke.
+
+        The next rollout retires any other that the inventory lacks.
+        """
         administrator = self._create_administrator()
         specs = {spec.name: spec for spec in self._inventory.list_gateway_specs()}
         policy = administrator.network.fetch_policy()
-        known_specs = tuple(spec for spec in policy.gateways if spec.name in specs)
+        known_specs = tuple(
+            spec
+            for spec in policy.gateways
+            if spec.name in specs or self._operator.is_known_process(role="gateway", name=spec.name)
+        )
         administrator.change_policy(policy, gateways=known_specs or tuple(specs.values()))
 
     def _change_policy(self, ceremony: Ceremony) -> None:

@@ -55,9 +55,12 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
         raise DeploymentError(f"{path} lacks generation {generation}; copy it from a gateway first")
     check_secret_rotation(administrator, policy)
     revoked_numbers = network.fetch_revoked_serial_numbers(operator.ca_path)
-    certificates = (
-        operator.read_latest_certificate(role="gateway", name=spec.name) for spec in policy.gateways
-    )
+    certificates = []
+    for name in sorted(names):
+        # A gateway may not have installed its latest certificate, which revokes the others.
+        if not (issued := operator.read_certificates(role="gateway", name=name)):
+            raise DeploymentError(f"the operator's directory has no certificate of gateway {name}")
+        certificates += issued
     recipients = [item for item in certificates if item.serial_number not in revoked_numbers]
     write_secrets(path, generations)
     sealed_secrets = seal_secrets(generations, recipients)
