@@ -8,7 +8,7 @@
 
 **Fix.** It is sealed to each unrevoked one. The command fails if no gateway reports the revocations.
 
-**Test.** `test_repeated_commands_withdraw_the_old_keys` in `tests/system/test_repeated_commands.py`.
+**Test.** `test_new_secret_is_sealed_to_each_unrevoked_key` in `tests/deploy/test_operator_directory.py`.
 Reproduction: `t3/uninstalled_certificate_breaks_rotation`.
 
 **Cost.** A leaked TLS key must be revoked before the rotation, as the manual says.

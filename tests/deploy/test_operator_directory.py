@@ -1,8 +1,13 @@
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
 import pytest
 from cryptography import x509
 
 from venire import files
+from venire.deploy import rotation
 from venire.deploy.operator import OperatorDirectory
+from venire.gateway.secret_file import unseal_secrets
 from venire.transport.authority import generate_key_and_request
 
 
@@ -11,6 +16,26 @@ def test_new_directory_survives_a_power_cut(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "sync_directory", synced_directories.append)
     OperatorDirectory(tmp_path / "first/second").create_keys()
     assert {tmp_path, tmp_path / "first"} <= set(synced_directories)
+
+
+def test_new_secret_is_sealed_to_each_unrevoked_key(tmp_path, monkeypatch):
+    administrator = MagicMock(operator=OperatorDirectory(tmp_path))
+    administrator.operator.create_keys()
+    key_paths, chains = [tmp_path / name for name in ("revoked", "installed", "uninstalled")], []
+    for path in key_paths:
+        key_pem, request_pem = generate_key_and_request()
+        path.write_text(key_pem)
+        chains.append(administrator.operator.issue_chain(request_pem, role="gateway", name="first"))
+    revoked = x509.load_pem_x509_certificate(chains[0].encode())
+    administrator.network.fetch_revoked_serial_numbers.return_value = [revoked.serial_number]
+    administrator.network.fetch_statuses.return_value = []
+    administrator.network.fetch_policy.return_value = SimpleNamespace(
+        rules_version=3, secret_generation=0, gateways=[SimpleNamespace(name="first")]
+    )
+    monkeypatch.setattr(rotation, "load_checked_keyring", MagicMock())
+    rotation.rotate_gateway_secret(administrator)
+    sealed = administrator.change_policy.call_args_list[0].kwargs["sealed_secrets"]
+    assert [len(unseal_secrets(sealed, path)) for path in key_paths] == [0, 2, 2]
 
 
 @pytest.mark.xfail(

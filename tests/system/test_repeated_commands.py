@@ -10,7 +10,6 @@ from tests.system.helpers import run_command
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol import ed25519
-from venire.transport.authority import generate_key_and_request
 
 
 class InterruptionError(Exception):
@@ -66,8 +65,6 @@ def test_repeated_commands_add_no_invite(operator):
 
 def test_repeated_commands_withdraw_the_old_keys(operator):
     network, directory = operator.network, operator.directory
-    # The secret must reach gateway-0 although it has not installed its latest certificate.
-    directory.issue_chain(generate_key_and_request()[1], role="gateway", name="gateway-0")
     operator.repeat_command("policy retire-gateway gateway-2")
     policy = network.fetch_policy()
     assert not policy.has_gateway("gateway-2")
