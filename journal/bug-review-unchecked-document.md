@@ -18,7 +18,7 @@
   `tests/review/test_commands.py::test_verify_rejects_other_document`. Expected to fail, in
   `tests/review/test_release_bundles.py`: `test_version_2_bundle_cannot_hide_operative_words`,
   `test_genuine_earlier_bundle_matches_its_file`.
-- **Scripts:** `review/k8_substituted_clauses`. `review/k8_version_2_bundles` still fails, for the two open
-  parts.
+- **Scripts:** `review/k8_substituted_clauses`, in a copy whose set-up uses version 4's tag `review-4`, with its
+  check unchanged. `review/k8_version_2_bundles` still fails, for the two open parts.
 - **Cost:** No bundle is green in the browser with its original file. A program that reads the `SHA-256` line
   must pass `--document`.
