@@ -15,6 +15,11 @@ A waiting `POST` with a long deadline escaped an erasure in the same way. A gate
 when its cutoff advances, and `admin erase` then advances it again. A submission that no gateway has admitted by then
 counts as sent after the erasure.
 
+**Still open.** A busy gateway queues bulk items before their admission, and a disconnect drops those, with or without
+`respond-async`. None was acknowledged. On one core that the cluster shared with a test run, 336 of 1,000 items were
+still queued 0.5 s after the first line. The open call is what bounds that queue's memory, so keeping them needs a limit
+of its own. That was not tried. `test_bulk_items_that_await_their_admission_outlive_their_call` is expected to fail.
+
 **Tests.** In `tests/gateway/test_admission.py`: `test_waiting_bulk_items_are_bound_on_arrival_and_outlive_their_call`,
 `test_erasure_binds_the_tenants_waiting_requests` and `test_bulk_items_without_a_quorum_are_refused_rather_than_shed`.
 
@@ -23,4 +28,4 @@ counts as sent after the erasure.
 
 **Cost.** A backlog that its caller abandons is still executed and billed. A call that is admitted
 with a deadline too short for its size ends in refusals, where it used to get some 429s. `admin erase` makes one more
-change, which takes 5 s while a gateway is down.
+change. The test that runs it beside a paused gateway took 53 s in one run on two busy cores.

@@ -192,3 +192,20 @@ def test_erasure_binds_the_tenants_waiting_requests(network):
         patch.setattr(RequestService, "release_waiting_requests", lambda _: None)
         store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
     assert count_bound_requests(cluster, ["id"]) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A disconnect removes the queued submissions"
+)
+def test_bulk_items_that_await_their_admission_outlive_their_call(network, monkeypatch):
+    cluster, _ = network
+    service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
+    with monkeypatch.context() as patch:
+        patch.setattr(service._queue_event, "set", lambda: None)
+        call = start_bulk_call(cluster, range(20))
+        cluster.loop.run_for(0.1)
+        call.cancel()
+        cluster.loop.run_for(0.1)
+    service._queue_event.set()
+    cluster.loop.run_for(1)
+    assert count_bound_requests(cluster, range(20)) == 20
