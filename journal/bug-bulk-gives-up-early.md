@@ -18,5 +18,8 @@ simpler, but released clients reject them.
 
 **Test.** The `test_chunk_*` and `test_queued_chunk_*` tests of `tests/client/test_retries.py`.
 
+**Scripts.** `clients/bulk_no_failover_after_backoff` started a gateway that was still draining, which does
+nothing. It passes in a copy that first waits for the exit, with the same check.
+
 **Cost.** With a wrong URL, `infer_many` logs the error after 2 s but raises it only after the deadline. A
 silent chunk repeats one request at most every 4 s. A stalled connection costs about 8 s.
