@@ -1,0 +1,9 @@
+# A dishonest fifth got honest caches excluded
+
+**Found.** A model found it as a tester of the nodes, with `nodes/old_link_version_excludes_honest_caches`.
+
+**Cause.** Checkers of each link version get their own publication, and reports were counted per publication. Nodes that alone stated a version were all of its recipients, so five reports excluded a cache.
+
+**Fix.** Open.
+
+**Test.** `tests/delivery/test_cache_abuse.py::test_minority_with_its_own_link_version_excludes_no_cache`.

@@ -1,0 +1,9 @@
+# One cache or one node stalled every model download
+
+**Found.** A model found it as a tester of the nodes, with `nodes/slow_cache_stalls_model_downloads` and `nodes/one_node_starves_model_downloads`. With one cache that declared 0.001 Mbit/s, no node got a new model. With one member that kept reconnecting, each chunk took about 2 s.
+
+**Cause.** A chunk that a cache held went directly only within `max_direct_mbit_s`, which is 0 by default, however long the cache was busy. Requests and the four slots for direct chunks belonged to links, so a node's replaced links kept theirs.
+
+**Fix.** Open.
+
+**Test.** `tests/delivery/test_model_fairness.py`.

@@ -1,0 +1,92 @@
+"""What dishonest caches and checkers must not achieve against honest ones."""
+
+import asyncio
+
+import pytest
+
+from tests.delivery.harness import count_open_streams, get_cache_url, list_keys, wait_until
+from tests.delivery.test_tasks import FAULTS
+from tests.support.ports import allocate_address
+from venire.protocol import messages
+from venire.transport import blobs
+from venire.transport.blob_server import BlobServer
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports count per link version")
+@pytest.mark.parametrize(("majority_version", "minority_version"), [(3, 2), (2, 3)])
+async def test_minority_with_its_own_link_version_excludes_no_cache(
+    network, majority_version, minority_version
+):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(25), await network.add_caches(1)
+    links = [network.links[key] for key in list_keys(nodes)]
+    for index, link in enumerate(links):
+        link.version = minority_version if index < 5 else majority_version
+    await network.run_task(nodes)
+    for digest in list(network.sender._publisher._publications):
+        for link in links[:5]:
+            network.sender.handle_message(link, messages.CacheMiss(digest))
+    assert network.sender.get_failed_addresses() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node reopens every closed stream")
+async def test_node_does_not_reopen_a_stream_that_sent_unrequested_stripes(network):
+    network.start_gateway()
+    [node], [cache] = await network.add_nodes(1), await network.add_caches(1)
+    await network.open_streams([node])
+    [connection], [session] = cache._cache.streams.values(), node._sessions
+    streams = list(session.streams.values())
+    connection.send_response(b"%x\r\n%b\r\n" % (60_000, bytes(60_000)) * 5)
+    await wait_until(lambda: count_open_streams(node) == 0)
+    network.sender._subscriptions.connect_nodes(network.links.values())
+    await network.run_task([node])  # The node handles its gateway's messages in order.
+    assert [stream for stream in session.streams.values() if stream not in streams] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reports stop the use of caches")
+async def test_next_task_goes_directly_after_every_checker_fell_back(network, monkeypatch):
+    monkeypatch.setattr(blobs, "_TIMEOUT_MARGIN_MS", 3_600_000)
+    network.start_gateway()
+    nodes, caches = await network.add_nodes(16), await network.add_caches(2)
+    for cache in caches:
+        cache.alter_response = FAULTS["stall"]
+    task = network.build_task()
+    replies = network.replies[task.task_id] = []
+    # A checker sends FetchTask after one timeout, and CacheMiss only after three.
+    for key in network.sender.send_task(task, list_keys(nodes)).cached_keys:
+        network.sender.handle_message(network.links[key], messages.FetchTask(task.task_id))
+    await wait_until(lambda: len(replies) == len(nodes))
+    task = network.build_task()
+    network.replies[task.task_id] = []
+    assert not network.sender.send_task(task, list_keys(nodes)).cached_keys
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late stripe is not reported")
+async def test_cache_whose_stripes_always_arrive_after_the_votes_is_excluded(network):
+    network.start_gateway()
+    nodes, [cache, *_] = await network.add_nodes(8), await network.add_caches(6)
+    responses = []
+    cache._cache._send_blob = lambda *arguments: responses.append(arguments)
+    for _ in range(10):
+        await network.run_task(nodes)
+        await wait_until(
+            lambda: len(responses) == len(nodes) or network.sender.get_failed_addresses()
+        )
+        while responses:
+            cache.send_blob(*responses.pop())
+    assert network.sender.get_failed_addresses() == [get_cache_url(cache)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a description's key is unproved")
+async def test_cache_cannot_direct_blobs_to_another_node(network):
+    network.start_gateway()
+    nodes, [victim] = await network.add_nodes(5), await network.add_nodes(1)
+    address = allocate_address()
+    server = BlobServer(blobs.CacheDescription(1, 50, *list_keys([victim])))
+    network.tasks[server] = asyncio.create_task(server.serve_address(address))
+    network.sender.set_epoch(network._build_epoch((f"http://{address}",)))
+    await wait_until(lambda: network.sender.count_usable_caches() or server.sent_bytes > 500)
+    start_bytes = victim.report.received_bytes
+    network.sender.prepare_inputs(network.build_task(), len(nodes))
+    await network.run_task([victim], network.build_task(text_size=10))
+    assert victim.report.received_bytes - start_bytes < 4000
