@@ -4,6 +4,8 @@
 
 **Cause.** One callback verified all signatures that had arrived together, and each again if one was invalid.
 
-**Fix.** Open.
+**Fix.** A relay verifies at most 16 signatures per iteration of its event loop, and skips those of closed connections, so the limit on handshakes bounds the work that is queued.
+
+**Cost.** A burst of valid signatures takes one more pairing per 16. The CPU time of a burst remains, and honest `Hello` messages queue behind it.
 
 **Test.** `tests/gateway/test_hello_burst.py`.

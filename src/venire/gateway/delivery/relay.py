@@ -194,7 +194,9 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         relay = self._relay
         message = self._challenge.compute_message(relay.network_id, relay.config.name)
         relay.hello_verifier.add_signature(
-            (hello.join.public_key, message, hello.signature), partial(self._handle_verdict, hello)
+            (hello.join.public_key, message, hello.signature),
+            partial(self._handle_verdict, hello),
+            self.transport.is_closing,
         )
 
     def _handle_verdict(self, hello: messages.Hello, is_valid: bool) -> None:
