@@ -4,6 +4,8 @@
 
 **Cause.** A chunk that a cache held went directly only within `max_direct_mbit_s`, which is 0 by default, however long the cache was busy. Requests and the four slots for direct chunks belonged to links, so a node's replaced links kept theirs.
 
-**Fix.** Open.
+**Fix.** A chunk goes directly once it has waited 2 s for its caches, or at once if each would take longer to send it. Requests and slots belong to a node's key.
+
+**Cost.** A rollout that saturates its caches now also uses the gateway's uplink, with at most four chunks in flight. Each of several dishonest members can still hold a slot for 1 s per turn.
 
 **Test.** `tests/delivery/test_model_fairness.py`.

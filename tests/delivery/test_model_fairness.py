@@ -55,7 +55,6 @@ async def count_served_links(links, *, poll_count):
     return sum(bool(link.relay.commands) for link in links)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requests wait for a slow cache")
 @pytest.mark.parametrize(("bytes_per_s", "poll_count"), [(100, 20), (300_000, 250)])
 async def test_chunks_go_directly_if_the_caches_are_too_slow(server, bytes_per_s, poll_count):
     cache = Cache("http://cache.invalid", parse_cache_url("http://cache.invalid"))
@@ -68,7 +67,6 @@ async def test_chunks_go_directly_if_the_caches_are_too_slow(server, bytes_per_s
     assert await count_served_links(links, poll_count=poll_count) >= models._MAX_CHUNKS_IN_FLIGHT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced link keeps its slot")
 async def test_reconnecting_node_holds_one_slot(server):
     for offset in range(8):
         server.handle_query(link := create_link(0), FetchModel(MODEL_ID, offset))

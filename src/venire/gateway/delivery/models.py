@@ -21,6 +21,8 @@ _CHUNK_TTL_S: Final = 600.0
 # rate follows the uplink's, and tasks queue behind at most 1 MiB.
 _MAX_CHUNKS_IN_FLIGHT: Final = 4
 _CHUNK_TIMEOUT_S: Final = 1.0
+# A chunk that waits this long for a cache, or would take as long on each, needs no direct budget.
+_MAX_CACHE_DELAY_S: Final = 2.0
 
 
 class ModelServer:
@@ -30,16 +32,23 @@ class ModelServer:
         self._budget = budget
         self._send_times_s: dict[Link, float] = {}  # Of the direct chunks in flight.
         self._latest_queries: dict[Link, FetchModel] = {}
-        # The waiting links, in order of arrival. A link has at most one request.
-        self._queues: dict[FetchModel, dict[Link, None]] = {}
+        # By public key. A node has at most one request and one slot, however often it reconnects.
+        self._latest_links: dict[bytes, Link] = {}
+        # The waiting links in order of arrival, each with `_poll_count` at its arrival.
+        self._queues: dict[FetchModel, dict[Link, int]] = {}
+        # Delays are counted in polls, so that a stall of this process is not attributed to caches.
+        self._poll_count = 0
         # The publisher drops each publication when it expires.
         self._publications: WeakValueDictionary[FetchModel, Publication] = WeakValueDictionary()
         self._queue_event = asyncio.Event()
 
     def handle_query(self, link: Link, query: FetchModel) -> None:
-        self.remove_link(link)
+        if not link.is_open:
+            return
+        self.remove_link(self._latest_links.get(link.join.public_key, link))
+        self._latest_links[link.join.public_key] = link
         self._latest_queries[link] = query
-        self._queues.setdefault(query, {})[link] = None
+        self._queues.setdefault(query, {})[link] = self._poll_count
         self._queue_event.set()
 
     def handle_ready(self, link: Link) -> None:
@@ -50,6 +59,7 @@ class ModelServer:
     def remove_link(self, link: Link) -> None:
         self._send_times_s.pop(link, None)
         if query := self._latest_queries.pop(link, None):
+            del self._latest_links[link.join.public_key]
             self._queues.get(query, {}).pop(link, None)
 
     async def run(self) -> None:
@@ -67,25 +77,32 @@ class ModelServer:
                     queries.append(query)
             if self._queues:
                 await asyncio.sleep(_POLL_INTERVAL_S)
+                self._poll_count += 1
             else:
                 self._queue_event.clear()
 
     def _send_chunk(self, query: FetchModel, link: Link) -> bool:
-        now_s = time.monotonic()
+        now_s, needs_budget = time.monotonic(), False
         if publication := self._publish_chunk(query):
-            caches = self._publisher.list_holders(publication)
-            cache = min(caches, key=lambda cache: cache.idle_time_s)
-            if cache.idle_time_s <= now_s + _POLL_INTERVAL_S:
+            caches = [
+                cache
+                for cache in self._publisher.list_holders(publication)
+                if cache.bytes_per_s * _MAX_CACHE_DELAY_S >= MODEL_CHUNK_SIZE_BYTES
+            ]
+            cache = min(caches, key=lambda cache: cache.idle_time_s, default=None)
+            if cache and cache.idle_time_s <= now_s + _POLL_INTERVAL_S:
                 reference = self._publisher.build_reference(publication, [cache], [link])
                 deliver_message(ModelChunk(b"", reference), [link])
                 return True
+            delay_s = (self._poll_count - self._queues[query][link]) * _POLL_INTERVAL_S
+            needs_budget = bool(caches) and delay_s < _MAX_CACHE_DELAY_S
         self._send_times_s = {
             item: time_s
             for item, time_s in self._send_times_s.items()
             if time_s + _CHUNK_TIMEOUT_S > now_s
         }
         if len(self._send_times_s) >= _MAX_CHUNKS_IN_FLIGHT or (
-            publication and not self._budget.take_token(now_s, MODEL_CHUNK_SIZE_BYTES)
+            needs_budget and not self._budget.take_token(now_s, MODEL_CHUNK_SIZE_BYTES)
         ):
             return False
         self._send_times_s[link] = now_s
