@@ -12,7 +12,6 @@ from venire.transport import blobs
 from venire.transport.blob_server import BlobServer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports count per link version")
 @pytest.mark.parametrize(("majority_version", "minority_version"), [(3, 2), (2, 3)])
 async def test_minority_with_its_own_link_version_excludes_no_cache(
     network, majority_version, minority_version

@@ -45,6 +45,9 @@ class Publication:
     data_stripe_count: int
     # Whether a beacon draws the recipients. Nodes that select themselves can exclude no cache.
     is_drawn: bool
+    # The checkers of its task, in all link versions and in the one that it serves.
+    checker_count: int = 0
+    recipient_count: int = 0
     # The caches that each node may still report, in the order of its reference.
     assignments: dict[Link, Sequence[Cache]] = field(default_factory=dict)
     request_counts: Counter[Cache] = field(default_factory=Counter)
@@ -52,6 +55,11 @@ class Publication:
 
     def has_failed(self, cache: Cache) -> bool:
         return self.miss_counts[cache] >= max(_MIN_MISS_COUNT, self.request_counts[cache] / 2)
+
+    def has_majority_against(self, cache: Cache) -> bool:
+        """Nodes choose their link version, so its reports are weighted by its share of checkers."""
+        weighted_count = self.miss_counts[cache] * self.recipient_count
+        return 2 * weighted_count >= self.request_counts[cache] * self.checker_count
 
 
 def count_stripes(size_bytes: int) -> int:
@@ -136,7 +144,11 @@ class Publisher:
             for index, cache in enumerate(publication.assignments.pop(link, ())):
                 if index in miss.stripe_indices:
                     publication.miss_counts[cache] += 1
-                    if publication.is_drawn and publication.has_failed(cache):
+                    if (
+                        publication.is_drawn
+                        and publication.has_failed(cache)
+                        and publication.has_majority_against(cache)
+                    ):
                         self.pool.exclude_cache(cache)
 
     def _assign_caches(

@@ -119,6 +119,8 @@ class TaskSender:
         for is_striped, group in groups.items():
             if group and (item := self._publish_inputs(task, len(group), is_striped=is_striped)):
                 cached_links.update(group)
+                item.checker_count += sum(map(len, groups.values()))
+                item.recipient_count += len(group)
                 if not (is_striped and self._subscriptions.forward_stripes(item, group)):
                     round_trip_count = 2
                 for reference, recipients in self._build_references(item, group, is_striped):
