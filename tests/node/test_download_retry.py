@@ -3,8 +3,6 @@
 import shutil
 from types import SimpleNamespace
 
-import pytest
-
 from tests.node.test_models import (  # noqa: F401
     EXTRA_MODEL_ID,
     count_models,
@@ -13,7 +11,6 @@ from tests.node.test_models import (  # noqa: F401
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new Directory retries")
 def test_model_is_loaded_after_disk_space_is_freed(cluster, live_engines, monkeypatch):  # noqa: F811
     with monkeypatch.context() as context:
         context.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=-1))

@@ -9,7 +9,7 @@ from typing import Final
 
 from venire.errors import VenireError
 from venire.model.weights import MAX_OUTLINE_SIZE_BYTES, InvalidModelError
-from venire.node.engines import EngineSet
+from venire.node.engines import EngineSet, InsufficientSpaceError
 from venire.node.fetching import BlobFetch
 from venire.node.limits import UsageMeter
 from venire.node.session import Session
@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 _PAUSE_POLL_INTERVAL_S: Final = 0.5
 # Thousands of downloads may share one uplink. After this, the node tries another gateway.
 _CHUNK_TIMEOUT_S: Final = 600.0
+# After a lack of space or an I/O error, either of which can end without an event.
+_RETRY_INTERVAL_S: Final = 30.0
 
 
 class ModelDownloader:
@@ -40,6 +42,7 @@ class ModelDownloader:
         self._meter = meter
         self.directory_event = asyncio.Event()  # The caller sets it after each change.
         self._errors: dict[bytes, str] = {}
+        self._retry_model_ids: set[bytes] = set()
         # The result is None if the caches fail or the session closes.
         self._pending_chunks: dict[Session, asyncio.Future[bytes | None]] = {}
 
@@ -59,6 +62,8 @@ class ModelDownloader:
                     )
                     self._errors[model_id] = f"{format_key(model_id)}: {error}"
                     session.unavailable_model_ids.add(model_id)
+                    if isinstance(error, OSError | InsufficientSpaceError):
+                        self._schedule_retry(model_id)
                 if model_id in self._engine_set.engines:
                     self._errors.pop(model_id, None)
                     handle_new_model()
@@ -87,6 +92,17 @@ class ModelDownloader:
     def handle_close(self, session: Session) -> None:
         if (future := self._pending_chunks.get(session)) and not future.done():
             future.set_result(None)
+
+    def _schedule_retry(self, model_id: bytes) -> None:
+        def retry_model() -> None:
+            self._retry_model_ids.remove(model_id)
+            for session in self._directories:
+                session.unavailable_model_ids.discard(model_id)
+            self.directory_event.set()
+
+        if model_id not in self._retry_model_ids:
+            self._retry_model_ids.add(model_id)
+            asyncio.get_running_loop().call_later(_RETRY_INTERVAL_S, retry_model)
 
     def _find_missing_model(self) -> tuple[Session, bytes] | None:
         missing = [
