@@ -24,7 +24,6 @@ async def server():
     await cancel_tasks(task)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each request gets a 503")
 async def test_connection_is_not_read_between_a_refusal_and_the_end_of_the_pause(server):
     reader, writer = await asyncio.open_connection(server.url.host, server.url.port)
     try:
@@ -49,3 +48,12 @@ async def test_reconnecting_client_gets_a_bounded_number_of_responses(server):
                 )
                 client.close()
     assert server.sent_bytes < 1000
+
+
+async def test_requests_count_as_received_bytes(server):
+    server.charge_received_bytes = (sizes := []).append
+    reader, writer = await asyncio.open_connection(server.url.host, server.url.port)
+    writer.write(REQUEST)
+    await reader.readuntil(b"\r\n\r\n")
+    writer.close()
+    assert sum(sizes) == len(REQUEST)

@@ -59,10 +59,12 @@ class BlobConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.activity_times_s.pop(self, None)
+        self._server.refused_connections.discard(self)
         if self.stream_path and self._server.streams.get(self.stream_path) is self:
             del self._server.streams[self.stream_path]
 
     def data_received(self, data: bytes) -> None:
+        self._server.charge_received_bytes(len(data))
         self._request_size_bytes += len(data)
         if self._request_size_bytes > MAX_REQUEST_SIZE_BYTES:
             self.transport.abort()
@@ -102,13 +104,17 @@ class BlobServer:
         description: CacheDescription,
         *,
         charge_sent_bytes: Callable[[int], None] = lambda size_bytes: None,
+        charge_received_bytes: Callable[[int], None] = lambda size_bytes: None,
         is_paused: Callable[[], object] = lambda: False,
         send_blob: Callable[[BlobConnection, bytes], None] = BlobConnection.send_response,
     ) -> None:
         self._description = encode_response(HTTPStatus.OK, msgspec.json.encode(description))
         self.sent_bytes = 0
         self.charge_sent_bytes = charge_sent_bytes
+        self.charge_received_bytes = charge_received_bytes
         self._is_paused = is_paused
+        # Those that got a 503. They are not read until the pause ends, so they cost nothing.
+        self.refused_connections: set[BlobConnection] = set()
         self._send_blob = send_blob
         self._blobs: dict[str, _Blob] = {}
         self._stored_size_bytes = 0
@@ -127,6 +133,8 @@ class BlobServer:
                 stack.callback(server.close)
             while True:
                 await asyncio.sleep(_SWEEP_INTERVAL_S)
+                while self.refused_connections and not self._is_paused():
+                    self.refused_connections.pop().transport.resume_reading()
                 now_s = loop.time()
                 self._close_connections(idle_before_s=now_s - 1.5 * MAX_IDLE_TIME_S)
                 for path in [path for path, blob in self._blobs.items() if blob.expiry_s < now_s]:
@@ -169,6 +177,8 @@ class BlobServer:
     def handle_request(self, connection: BlobConnection, path: str) -> None:
         if self._is_paused():
             connection.send_response(encode_response(HTTPStatus.SERVICE_UNAVAILABLE))
+            connection.transport.pause_reading()
+            self.refused_connections.add(connection)
         elif blob := self._blobs.get(path):
             self.mark_active(connection)
             self._send_blob(connection, blob.response)
