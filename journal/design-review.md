@@ -82,7 +82,6 @@ the quota.
 - `gateway/api/tenants.py` is a file format that the CLI and the launcher also use.
 - `Replica` holds both following and catch-up.
 - `model/datasets.py` chooses a CSV delimiter from the header, which the manual promises.
-- `venire review` prints no cause while it retries an unreachable network, by default for 10 s.
 
 ## Review of 0.2.0
 

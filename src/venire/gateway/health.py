@@ -24,7 +24,7 @@ class Health:
 
     def update(self, *, relays_and_verifiers: Iterable[Child], frontends: Iterable[Child]) -> None:
         self._has_stalled_frontend = not all(child.is_responsive() for child in frontends)
-        self._has_stalled_relay_or_verifier = not all(
+        self.has_stalled_relay_or_verifier = not all(
             child.is_responsive() for child in relays_and_verifiers
         )
         self._serving_peers = self._store.list_serving_peers()
@@ -67,7 +67,7 @@ class Health:
     def _find_serving_error(self, model_id: bytes) -> str | None:
         if not self._store.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
-        if self._has_stalled_relay_or_verifier:
+        if self.has_stalled_relay_or_verifier:
             return "a child process of the gateway is not responding"
         epoch = self._store.get_epoch()
         if len(epoch.roster) < compute_eligible_floor(epoch.reference_size):

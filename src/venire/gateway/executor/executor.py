@@ -48,6 +48,7 @@ class Executor:
         self._identity = identity
         self._epoch = epoch
         self._dishonest_count = 0
+        self.has_handled_round = False
         self._random = random
         self.detector = FailureDetector(epoch)
         self._pinger = Pinger(self.detector, now_ms)
@@ -117,6 +118,7 @@ class Executor:
     def handle_round(self, summary: RoundSummary, *, now_ms: float) -> list[Effect]:
         """Process each signed round in order."""
         header, epoch = summary.signed_header.header, summary.epoch
+        self.has_handled_round = True
         if epoch is not self._epoch or header.dishonest_count != self._dishonest_count:
             self._epoch, self._dishonest_count = epoch, header.dishonest_count
             self.detector.set_epoch(epoch, dishonest_count=header.dishonest_count)

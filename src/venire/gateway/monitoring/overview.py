@@ -23,6 +23,8 @@ class Traffic(Struct, frozen=True, kw_only=True):
     # The whole network's outcomes, or None if the gateway was not following the log.
     certified: int | None
     refused: int | None
+    # The period of both rates, which excludes an outage and can include time before a restart.
+    outcome_duration_ms: int | None = None
     # The network's totals of both at `time_ms`.
     outcome_counts: tuple[int, int] | None
     # This gateway's rejections with HTTP 429 and 503.

@@ -1,5 +1,6 @@
 """Assembles a gateway's status."""
 
+import time
 from collections.abc import Mapping
 from typing import Final
 
@@ -22,6 +23,7 @@ from venire.gateway.monitoring.traffic import MAX_WINDOW_S, TrafficHistory
 from venire.gateway.registrar import Registrar
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.interface import Store
+from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.threshold import compute_threshold
@@ -29,6 +31,8 @@ from venire.transport.dialing import parse_address
 
 # A failed request affects the diagnosis for this long.
 _FAILURE_WINDOW_S: Final = 10
+# Until its first signed round, a gateway allows its peers this long to answer their first poll.
+_STARTUP_TIMEOUT_S: Final = 5
 
 
 class StatusReporter:
@@ -45,6 +49,7 @@ class StatusReporter:
         secret_file: SecretFile,
     ) -> None:
         self._secret_file = secret_file
+        self._start_time_s = time.monotonic()
         self._config = config
         self._store = store
         self._registrar = registrar
@@ -116,7 +121,7 @@ class StatusReporter:
 
     def _describe_roles(self) -> dict[RoleName, RoleStatus]:
         """A role whose state this gateway cannot observe is omitted."""
-        epoch, peer_errors = self._store.get_epoch(), self._store.find_peer_errors()
+        epoch, peer_errors = self._store.get_epoch(), self._find_peer_errors()
         policy, model_id = epoch.policy, next(iter(epoch.manifests))
         log_errors = self._store.log.find_member_errors()
         roles: dict[RoleName, RoleStatus] = {
@@ -134,12 +139,16 @@ class StatusReporter:
         errors[self._config.has_ledger][self._config.name] = self._find_own_error(model_id)
         roles["gateways"] = count_members(errors[True], required_count=1)
         roles["light_gateways"] = count_members(errors[False], required_count=0)
-        roles["nodes"] = RoleStatus(
+        nodes = RoleStatus(
             total_count=len(epoch.roster),
             healthy_count=self._driver.count_eligible_nodes(model_id)
             - self._count_reported_nodes(),
             required_count=self._driver.executor.detector.count_required_nodes(),
         )
+        # The required count follows from a signed header. A hung relay makes its nodes time out.
+        may_be_symptom = nodes.margin < 0 and self._health.has_stalled_relay_or_verifier
+        if self._driver.executor.has_handled_round and not may_be_symptom:
+            roles["nodes"] = nodes
         if epoch.reference_size:
             roles["roster"] = RoleStatus(
                 total_count=epoch.reference_size,
@@ -147,6 +156,14 @@ class StatusReporter:
                 required_count=compute_eligible_floor(epoch.reference_size),
             )
         return roles
+
+    def _find_peer_errors(self) -> dict[str, str | None]:
+        """Omit the peers that have not yet had the time to respond to this gateway."""
+        errors = self._store.find_peer_errors()
+        uptime_s = time.monotonic() - self._start_time_s
+        if self._driver.executor.has_handled_round or uptime_s > _STARTUP_TIMEOUT_S:
+            return errors
+        return {name: error for name, error in errors.items() if error != NO_RESPONSE}
 
     def _count_reported_nodes(self) -> int:
         """Each gateway pings a part of the roster, and learns of the rest from failure reports."""

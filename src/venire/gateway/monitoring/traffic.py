@@ -34,6 +34,7 @@ class _Snapshot(NamedTuple):
     outcome_counts: tuple[int, int] | None
     rejection_counts: dict[int, int]
     stage_durations: dict[str, DurationHistogram]
+    is_restored: bool = False  # From before a restart, so only `outcome_counts` was measured.
 
 
 class TrafficHistory:
@@ -58,7 +59,9 @@ class TrafficHistory:
                 # Only the network's totals continue across a restart.
                 self._snapshots.append(
                     start._replace(
-                        time_s=start.time_s - age_s, outcome_counts=sample.outcome_counts
+                        time_s=start.time_s - age_s,
+                        outcome_counts=sample.outcome_counts,
+                        is_restored=True,
                     )
                 )
         self._snapshots.append(start)
@@ -103,14 +106,15 @@ class TrafficHistory:
 
 
 def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -> Traffic:
-    first, last = snapshots[0], snapshots[-1]
+    first, last = next(item for item in snapshots if not item.is_restored), snapshots[-1]
     duration_s = last.time_s - first.time_s
     # Between two readings of a current ledger, every new outcome belongs to that time.
     readings = [(item.time_s, *item.outcome_counts) for item in snapshots if item.outcome_counts]
-    certified = refused = None
+    certified = refused = outcome_duration_ms = None
     if len(readings) > 1 and last.outcome_counts:
         elapsed_s, *increases = map(sub, readings[-1], readings[0])
         certified, refused = (_compute_rate(increase, elapsed_s) for increase in increases)
+        outcome_duration_ms = int(elapsed_s * 1000)
     overloaded, unavailable = (
         _compute_rate(last.rejection_counts[status] - first.rejection_counts[status], duration_s)
         for status in (429, 503)
@@ -121,6 +125,7 @@ def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -
         duration_ms=int(duration_s * 1000),
         certified=certified,
         refused=refused,
+        outcome_duration_ms=outcome_duration_ms,
         outcome_counts=last.outcome_counts,
         overloaded=overloaded,
         unavailable=unavailable,

@@ -45,15 +45,23 @@ function createGatewayLinks() {
   );
 }
 
+// Returns null for a period of about a minute.
+function formatShortPeriod(durationMs) {
+  const durationS = Math.round(durationMs / 1000);
+  return durationS < 50 ? `${durationS} s` : null;
+}
+
 function renderTiles({ last_minute: traffic, network, rejection_counts: rejectionCounts }) {
-  const durationS = Math.round(traffic.duration_ms / 1000);
-  const scope = durationS < 50 ? `Over ${durationS} s; ` : "";
-  for (const [id, totalCount, period, className] of [
-    ["certified", network?.certified_count, "in total", ""],
-    ["refused", network?.refused_count, "in total", "critical"],
-    ["unavailable", rejectionCounts[503], "since start-up", "critical"],
-    ["overloaded", rejectionCounts[429], "since start-up", "warning"],
+  const { duration_ms: localMs, outcome_duration_ms: outcomeMs } = traffic;
+  updateChildren("stages-period", [`here, last ${formatShortPeriod(localMs) ?? "minute"}`]);
+  for (const [id, durationMs, totalCount, period, className] of [
+    ["certified", outcomeMs, network?.certified_count, "in total", ""],
+    ["refused", outcomeMs, network?.refused_count, "in total", "critical"],
+    ["unavailable", localMs, rejectionCounts[503], "since start-up", "critical"],
+    ["overloaded", localMs, rejectionCounts[429], "since start-up", "warning"],
   ]) {
+    const shortPeriod = formatShortPeriod(durationMs);
+    const scope = shortPeriod ? `Over ${shortPeriod}; ` : "";
     const rate = traffic[id];
     updateElement(id, { textContent: formatNumber(rate), className: rate ? className : "" });
     const note = `${scope}${formatNumber(totalCount)} ${period}`;

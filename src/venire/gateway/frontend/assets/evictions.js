@@ -10,11 +10,14 @@ let showsAllEvictions = false;
 
 function createEvictionRow({ index, time_ms: timeMs, invite_key: inviteKey, eviction: { entry } }) {
   const action = entry.draw ? "As a checker, it voted for" : "As a worker, it signed";
+  const { segment_index: first, inner_roots: innerRoots = [] } = entry.execution;
+  const last = first + innerRoots.length;
+  const segments = last > first ? `in segments ${first} to ${last}` : `segment ${first}`;
   return createRow([
     timeMs ? formatDateTime(timeMs) : "unknown",
     createElement("code", { textContent: formatKey(entry.public_key) }),
     inviteKey ? createElement("code", { textContent: formatKey(inviteKey) }) : "unknown",
-    `${action} an output that a quorum contradicted (segment ${entry.execution.segment_index}).`,
+    `${action} an output that a quorum contradicted (${segments}).`,
     createElement("a", {
       href: `v1/log/evictions?first=${index}&count=1`,
       download: `eviction-${index}.json`,
