@@ -4,11 +4,13 @@ import asyncio
 import os
 import shutil
 import signal
+from types import SimpleNamespace
 
 import pytest
 
 from tests.log.harness import LogCluster, read_records
 from tests.support.waiting import wait_until_async
+from venire.log.etcd import raft_log
 from venire.log.etcd.channel import messages
 from venire.log.etcd.command import get_peer_url
 from venire.log.interface import LogUnavailableError
@@ -177,3 +179,22 @@ async def test_restart_approval_applies_to_one_start(cluster):
     cluster.start_members(0, 1)
     assert await read_payloads(cluster, 0) == PAYLOADS
     assert not any(consume_restart_approval(config.state_directory) for config in cluster.configs)
+
+
+@pytest.mark.parametrize(
+    ("failure_command", "expected"),
+    [
+        ("kill -KILL $$", (2, 7)),
+        ("echo 'panic: no space left on device' >&2; exit 2", (2, 7)),
+        ("echo 'panic: walpb: crc mismatch' >&2; exit 2", raft_log.EMPTY_LOG_END),
+    ],
+    ids=["killed", "full disk", "damaged"],
+)
+async def test_only_damage_counts_as_an_empty_log(tmp_path, monkeypatch, failure_command, expected):
+    output = "newRaft 1 [term: 2, lastindex: 7, lastterm: 2]\nnow serving peer/client/metrics"
+    script = f'if mkdir "$0"; then {failure_command}; fi; echo "{output}" >&2'
+    command = ["/bin/sh", "-c", script, str(tmp_path / "has-failed")]
+    monkeypatch.setattr(raft_log, "build_isolated_command", lambda *_: command)
+    monkeypatch.setattr(raft_log, "_RETRY_INTERVAL_S", 0)
+    config = SimpleNamespace(state_directory=tmp_path)
+    assert await raft_log.read_log_end(config, tmp_path / "etcd") == expected

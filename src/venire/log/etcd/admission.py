@@ -71,7 +71,7 @@ async def _wait_for_earlier_end(config: LogMemberConfig, executable: Path) -> No
             await asyncio.sleep(2 * _POLL_INTERVAL_S)
 
     while True:
-        if end == EMPTY_LOG_END:  # The cause may have ended, like a full disk.
+        if end == EMPTY_LOG_END:  # The cause may have ended.
             end = await read_log_end(config, executable)
         with contextlib.suppress(TimeoutError):
             async with announce_log_end(config, end), asyncio.timeout(_WARNING_INTERVAL_S):

@@ -24,6 +24,12 @@ logger = logging.getLogger(__name__)
 _END_PATTERN: Final = re.compile(rb"newRaft .* lastindex: (\d+), lastterm: (\d+)")
 _STARTED_TEXT: Final = b"now serving peer/client/metrics"
 _FAILURE_PATTERN: Final = re.compile(rb'"level":"(fatal|panic)"|^panic|^fatal')
+# These failures do not show that the data is damaged.
+_TRANSIENT_FAILURE_PATTERN: Final = re.compile(
+    rb"no space left|disk quota|out of memory|cannot allocate memory|too many open files"
+    rb"|permission denied|read-only file system"
+)
+_RETRY_INTERVAL_S: Final = 2.0
 _MAX_LINE_SIZE_BYTES: Final = 1 << 20
 # A running etcd answers this line with an HTTP error.
 _GREETING: Final = b"venire-raft-log-end/1\r\n"
@@ -42,7 +48,16 @@ EMPTY_LOG_END: Final = RaftLogEnd(0, 0)
 
 
 async def read_log_end(config: LogMemberConfig, executable: Path) -> RaftLogEnd:
-    """Return the end that remains after etcd's own repairs, or EMPTY_LOG_END if it cannot start."""
+    """Return the end that remains after etcd's own repairs, or EMPTY_LOG_END if it is damaged.
+
+    EMPTY_LOG_END admits every other member, so a failure that leaves the data intact is retried.
+    """
+    while (end := await _try_reading_log_end(config, executable)) is None:
+        await asyncio.sleep(_RETRY_INTERVAL_S)
+    return end
+
+
+async def _try_reading_log_end(config: LogMemberConfig, executable: Path) -> RaftLogEnd | None:
     command, end, failure = build_isolated_command(executable, config), None, b""
     with tempfile.TemporaryDirectory(dir=config.state_directory) as socket_directory:
         async with run_child_etcd(
@@ -62,7 +77,8 @@ async def read_log_end(config: LogMemberConfig, executable: Path) -> RaftLogEnd:
                         raise LogError(f"{executable} did not report the end of its Raft log")
                     return end
     logger.warning("etcd cannot start", extra={"error": failure.decode(errors="replace")})
-    return EMPTY_LOG_END
+    # An etcd that was killed has logged no failure.
+    return EMPTY_LOG_END if failure and not _TRANSIENT_FAILURE_PATTERN.search(failure) else None
 
 
 @contextlib.asynccontextmanager
