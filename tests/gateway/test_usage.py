@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gateway.test_admission import block_tasks
+from tests.gateway.test_admission import block_tasks, count_statuses, start_call
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT
@@ -79,4 +79,32 @@ def test_crash_loses_no_count(network):
     cluster.loop.run_for(0.1)
     cluster.start_machine(machine)
     cluster.loop.run_for(10)
+    assert read_request_count(cluster) == first_count + 1
+
+
+@pytest.mark.parametrize("name", ["gateway-0", "gateway-2"])
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_id_that_a_tensor_call_repeats_is_answered_and_counts_once(network, name, is_bulk):
+    cluster, _ = network
+    first_count = read_request_count(cluster)
+    call = start_call(cluster, [0, 0, 1], gateway=name, deadline_ms=60_000, is_bulk=is_bulk)
+    assert count_statuses(cluster, call) == {"certified": 3}
+    assert read_request_count(cluster) == first_count + 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A restarted light gateway counts the ID again"
+)
+def test_retry_at_a_restarted_light_gateway_counts_once(network):
+    cluster, clients = network
+    first_count, machine = read_request_count(cluster), cluster.machines["gateway-2"]
+    options = {"wait_ms": 0, "deadline_ms": 120_000}
+    block_tasks(cluster)
+    call_gateway(clients, machine, "id", "text", **options)
+    cluster.loop.run_for(11)
+    machine.process.crash()
+    cluster.loop.run_for(0.1)
+    cluster.start_machine(machine)
+    cluster.loop.run_for(3)
+    call_gateway(clients, machine, "id", "text", **options)
     assert read_request_count(cluster) == first_count + 1

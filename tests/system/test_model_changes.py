@@ -75,6 +75,15 @@ def test_retry_returns_its_outcome_after_its_model_is_retired(cluster):
         infer_text(cluster, "first", "0" * 64)
 
 
+def test_retry_that_names_another_unlisted_model_gets_no_outcome(cluster):
+    infer_text(cluster, "first", "other")
+    run_admin(cluster, f"model retire {load_model().model_id.hex()}")
+    with pytest.raises(ConflictError, match="already bound to the model"):
+        infer_text(cluster, "first", "clauses")
+    with pytest.raises(GatewayError, match="unknown model"):
+        infer_text(cluster, "first", "misspelled")
+
+
 def test_request_that_is_bound_during_the_retirement_is_certified(cluster, monkeypatch):
     def bind_request_and_submit(network, entry):
         if not futures:

@@ -160,10 +160,10 @@ class RequestService:
             caller.send_result(Failure.from_error(read.call_id, error))
 
     def _submit_atomic_call(self, caller: Caller, submits: list[Submit]) -> None:
-        """The submissions have one tenant, model and deadline, and distinct keys."""
+        """The submissions have one tenant, model and deadline. A repeated key is a retry."""
         tenant_id = submits[0].read.tenant_id
         try:
-            keys = [item.read.request_key for item in submits]
+            keys = dict.fromkeys(item.read.request_key for item in submits)
             new_keys = [key for key in keys if not self._is_known(key)]
             if not new_keys:
                 for submit in submits:
@@ -177,6 +177,7 @@ class RequestService:
             new_key_set = set(new_keys)
             for submit in submits:
                 if submit.read.request_key in new_key_set:
+                    new_key_set.remove(submit.read.request_key)
                     self._start_request(caller, submit, log_time_ms, new_keys)
                     continue
                 with suppress(errors.OverloadedError):  # The call is already admitted.

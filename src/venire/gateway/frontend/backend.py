@@ -128,7 +128,11 @@ class Backend(ProcessConnection[_Incoming]):
         elif isinstance(message, messages.ExtendLease):
             if settings := message.settings:
                 self.authenticator = Authenticator(settings.tenants)
-                self.models = ModelCatalog(settings.policy, is_current=settings.is_current)
+                self.models = ModelCatalog(
+                    settings.policy,
+                    is_current=settings.is_current,
+                    previous=getattr(self, "models", None),
+                )
                 self.settings_event.set()
                 self.send_message(None)
             self.authenticator.lease_end_ms = message.end_ms

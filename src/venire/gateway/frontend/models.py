@@ -17,22 +17,28 @@ class UnknownModelError(InvalidRequestError):
 
 
 class ModelCatalog:
-    def __init__(self, policy: Policy, *, is_current: bool) -> None:
+    def __init__(
+        self, policy: Policy, *, is_current: bool, previous: "ModelCatalog | None" = None
+    ) -> None:
         self._is_current = is_current
         self._policy = policy
         self.manifests = {manifest.compute_model_id(): manifest for manifest in policy.models}
         self._names = {key: policy.get_model_name(key) or key.hex() for key in self.manifests}
         self._model_ids = {key.hex(): key for key in self.manifests}
         self._model_ids |= {name: key for key, name in self._names.items()}
+        # Includes the names of the earlier policies that this process has seen.
+        self._last_model_ids: dict[str, bytes] = (
+            previous._last_model_ids if previous else {}
+        ) | self._model_ids
 
     def is_explicit(self, reference: str | None) -> bool:
         return reference in self._model_ids
 
-    @staticmethod
-    def parse_model_id(reference: str | None) -> bytes | None:
-        """Return the ID that `reference` spells out, whether or not the policy lists it."""
-        match = re.fullmatch("[0-9a-f]{64}", reference or "")
-        return bytes.fromhex(match[0]) if match else None
+    def find_unlisted_model_id(self, reference: str) -> bytes | None:
+        """Return the ID that `reference` spells out or last named, or None if it is unknown."""
+        if re.fullmatch("[0-9a-f]{64}", reference):
+            return bytes.fromhex(reference)
+        return self._last_model_ids.get(reference)
 
     def find_model_id(self, reference: str | None, tenant: Tenant) -> bytes:
         """Return the model with the name or hex ID `reference`, or else the tenant's default."""

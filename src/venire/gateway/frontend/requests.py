@@ -11,7 +11,7 @@ from venire.clock import read_clock_ms
 from venire.errors import VenireError
 from venire.gateway.errors import UnavailableError, UnknownRequestError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
-from venire.gateway.frontend.models import UnknownModelError
+from venire.gateway.frontend.models import DEFAULT_MODEL_ALIAS, UnknownModelError
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.messages import Answer, EraseRequest, Failure, Read, Submit
 from venire.gateway.tenants import Tenant
@@ -226,7 +226,12 @@ class RequestClient:
             model_id = models.find_model_id(value.model, tenant)
         except UnknownModelError as error:
             # The ID may have been bound before its model was retired or renamed.
-            read = Read(call_id, tenant_id, key, False, None, models.parse_model_id(value.model))
+            unlisted_model_id = None
+            if value.model is not None and value.model != DEFAULT_MODEL_ALIAS:
+                unlisted_model_id = models.find_unlisted_model_id(value.model)
+                if unlisted_model_id is None:
+                    raise
+            read = Read(call_id, tenant_id, key, False, None, unlisted_model_id)
             rejection = error.with_traceback(None)
             return _Item(index, value.request_id, value.text, read, timeout_ms, rejection)
         named_model_id = model_id if models.is_explicit(value.model) else None
