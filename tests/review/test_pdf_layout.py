@@ -194,3 +194,68 @@ def test_drop_cap_starts_its_paragraph(cap, rest, start, is_floated):
         canvas.drawString(left, baseline, text)
     expected = ["Fees apply.", f"{start} party may assign this Agreement."]
     assert list_clauses(canvas.getpdfdata()) == expected
+
+
+def test_hanging_number_of_the_right_column_stays_in_its_column():
+    left = ["For any delay,", "however it arises,", "the Supplier is not", "liable."]
+    content = b"".join(draw_text(72, 700 - 14 * row, text) for row, text in enumerate(left))
+    content += draw_text(175, 700, "2.1") + draw_text(210, 700, "The Buyer pays")
+    content += draw_text(210, 686, "all fees.")
+    content += draw_text(175, 672, "2.2") + draw_text(210, 672, "The Buyer insures it.")
+    assert list_clauses(build_pdf(build_stream(content)))[1:] == [
+        " ".join(left),
+        "2.1 The Buyer pays all fees.",
+        "2.2 The Buyer insures it.",
+    ]
+
+
+def list_clauses_with_footer(pages, footer):
+    canvas = Canvas(None)
+    for number, lines in enumerate(pages, start=1):
+        for index, line in enumerate(lines):
+            canvas.drawString(72, 700 - 14 * index, line)
+        canvas.drawString(250, 40, footer.format(number))
+        canvas.showPage()
+    return list_clauses(canvas.getpdfdata())
+
+
+@pytest.mark.parametrize("footer", ["{} | Page", "Services Agreement {}"])
+def test_numbered_footer_does_not_split_a_sentence_in_capitals(footer):
+    start, end = "EXCEPT FOR FRAUD OF ITS OFFICERS, THE SUPPLIER SHALL NOT", "BE LIABLE FOR DELAYS."
+    pages = [["Fees apply.", start], [end, "Tax applies."], ["The Buyer may audit."]]
+    assert f"{start} {end}" in list_clauses_with_footer(pages, footer)
+
+
+@pytest.mark.parametrize(
+    "footer",
+    [
+        "{} | Page",
+        pytest.param(
+            "Services Agreement {}",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the number could be a value"
+            ),
+        ),
+    ],
+)
+def test_numbered_footer_does_not_join_the_next_page(footer):
+    pages = [["Fees apply."], ["The Buyer may audit."], ["Tax applies."]]
+    assert "The Buyer may audit." in list_clauses_with_footer(pages, footer)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "be liable.",
+        pytest.param(
+            "Buyer's costs.",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="each page's cells are marked separately"
+            ),
+        ),
+    ],
+)
+def test_row_that_continues_on_a_page_has_no_empty_cells(text):
+    rules = b"".join(b"%d 697 100 14 re S " % x for x in (68, 168, 268))
+    clauses = list_clauses(build_pdf(build_stream(rules + draw_text(272, 700, text))))
+    assert " ".join(clauses) == f"{FIRST_PAGE_TEXT} {text}"

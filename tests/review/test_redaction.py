@@ -167,6 +167,8 @@ def list_redacted_texts(*texts, **options):
         ("Reach the buyer at 252.227-7014.", "Reach the buyer at [PHONE]."),
         ("It pays in Year 1 - 5%.", "It pays in Year 1 - [AMOUNT]%."),
         ("Pay a 50,000 year-end bonus.", "Pay a [AMOUNT],000 year-end bonus."),
+        ("Pay 250,000 covering both years.", "Pay [AMOUNT],000 covering both years."),
+        ("Pay 75,000 subsequent years.", "Pay [AMOUNT],000 subsequent years."),
         ("Pay a 1,950 day rate.", "Pay a [AMOUNT],950 day rate."),
         ("Pay, as required by law, 48500 now.", "Pay, as required by law, [AMOUNT] now."),
         ("Pay 1500/month.", "Pay [AMOUNT]/month."),
@@ -273,6 +275,12 @@ def test_hyphenated_name_is_not_sent():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="verifiers protect the word 'Save'")
 def test_party_name_is_replaced_whole():
     assert list_redacted_texts("It binds Quillon Save Ltd.") == ["It binds [NAME]."]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verifiers protect condition words")
+@pytest.mark.parametrize("surname", ["Prior", "Till"])
+def test_surname_that_is_a_condition_word_is_replaced(surname):
+    assert surname not in list_redacted_texts(f"It binds Ms. Susan {surname}.")[0]
 
 
 def test_given_name_is_replaced():

@@ -57,6 +57,19 @@ OUTLINES = {
         "1. Apples cost $5.": "Exhibit A, § 1",
         "2. Pears cost $6.": "Exhibit A, § 2",
     },
+    "schedules numbered by their own number": {
+        "8.1 The parties act in good faith.": "§ 8.1",
+        "Schedule 1": "Schedule 1",
+        "1.1 The Supplier hosts it.": "Schedule 1, § 1.1",
+        "Schedule 2": "Schedule 2",
+        "2.1 The Supplier insures it.": "Schedule 2, § 2.1",
+    },
+    "quoted statute": {
+        "2.1 The Employee waives this provision.": "§ 2.1",
+        "§ 1542. A general release does not extend to unknown claims.": "",
+        "The Employee shall not compete.": "",
+        "3.1 The laws of California apply.": "§ 3.1",
+    },
     "other scripts": {
         "Article \uff12 Governing Law": "Article \uff12",
         "\u0663. Fees": "§ \u0663",
@@ -69,3 +82,22 @@ OUTLINES = {
 @pytest.mark.parametrize("name", OUTLINES)
 def test_clause_never_cites_an_earlier_section(name):
     assert list(assign_sections(OUTLINES[name])) == list(OUTLINES[name].values())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No later number shows that they were only listed"
+)
+def test_list_of_exhibits_after_the_last_section_starts_no_exhibit():
+    clauses = [
+        "9.1 These exhibits are part of this Agreement.",
+        "Exhibit A - Services",
+        "Exhibit B - Fees",
+        "This Agreement prevails over its exhibits.",
+    ]
+    assert assign_sections(clauses)[-1] in ("§ 9.1", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The initial is read as a numeral")
+def test_initial_starts_no_section():
+    clauses = ["2.1 The Buyer appoints an agent.", "I. Smith is that agent."]
+    assert assign_sections(clauses)[-1] in ("§ 2.1", "")

@@ -150,6 +150,28 @@ def test_text_under_white_text_box_is_omitted(origin):
 
 
 @pytest.mark.parametrize(
+    "page_break",
+    [
+        pytest.param('<w:r><w:br w:type="page"/></w:r>', id="break"),
+        pytest.param("<w:pPr><w:pageBreakBefore/></w:pPr>", id="paragraph property"),
+        pytest.param(
+            "<w:pPr><w:sectPr/></w:pPr>",
+            id="section",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only explicit page breaks are counted"
+            ),
+        ),
+    ],
+)
+def test_drawing_covers_no_text_of_the_next_page(page_break):
+    position = '<wp:positionV relativeFrom="paragraph"><wp:posOffset>355600</wp:posOffset>'
+    shape = build_shape(WHITE_FILL, build_paragraph("Tax too."))
+    shape = shape.replace("<wp:extent", f"{position}</wp:positionV><wp:extent")
+    clauses = read_word_clauses(f"{shape}<w:p>{page_break}</w:p>{build_paragraph('Fees apply.')}")
+    assert clauses == ["Tax too.", "Fees apply."]
+
+
+@pytest.mark.parametrize(
     ("alpha", "x_points", "is_covered"), [(255, 0, True), (0, 0, False), (255, 300, False)]
 )
 def test_only_opaque_picture_covers_text(alpha, x_points, is_covered):

@@ -105,7 +105,9 @@ class Outline {
   addLabel(label, isHeading) {
     const numbers = parseNumbers(label);
     const isInteger = /^\p{Nd}+$/u.test(label);
-    if (!/^\p{Nd}/u.test(label)) {
+    if (label[0] === "§" && this.topLevelNumber > 0 && this.topLevelNumber < numbers[0] - 1) {
+      this.section = "";
+    } else if (!/^\p{Nd}/u.test(label)) {
       [this.section, this.numbers, this.topLevelNumber] = [label, numbers, 0];
       this.hasMarkedNumbers = !/^part/i.test(label);
     } else if (
@@ -156,7 +158,7 @@ export function assignSections(rows) {
     const bareLabel = row.text.match(BARE_NUMBER)?.[1];
     const isHeading = isHeadingText(row.text);
     if (ATTACHMENT.test(label)) {
-      if (!previousOutline && hasBodyStarted)
+      if (!previousOutline && hasBodyStarted && !outline.attachment)
         [previousOutline, attachmentIndex] = [outline, results.length];
       outline = new Outline(hasBodyStarted ? label : "", outline.lastNumeral);
     } else if (label || bareLabel) {

@@ -64,7 +64,9 @@ class _Outline:
 
     def add_label(self, label: str, clause: str) -> None:
         numbers = _parse_numbers(label)
-        if not label[0].isdigit():
+        if label[0] == "\xa7" and 0 < self.top_level_number < numbers[0] - 1:
+            self.section = ""  # It can be the number of a quoted statute.
+        elif not label[0].isdigit():
             self.section, self.numbers, self.top_level_number = label, numbers, 0
             self.has_marked_numbers = not label.lower().startswith("part")
         elif (
@@ -119,7 +121,7 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
         label = outline.parse_label(clause)
         bare_label = match[1] if (match := _BARE_NUMBER.match(clause)) else ""
         if label.lower().startswith(ATTACHMENT_KINDS):
-            if previous_outline is None and has_body_started:
+            if previous_outline is None and has_body_started and not outline.attachment:
                 previous_outline, attachment_index = outline, len(references)
             outline = _Outline(label if has_body_started else "", last_numeral=outline.last_numeral)
         elif label or bare_label:

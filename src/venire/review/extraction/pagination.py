@@ -28,10 +28,14 @@ _ISOLATED_PAGE_NUMBER: Final = re.compile(
 )
 _NUMBER: Final = re.compile(r"(?<![\d.,])\d{1,4}(?![\d.,])")
 _PAGE_LABEL: Final = re.compile(r"\b(?:page|pg?\.) ?\Z", re.IGNORECASE)
+# One of Word's built-in footers is "1 | Page", with or without letter spacing.
+_PAGE_SUFFIX: Final = re.compile(r" ?\| ?p ?a ?g ?e", re.IGNORECASE)
 _PAGE_TOTAL: Final = re.compile(r"(?: of | ?/ ?)\d{1,4}")
 _MARKED_PAGE_NUMBER: Final = re.compile(r".*page.*|[-\u2013\u2014].*[-\u2013\u2014]", re.IGNORECASE)
 # A line of prose that breaks off. A label, such as "Notice period in months", is shorter.
-_UNFINISHED_LINE: Final = re.compile(r"(?:\S+ +){7}\S*[a-z,]\Z|\b(?:the|an?|any|and|or)\Z")
+_UNFINISHED_LINE: Final = re.compile(
+    r"(?:\S+ +){7}\S*[a-z,]\Z|(?<!\S)(?:[^\sa-z]+ +){7}[A-Z]+\Z|\b(?:the|an?|any|and|or)\Z"
+)
 # A unit, such as "months", is shorter.
 _CONTINUING_LINE: Final = re.compile(r"[a-z](?:\S* +\S+ +\S|.*[.,;:])")
 _CONTEXT_LENGTH: Final = 200
@@ -181,6 +185,8 @@ def _strip_leading_lines(
         ]
         for key in keys:
             if isinstance(key, str) or _PAGE_LABEL.search(key[0]) or _is_marked_page_number(line):
+                return key
+            if _PAGE_SUFFIX.fullmatch(key[2]):
                 return key
             if key[1] == 1 and _PAGE_TOTAL.fullmatch(key[2]) and key[2].endswith(str(len(pages))):
                 return key

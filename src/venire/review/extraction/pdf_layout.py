@@ -242,12 +242,13 @@ def _belongs_to_line(
         return False
     host_extent = _measure(glyphs)
     distance = max(host_extent.left - extent.right, extent.left - host_extent.right)
-    # Between two columns or cells, no line is stored that crosses the later one.
+    # Between two columns or cells, no line is stored that overlaps both.
     return distance < -margin or (
         host_index < index
         and distance <= _MAX_WORD_GAP * extent.size
         and any(
-            other.left < extent.right and extent.left < other.right
+            other.left < min(extent.right, host_extent.right)
+            and max(extent.left, host_extent.left) < other.right
             for other in extents[host_index + 1 : index]
         )
     )

@@ -57,9 +57,10 @@ def mark_empty_cells(
         for previous, item in pairwise([SPACE, *line]):
             if previous is SPACE and item is not SPACE and not item.is_omitted:
                 marker = item._replace(text=EMPTY_CELL, right=item.left, character_index=-1)
-                marked_line += [marker, SPACE] * count_empty_cells(
-                    rotate_point(item.center, -angle)
-                )
+                empty_count = count_empty_cells(rotate_point(item.center, -angle))
+                # A page that starts inside a sentence continues a row of the previous page.
+                if not (item is glyphs[0] and item.text.islower()):
+                    marked_line += [marker, SPACE] * empty_count
             marked_line.append(item)
     return marked_lines
 

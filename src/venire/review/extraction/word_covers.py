@@ -18,6 +18,7 @@ from venire.review.extraction.elements import Element, parse_integer
 from venire.review.extraction.visibility import EMUS_PER_POINT, is_large_foreground_shape
 
 _PARAGRAPH, _TEXT, _ANCHOR, _PICTURE = map(qn, ("w:p", "w:t", "wp:anchor", "pic:pic"))
+_BREAK, _BREAK_BEFORE = map(qn, ("w:br", "w:pageBreakBefore"))
 # Of 11 pt text on a portrait page.
 _LINE_HEIGHT_POINTS: Final = 14
 _LINE_WIDTH_POINTS: Final = 468
@@ -48,13 +49,28 @@ def _is_hidden(properties: Element) -> bool:
 
 def remove_covered_text(root: Element, part: Part) -> bool:
     """Empty the paragraphs that an opaque drawing may cover, and return whether any had text."""
-    has_removed = False
-    for anchor in list(root.iter(_ANCHOR)):
+    has_removed, anchors = False, list(root.iter(_ANCHOR))
+    page_indices = _count_page_breaks(root) if anchors else {}
+    for anchor in anchors:
         if any(_is_opaque(item, part) for item in anchor.iter(_PICTURE, *SHAPE_TAGS)):
             for element in list(_find_covered_texts(anchor)):
-                has_removed |= bool((element.text or "").strip())
-                element.text = ""
+                if page_indices[element] == page_indices[anchor]:
+                    has_removed |= bool((element.text or "").strip())
+                    element.text = ""
     return has_removed
+
+
+def _count_page_breaks(root: Element) -> dict[Element, int]:
+    """Return the number of explicit page breaks before each text and anchor."""
+    counts, break_count = {}, 0
+    for element in root.iter(_TEXT, _ANCHOR, _BREAK, _BREAK_BEFORE):
+        if element.tag == _BREAK:
+            break_count += element.get(qn("w:type")) == "page"
+        elif element.tag == _BREAK_BEFORE:
+            break_count += element.get(qn("w:val")) not in ("0", "false", "off")
+        else:
+            counts[element] = break_count
+    return counts
 
 
 def _is_opaque(shape: Element, part: Part) -> bool:

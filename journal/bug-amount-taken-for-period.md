@@ -1,0 +1,19 @@
+# Redaction sent amounts near "years"
+
+**Found by** an independent tester, a model, with `v3/redaction_keeps_amounts_and_surnames`.
+
+**Symptom.** "250,000 covering both years" was sent whole, and so are the surnames Prior and Till. Both are regressions since
+0.3.0.
+
+**Cause.** Version 4 of the rules protects a number up to two words before a plural unit of time, and words that state a
+condition.
+
+**Fix.** A number with a thousands separator or five digits is no count of weeks, months, quarters or years. It becomes
+"[AMOUNT],000", because verifiers protect its last group.
+
+**Test.** `tests/review/test_redaction.py`, the two cases with "years".
+
+**Cost.** "1,000 years" loses its first digit.
+
+**Open.** Smaller amounts in that position, and the surnames (`test_surname_that_is_a_condition_word_is_replaced`, expected to
+fail). A verifier cannot tell the surname from the condition.

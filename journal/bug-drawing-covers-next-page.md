@@ -1,0 +1,16 @@
+# A scanned signature in a Word file removed clauses of the next page
+
+**Found by** an independent tester, a model, with `v3/word_signature_removes_clauses`.
+
+**Symptom.** The clauses were not reviewed, and only a general notice said so. It is a regression since 0.3.0.
+
+**Cause.** The estimate of the paragraphs under a drawing ignored page breaks.
+
+**Fix.** A drawing covers no text beyond an explicit page break.
+
+**Test.** `tests/review/test_word_display.py::test_drawing_covers_no_text_of_the_next_page`.
+
+**Cost.** None known.
+
+**Open.** Section breaks (that test's case `section`, expected to fail), breaks from a style, paragraph spacing and tables are
+still ignored.

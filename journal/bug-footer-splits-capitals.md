@@ -1,0 +1,15 @@
+# A numbered footer separated "SHALL NOT" from "BE LIABLE"
+
+**Found by** an independent tester, a model, with `v3/footer_splits_sentence`.
+
+**Cause.** Since the fix for values that were dropped as page numbers, such a footer moved only where a lowercase line broke off,
+and "1 | Page" was no page label.
+
+**Fix.** A line of eight or more words in capitals also breaks off, and "1 | Page" is a page label.
+
+**Test.** `tests/review/test_pdf_layout.py::test_numbered_footer_does_not_split_a_sentence_in_capitals`.
+
+**Cost.** None known.
+
+**Open.** Between two sentences, a footer such as "Services Agreement 2" stays, because its number could be a value, and joins the
+next page's first clause (`test_numbered_footer_does_not_join_the_next_page`, expected to fail).

@@ -1,0 +1,20 @@
+# Findings cited an earlier schedule, or a quoted statute
+
+**Found by** an independent tester, a model, with `v3/schedule_cited_as_previous` and `v3/quoted_statute_becomes_section`.
+
+**Symptom.** Paragraph 2.1 of Schedule 2 was cited under Schedule 1, and the text after a quoted "§ 1542." under that number. Both
+are regressions since 0.3.0.
+
+**Cause.** An attachment's own numbering could mark the next attachment as only listed, and a number with a section sign had no
+sequence check.
+
+**Fix.** Only the body's numbering marks attachments as listed. A signed number that skips ahead of plain section numbers makes
+the section uncertain. The browser has the same rules.
+
+**Test.** `tests/review/test_sections.py::test_clause_never_cites_an_earlier_section`.
+
+**Cost.** A list of annexes inside an exhibit starts an annex, as in 0.3.0.
+
+**Open.** A list of exhibits after the last numbered section counts as exhibits
+(`test_list_of_exhibits_after_the_last_section_starts_no_exhibit`), and a sentence that starts with "I. Smith" counts as section I
+(`test_initial_starts_no_section`). Both tests are expected to fail. No fix was tried.
