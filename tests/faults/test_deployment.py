@@ -87,7 +87,7 @@ def test_signer_is_rebuilt_from_an_old_disk_and_during_a_change_of_the_authority
         site.stop_service("machine-2", "signer")
         shutil.rmtree(keys_path.parent)
         run_command(f"admin rotate ca --operator {tmp_path}/operator")
-        site.apply_inventory()
+        site.apply_inventory("--trust-data")
         # The beacon's threshold now needs the rebuilt signer.
         site.stop_service("machine-0", "signer")
         certify_clause(site.config_path)

@@ -2,6 +2,7 @@
 
 import base64
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 
@@ -61,6 +62,16 @@ def test_repeated_commands_add_no_invite(operator):
     assert len(invites) == len({key for item in operator.entries for key in item.invite_keys}) == 2
     operator.run_admin(command, expected_error="2 of the invites have already ended")
     assert operator.run_admin("invite issue --count 2").split() != invites
+
+
+def test_invite_of_an_interrupted_command_is_not_issued_after_a_key_rotation(operator, monkeypatch):
+    with monkeypatch.context() as patch, suppress(InterruptionError):
+        patch.setattr(RemoteNetwork, "submit_entry", Mock(side_effect=InterruptionError))
+        operator.run_admin("invite issue")
+    [path] = operator.directory.pending_invites_directory.iterdir()
+    leaked_invite = path.read_text()
+    operator.run_admin("rotate operator-key")
+    assert leaked_invite not in operator.run_admin("invite issue")
 
 
 def test_repeated_commands_withdraw_the_old_keys(operator):

@@ -38,12 +38,18 @@ def command() -> None:
     help="Give a machine new TLS keys and all its files again. Repeatable.",
 )
 @click.option("--reshare", "reshares_key", is_flag=True, help="Give every signer a new share.")
+@click.option(
+    "--trust-data",
+    is_flag=True,
+    help="For a new CA beside lost machines: assert that no remaining disk was restored.",
+)
 def apply_inventory(
     inventory_path: Path,
     operator: OperatorDirectory,
     listen_address: str | None,
     renewed_machines: tuple[str, ...],
     reshares_key: bool,
+    trust_data: bool,
 ) -> None:
     """Create the network of INVENTORY, or change the running one to match it.
 
@@ -63,6 +69,7 @@ def apply_inventory(
         listen_address=listen_address or inventory.enrollment_address,
         renewed_machines=renewed_machines,
         reshares_key=reshares_key,
+        trust_data=trust_data,
     )
 
 

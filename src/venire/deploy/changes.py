@@ -67,7 +67,8 @@ class Administrator:
             raise DeploymentError(
                 "reissuing needs rules version 2; run `venire admin policy upgrade`"
             )
-        arguments = msgspec.msgpack.encode([count, validity_s, replaced_keys])
+        # An invite that was stored before a rotation of the operator key may have leaked with it.
+        arguments = msgspec.msgpack.encode([count, validity_s, replaced_keys, policy.operator_key])
         path = self.operator.pending_invites_directory / f"{sha256(arguments).hexdigest()}.txt"
         invites = path.read_text().split() if path.exists() else []
         if not invites or decode_invitation(invites[0]).invite.expiry_ms < time.time() * 1000:

@@ -59,13 +59,16 @@ def apply_inventory(
     listen_address: str,
     renewed_machines: Collection[str] = (),
     reshares_key: bool = False,
+    trust_data: bool = False,
 ) -> None:
     """A new CA is distributed first, because no other change can connect without it."""
     if unknown_names := set(renewed_machines) - inventory.machines.keys():
         raise DeploymentError(f"the inventory has no machine {', '.join(unknown_names)}")
     if operator.pending_authority_path.exists() and operator.genesis_path.exists():
-        rollout = Rollout(inventory, operator, report, has_new_authority=True)
-        reshares_key |= bool(rollout.run(listen_address))
+        rollout = Rollout(
+            inventory, operator, report, has_new_authority=True, trust_data=trust_data
+        )
+        rollout.run(listen_address)
         renewed_machines = set(renewed_machines) - rollout.list_machine_names()
     rollout = Rollout(
         inventory, operator, report, renewed_machines=renewed_machines, reshares_key=reshares_key
@@ -93,11 +96,13 @@ class Rollout:
         renewed_machines: Collection[str] = (),
         reshares_key: bool = False,
         has_new_authority: bool = False,
+        trust_data: bool = False,
     ) -> None:
         self._inventory = inventory
         self._operator = operator
         self._report = report
         self._has_new_authority = has_new_authority
+        self._trust_data = trust_data
         self._directory = operator.ca_path.parent
         self._applied_path = self._directory / "applied-inventory.json"
         self._attempts_path = self._directory / "incomplete-apply.json"
@@ -147,11 +152,14 @@ class Rollout:
             self._wait_for_file("finished", self._mailboxes)
         for old in self._removed_processes:
             self._report(f"Stop {old.name} on {old.machine_name}, and erase its directory.")
+        keyless = [name for name, box in self._mailboxes.items() if "lacks-keys" in box.received]
         if not self._has_new_authority:
             write_json(self._applied_path, self._inventory)
             self._attempts_path.unlink(missing_ok=True)
+        elif keyless:  # The next rollout reshares, even if it belongs to a later command.
+            write_json(self._attempts_path, replace(self._attempts, has_resharing=True))
         self._operator.pending_authority_path.unlink(missing_ok=True)
-        return [name for name, box in self._mailboxes.items() if "lacks-keys" in box.received]
+        return keyless
 
     def _plan_authority_change(self) -> None:
         """A machine that the inventory has dropped may be lost, so nothing waits for it."""
@@ -351,6 +359,11 @@ class Rollout:
         if self._has_new_authority:
             running = []  # A restarted log member cannot reach one that has the previous CA.
         approved_roles = self._list_unconfirmable_roles() if self._has_new_authority else []
+        if approved_roles and not self._trust_data:
+            raise DeploymentError(
+                f"too few machines remain to confirm that the disks of {approved_roles} are "
+                "current; if none was restored from a copy, repeat the command with --trust-data"
+            )
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
                 self._mailboxes[name].sent["start"] = " ".join(approved_roles).encode()

@@ -109,7 +109,8 @@ class TenantAdministrator:
 
         # The first cutoff makes the gateways bind the waiting requests, which the second covers.
         self._edit_tenants(advance_cutoff)
-        _, tenants_round = self._edit_tenants(advance_cutoff)
+        # The final wait for the leases is for a later round, so it covers this one.
+        _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
         while True:
             reports = [item for item in network.fetch_progress() if item.erased_round is not None]
             if not reports:
@@ -120,7 +121,7 @@ class TenantAdministrator:
             if 2 * complete_count > len(reports):
                 break
             time.sleep(_POLL_INTERVAL_S)
-        network.wait_out_leases(network.fetch_latest_header().round)
+        network.wait_out_leases(max(network.fetch_latest_header().round, tenants_round))
         return not network.has_version_1_requests()
 
     def import_files(self) -> list[Tenant] | None:
@@ -156,7 +157,9 @@ class TenantAdministrator:
         self._store_tenants(tenants, previous, keyring)
         return tenants
 
-    def _edit_tenants(self, edit: Callable[[list[Tenant]], Result]) -> tuple[Result, int]:
+    def _edit_tenants(
+        self, edit: Callable[[list[Tenant]], Result], *, waits_for_leases: bool = True
+    ) -> tuple[Result, int]:
         """Return the result of `edit`, and the round that holds the change."""
         for _ in range(_MAX_ATTEMPT_COUNT):
             previous = self._network.fetch_tenants()
@@ -164,11 +167,18 @@ class TenantAdministrator:
             tenants = self._decrypt_tenants(previous, keyring)
             result = edit(tenants)
             with suppress(ConflictError):
-                return result, self._store_tenants(tenants, previous, keyring)
+                return result, self._store_tenants(
+                    tenants, previous, keyring, waits_for_leases=waits_for_leases
+                )
         raise DeploymentError(f"other commands changed the tenants {_MAX_ATTEMPT_COUNT} times")
 
     def _store_tenants(
-        self, tenants: list[Tenant], previous: ChangeTenants | None, keyring: Keyring
+        self,
+        tenants: list[Tenant],
+        previous: ChangeTenants | None,
+        keyring: Keyring,
+        *,
+        waits_for_leases: bool = True,
     ) -> int:
         # A gateway's file or a leaked operator key may have set a time that erases future requests.
         time_ms = self._network.fetch_latest_header().time_ms
@@ -181,7 +191,8 @@ class TenantAdministrator:
             operator_secret=self._operator.read_keys().operator_secret,
         )
         round_number = self._network.submit_tenants(entry)
-        self._network.wait_out_leases(round_number)
+        if waits_for_leases:
+            self._network.wait_out_leases(round_number)
         return round_number
 
     def _decrypt_tenants(self, entry: ChangeTenants | None, keyring: Keyring) -> list[Tenant]:
