@@ -13,3 +13,6 @@
   `test_browser.py::test_page_states_each_verdict`.
 - **Scripts:** None.
 - **Cost:** None.
+
+**Open.** The browser cannot read replies that share one line (`tests/web/test_agreement.py::test_replies_on_one_line_are_verified`,
+expected to fail). No fix was tried.

@@ -19,3 +19,6 @@ a proxy makes of an older client's call. Rejecting slashes alone would not do: `
 **Cost.** For an ID with an empty, `.` or `..` segment, the new client needs upgraded gateways. A caller
 that uses only the path stays exposed if the proxy leaves no slash, as for `/b` or `a/../b`: the gateway
 receives exactly the call that erases `b`.
+
+`tests/api/test_requests.py::test_path_alone_erases_only_its_id_through_a_proxy_that_normalizes_paths`, expected to fail, shows the
+remainder: a `DELETE` of `/b` or `a/../b` without the query.

@@ -133,6 +133,18 @@ def test_client_erases_only_its_id_through_a_proxy_that_normalizes_paths(
     assert caller.read_reply(kept_id).status == 410
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The normalized path is that of the other ID"
+)
+@pytest.mark.parametrize("prefix", ["/", "a/../"])
+def test_path_alone_erases_only_its_id_through_a_proxy_that_normalizes_paths(caller, prefix):
+    kept_id = generate_id()
+    caller.submit_text(kept_id)
+    path = "/v1/requests/" + quote(prefix + kept_id, safe="")
+    caller.send_request("DELETE", quote(posixpath.normpath(unquote(path))))
+    assert caller.read_reply(kept_id).status == 200
+
+
 @pytest.mark.parametrize(
     ("target", "detail"),
     [
