@@ -90,6 +90,17 @@ def test_move_is_refused_unless_the_other_processes_can_serve(
         plan_rollout(tmp_path, monkeypatch, *inventories, stopped_names.split())
 
 
+def test_signers_restart_during_a_move_only_if_enough_others_stay(tmp_path, monkeypatch):
+    def plan_move(moved_names):
+        settings = {"signer": {"verifier_count": 2}}
+        inventory = replace(build_inventory(moved_names), settings=settings)
+        plan_rollout(tmp_path / str(len(moved_names)), monkeypatch, build_inventory(), inventory)
+
+    plan_move(["signer-0"])
+    with pytest.raises(DeploymentError, match="signer-2, signer-3, signer-4 would restart"):
+        plan_move(["signer-0", "signer-1"])
+
+
 def test_only_log_member_cannot_move(tmp_path, monkeypatch):
     inventories = [build_inventory(names, COUNTS | {"log": 1}) for names in ([], ["log-0"])]
     with pytest.raises(DeploymentError, match="the only log member cannot move"):

@@ -4,7 +4,7 @@ A moved process restarts at its new address before the others know it, so those 
 able to serve, and to change the policy, without it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from venire.deploy.errors import DeploymentError
 from venire.deploy.inventory import Inventory
@@ -37,7 +37,10 @@ def check_log_moves(inventory: Inventory, previous_inventories: Sequence[Invento
 
 
 def check_signer_moves(
-    inventory: Inventory, policy: Policy, statuses: Sequence[GatewayStatus]
+    inventory: Inventory,
+    policy: Policy,
+    statuses: Sequence[GatewayStatus],
+    restarted_names: Set[str],
 ) -> None:
     addresses = inventory.get_addresses("signer")
     staying_names = {
@@ -51,6 +54,14 @@ def check_signer_moves(
         raise DeploymentError(
             f"only {live_count} running signers would keep their addresses, and the beacon needs "
             f"{threshold}. Move fewer signers in each apply, or first add signers under new names."
+        )
+    # A restarted signer waits for one other signer of every threshold, at the listed addresses.
+    is_confirmable = live_count - 1 > len(policy.signers) - threshold
+    waiting_names = sorted(staying_names & restarted_names)
+    if len(staying_names) < len(policy.signers) and waiting_names and not is_confirmable:
+        raise DeploymentError(
+            f"{', '.join(waiting_names)} would restart while too few other signers are at their "
+            "listed addresses. Move the signers in one apply, and make other changes in the next."
         )
 
 

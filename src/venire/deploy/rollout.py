@@ -199,7 +199,9 @@ class Rollout:
                         raise
                     self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
                     return
-                check_signer_moves(inventory, self._policy, statuses)
+                signers = inventory.iterate_processes("signer")
+                restarted_names = {item.name for item in signers if self._is_changed(item)}
+                check_signer_moves(inventory, self._policy, statuses, restarted_names)
                 check_gateway_moves(inventory, self._policy, statuses)
         addresses, listed = inventory.get_addresses("signer"), self._policy and self._policy.signers
         self._has_ceremony = (
