@@ -10,3 +10,7 @@ signers that they could not reach. It is a regression from the check of restarte
 **Test.** `tests/deploy/test_moves.py::test_signers_restart_during_a_move_only_if_enough_others_stay`.
 
 **Cost.** Such a change takes two runs of `apply`.
+
+The replacement of lost machines with a signer and a log member had the same effect (`v3/replacing_lost_machine_stops_network`),
+because a log member's new address restarts the signers. It is refused too: the signers are replaced first
+(`test_lost_signers_are_replaced_before_a_log_member_moves`).

@@ -101,6 +101,18 @@ def test_signers_restart_during_a_move_only_if_enough_others_stay(tmp_path, monk
         plan_move(["signer-0", "signer-1"])
 
 
+@pytest.mark.parametrize("moved_names", [[], ["log-2"]])
+def test_lost_signers_are_replaced_before_a_log_member_moves(tmp_path, monkeypatch, moved_names):
+    inventory, lost_names = build_inventory(moved_names), ["signer-3", "signer-4"]
+    machines = {
+        name: replace(machine, signer=f"new-{name}") if name in lost_names else machine
+        for name, machine in inventory.machines.items()
+    }
+    inventory, error = replace(inventory, machines=machines), "wait for signer-3, signer-4"
+    with pytest.raises(DeploymentError, match=error) if moved_names else nullcontext():
+        plan_rollout(tmp_path, monkeypatch, build_inventory(), inventory, lost_names)
+
+
 def test_only_log_member_cannot_move(tmp_path, monkeypatch):
     inventories = [build_inventory(names, COUNTS | {"log": 1}) for names in ([], ["log-0"])]
     with pytest.raises(DeploymentError, match="the only log member cannot move"):

@@ -48,7 +48,8 @@ def check_signer_moves(
         for spec in policy.signers
         if addresses.get(spec.name, spec.peer_address) == spec.peer_address
     }
-    live_count = len(staying_names & {name for status in statuses for name in status.live_peers})
+    live_names = {name for status in statuses for name in status.live_peers}
+    live_count = len(staying_names & live_names)
     threshold = compute_threshold(len(policy.signers))
     if len(staying_names) < len(policy.signers) and live_count < threshold:
         raise DeploymentError(
@@ -56,12 +57,16 @@ def check_signer_moves(
             f"{threshold}. Move fewer signers in each apply, or first add signers under new names."
         )
     # A restarted signer waits for one other signer of every threshold, at the listed addresses.
-    is_confirmable = live_count - 1 > len(policy.signers) - threshold
+    # A stopped one can return, unless the inventory has removed it.
+    available_names = staying_names & (live_names | addresses.keys())
+    absent_names = sorted({spec.name for spec in policy.signers} - available_names)
     waiting_names = sorted(staying_names & restarted_names)
-    if len(staying_names) < len(policy.signers) and waiting_names and not is_confirmable:
+    is_confirmable = len(available_names) - 1 > len(policy.signers) - threshold
+    if absent_names and waiting_names and not is_confirmable:
         raise DeploymentError(
-            f"{', '.join(waiting_names)} would restart while too few other signers are at their "
-            "listed addresses. Move the signers in one apply, and make other changes in the next."
+            f"{', '.join(waiting_names)} would restart and wait for {', '.join(absent_names)}. "
+            "First apply only the signers' moves or replacements, and then the other changes, "
+            "such as a log member's address."
         )
 
 

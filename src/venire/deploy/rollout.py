@@ -200,7 +200,7 @@ class Rollout:
                     self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
                     return
                 signers = inventory.iterate_processes("signer")
-                restarted_names = {item.name for item in signers if self._is_changed(item)}
+                restarted_names = {item.name for item in signers if self._has_new_config(item)}
                 check_signer_moves(inventory, self._policy, statuses, restarted_names)
                 check_gateway_moves(inventory, self._policy, statuses)
         addresses, listed = inventory.get_addresses("signer"), self._policy and self._policy.signers
@@ -274,6 +274,9 @@ class Rollout:
     def _is_changed(self, process: Process) -> bool:
         if self._renews_certificate(process) or (process.role == "signer" and self._has_ceremony):
             return True
+        return self._has_new_config(process)
+
+    def _has_new_config(self, process: Process) -> bool:
         config = self._inventory.build_config(process)
         return not all(
             (old := _find_process(item, process)) and item.build_config(old) == config
