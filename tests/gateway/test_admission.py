@@ -7,7 +7,8 @@ import pytest
 
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
-from tests.simulation.clients import TENANT
+from tests.simulation.clients import TENANT, Clients
+from tests.simulation.cluster import SimulatedCluster
 from venire.gateway.errors import OverloadedError
 from venire.gateway.executor import scheduler
 from venire.gateway.light.calls import RemoteCalls
@@ -209,3 +210,16 @@ def test_bulk_items_that_await_their_admission_outlive_their_call(network, monke
     service._queue_event.set()
     cluster.loop.run_for(1)
     assert count_bound_requests(cluster, range(20)) == 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A bulk item is bound on arrival, and never shed"
+)
+def test_bulk_items_beyond_the_capacity_get_429_instead_of_refusals():
+    with SimulatedCluster(gateway_count=1, max_commits_per_second=1) as cluster:
+        for _ in range(10):
+            cluster.add_node()
+        if not Clients(cluster).wait_for_service(timeout_s=30):
+            raise TimeoutError("no service")
+        counts = count_statuses(cluster, start_bulk_call(cluster, range(1_000), deadline_ms=1_500))
+    assert counts["refused"] <= 50, counts
