@@ -6,11 +6,10 @@
 
 **Cause.** The estimate of the paragraphs under a drawing ignored page breaks.
 
-**Fix.** A drawing covers no text beyond an explicit page break.
+**Fix.** A drawing covers no text beyond an explicit page break, or a section break that starts a page.
 
 **Test.** `tests/review/test_word_display.py::test_drawing_covers_no_text_of_the_next_page`.
 
 **Cost.** None known.
 
-**Open.** Section breaks (that test's case `section`, expected to fail), breaks from a style, paragraph spacing and tables are
-still ignored.
+**Open.** Breaks from a style, paragraph spacing and tables are still ignored.

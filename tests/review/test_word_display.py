@@ -154,13 +154,7 @@ def test_text_under_white_text_box_is_omitted(origin):
     [
         pytest.param('<w:r><w:br w:type="page"/></w:r>', id="break"),
         pytest.param("<w:pPr><w:pageBreakBefore/></w:pPr>", id="paragraph property"),
-        pytest.param(
-            "<w:pPr><w:sectPr/></w:pPr>",
-            id="section",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only explicit page breaks are counted"
-            ),
-        ),
+        pytest.param("<w:pPr><w:sectPr/></w:pPr>", id="section"),
     ],
 )
 def test_drawing_covers_no_text_of_the_next_page(page_break):
@@ -169,6 +163,17 @@ def test_drawing_covers_no_text_of_the_next_page(page_break):
     shape = shape.replace("<wp:extent", f"{position}</wp:positionV><wp:extent")
     clauses = read_word_clauses(f"{shape}<w:p>{page_break}</w:p>{build_paragraph('Fees apply.')}")
     assert clauses == ["Tax too.", "Fees apply."]
+
+
+def test_drawing_covers_text_after_a_continuous_section_break():
+    position = '<wp:positionV relativeFrom="paragraph"><wp:posOffset>355600</wp:posOffset>'
+    shape = build_shape(WHITE_FILL, build_paragraph("Tax too."))
+    shape = shape.replace("<wp:extent", f"{position}</wp:positionV><wp:extent")
+    clauses = read_word_clauses(
+        f"{shape}<w:p><w:pPr><w:sectPr/></w:pPr></w:p>{build_paragraph('Fees apply.')}"
+        '<w:p><w:pPr><w:sectPr><w:type w:val="continuous"/></w:sectPr></w:pPr></w:p>'
+    )
+    assert clauses == ["Tax too.", COVERED]
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ A file records no layout, so the positions of the paragraphs after a drawing's a
 import math
 from collections.abc import Iterator
 from io import BytesIO
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 from typing import Final
 
 from docx.opc.part import Part
@@ -61,16 +61,33 @@ def remove_covered_text(root: Element, part: Part) -> bool:
 
 
 def _count_page_breaks(root: Element) -> dict[Element, int]:
-    """Return the number of explicit page breaks before each text and anchor."""
-    counts, break_count = {}, 0
-    for element in root.iter(_TEXT, _ANCHOR, _BREAK, _BREAK_BEFORE):
-        if element.tag == _BREAK:
+    """Return the number of explicit page and section breaks before each text and anchor."""
+    counts, break_count, page_starts = {}, 0, set(_find_section_page_starts(root))
+    for element in root.iter(_PARAGRAPH, _TEXT, _ANCHOR, _BREAK, _BREAK_BEFORE):
+        if element.tag == _PARAGRAPH:
+            break_count += element in page_starts
+        elif element.tag == _BREAK:
             break_count += element.get(qn("w:type")) == "page"
         elif element.tag == _BREAK_BEFORE:
             break_count += element.get(qn("w:val")) not in ("0", "false", "off")
         else:
             counts[element] = break_count
     return counts
+
+
+def _find_section_page_starts(root: Element) -> Iterator[Element]:
+    """Yield the first top-level paragraph of each later section that starts on a new page."""
+    # A section's properties are in its last paragraph, and their type tells how it starts.
+    sections = [
+        item for item in root.iter(qn("w:sectPr")) if item.getparent().tag != qn("w:sectPrChange")
+    ]
+    for section, next_section in pairwise([*sections, None]):
+        paragraph = next(section.iterancestors(_PARAGRAPH), None)
+        if paragraph is None or paragraph.getparent().tag != qn("w:body"):
+            continue
+        start_type = None if next_section is None else next_section.find(qn("w:type"))
+        if start_type is None or start_type.get(qn("w:val")) not in ("continuous", "nextColumn"):
+            yield from islice(paragraph.itersiblings(_PARAGRAPH), 1)
 
 
 def _is_opaque(shape: Element, part: Part) -> bool:
