@@ -9,12 +9,11 @@ are regressions since 0.3.0.
 sequence check.
 
 **Fix.** Only the body's numbering marks attachments as listed. A signed number that skips ahead of plain section numbers makes
-the section uncertain. The browser has the same rules.
+the section uncertain, and so does a sentence that starts like "I. Smith" after such numbers. The browser has the same rules.
 
-**Test.** `tests/review/test_sections.py::test_clause_never_cites_an_earlier_section`.
+**Test.** `tests/review/test_sections.py::test_clause_never_cites_an_earlier_section` and `test_initial_starts_no_section`.
 
 **Cost.** A list of annexes inside an exhibit starts an annex, as in 0.3.0.
 
 **Open.** A list of exhibits after the last numbered section counts as exhibits
-(`test_list_of_exhibits_after_the_last_section_starts_no_exhibit`), and a sentence that starts with "I. Smith" counts as section I
-(`test_initial_starts_no_section`). Both tests are expected to fail. No fix was tried.
+(`test_list_of_exhibits_after_the_last_section_starts_no_exhibit`, expected to fail). No fix was tried.

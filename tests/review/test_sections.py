@@ -97,7 +97,6 @@ def test_list_of_exhibits_after_the_last_section_starts_no_exhibit():
     assert assign_sections(clauses)[-1] in ("§ 9.1", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The initial is read as a numeral")
 def test_initial_starts_no_section():
     clauses = ["2.1 The Buyer appoints an agent.", "I. Smith is that agent."]
     assert assign_sections(clauses)[-1] in ("§ 2.1", "")

@@ -107,6 +107,8 @@ class Outline {
     const isInteger = /^\p{Nd}+$/u.test(label);
     if (label[0] === "§" && this.topLevelNumber > 0 && this.topLevelNumber < numbers[0] - 1) {
       this.section = "";
+    } else if (label === "§ I" && this.topLevelNumber > 0 && !isHeading) {
+      this.section = "";
     } else if (!/^\p{Nd}/u.test(label)) {
       [this.section, this.numbers, this.topLevelNumber] = [label, numbers, 0];
       this.hasMarkedNumbers = !/^part/i.test(label);

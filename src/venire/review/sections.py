@@ -66,6 +66,8 @@ class _Outline:
         numbers = _parse_numbers(label)
         if label[0] == "\xa7" and 0 < self.top_level_number < numbers[0] - 1:
             self.section = ""  # It can be the number of a quoted statute.
+        elif label == "\xa7 I" and self.top_level_number > 0 and not is_heading(clause):
+            self.section = ""  # It can be a person's initial.
         elif not label[0].isdigit():
             self.section, self.numbers, self.top_level_number = label, numbers, 0
             self.has_marked_numbers = not label.lower().startswith("part")
