@@ -6,7 +6,7 @@ A file records no layout, so the positions of the paragraphs after a drawing's a
 import math
 from collections.abc import Iterator
 from io import BytesIO
-from itertools import chain, islice, pairwise
+from itertools import chain, islice, zip_longest
 from typing import Final
 
 from docx.opc.part import Part
@@ -81,7 +81,7 @@ def _find_section_page_starts(root: Element) -> Iterator[Element]:
     sections = [
         item for item in root.iter(qn("w:sectPr")) if item.getparent().tag != qn("w:sectPrChange")
     ]
-    for section, next_section in pairwise([*sections, None]):
+    for section, next_section in zip_longest(sections, sections[1:]):
         paragraph = next(section.iterancestors(_PARAGRAPH), None)
         if paragraph is None or paragraph.getparent().tag != qn("w:body"):
             continue
