@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -11,7 +12,7 @@ from aiohttp.test_utils import RawTestServer
 from tests.client.test_hedging import FakeEndpoint, run_in_virtual_time
 from tests.support.network import TENANT_ID
 from venire.client import AsyncClient, hedging
-from venire.client.bulk import ChunkSubmitter, split_submissions
+from venire.client.bulk import ChunkSubmitter, JobProgress, split_submissions
 from venire.client.endpoint import Endpoint, create_session
 from venire.client.errors import OverloadedError, UnavailableError
 from venire.client.failover import GatewayPool
@@ -47,7 +48,7 @@ def get_elapsed_s():
     return asyncio.get_running_loop().time() - 1000
 
 
-async def submit_chunk(wait_for_outcome, *, latency_s=0.01, gateway_count=3):
+async def submit_chunk(wait_for_outcome, *, latency_s=0.01, gateway_count=3, **options):
     """Submit two requests with a deadline of 600 s, and return the elapsed time."""
 
     async def accept_reply(endpoint, reply, submission):
@@ -63,6 +64,7 @@ async def submit_chunk(wait_for_outcome, *, latency_s=0.01, gateway_count=3):
         max_resubmission_count=0,
         deadline_s=600,
         retry_timeout_s=10,
+        **options,
     ).run()
     assert [results[index].request_id for index in range(2)] == ["a", "b"]
     return get_elapsed_s()
@@ -181,3 +183,16 @@ def test_get_reply_waits_only_for_the_remaining_time_after_a_restart(genesis_pat
         return await client.get_reply("a", wait_ms=30_000), get_elapsed_s()
 
     assert run_in_virtual_time(read_reply()) == (pending, pytest.approx(30, abs=0.01))
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+def test_chunk_retries_a_429_while_other_chunks_get_results(has_progress):
+    async def reject_until_backlog_ends(item_count):
+        if has_progress:
+            progress.result_time_s = asyncio.get_running_loop().time()
+        if get_elapsed_s() < 900:
+            raise OverloadedError("the queue is full", 429)
+
+    progress = JobProgress()
+    with nullcontext() if has_progress else pytest.raises(OverloadedError):
+        run_in_virtual_time(submit_chunk(reject_until_backlog_ends, progress=progress))

@@ -12,7 +12,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from venire.client.bulk import ChunkSubmitter, split_submissions
+from venire.client.bulk import ChunkSubmitter, JobProgress, split_submissions
 from venire.client.config import (
     ClientConfigError,
     load_client_config,
@@ -164,6 +164,7 @@ class AsyncClient:
         # Every request is checked against the limits before any is sent.
         chunks = iter(list(split_submissions(submissions)))
         results: dict[int, Reply | GatewayError] = {}
+        progress = JobProgress()
 
         def store_result(index: int, result: Reply | GatewayError) -> None:
             results[index] = result
@@ -180,6 +181,7 @@ class AsyncClient:
                     max_resubmission_count=max_resubmission_count,
                     deadline_s=deadline_ms / 1000,
                     retry_timeout_s=self._retry_timeout_s,
+                    progress=progress,
                 ).run()
 
         await run_together(*(submit_chunks() for _ in range(concurrency)))

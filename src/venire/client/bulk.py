@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
@@ -72,6 +73,14 @@ def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, I
         yield chunk
 
 
+@dataclass(slots=True)
+class JobProgress:
+    """Shared by the chunks of one job."""
+
+    # The loop's time of the last result of any chunk.
+    result_time_s: float = -math.inf
+
+
 @dataclass(kw_only=True)
 class ChunkSubmitter:
     pool: GatewayPool
@@ -83,6 +92,7 @@ class ChunkSubmitter:
     max_resubmission_count: int
     deadline_s: float
     retry_timeout_s: float
+    progress: JobProgress = field(default_factory=JobProgress)
     _line_count: int = 0
     # The items for which the current call has sent no line.
     _unanswered: dict[str, Item] = field(default_factory=dict)
@@ -109,6 +119,8 @@ class ChunkSubmitter:
                     distrusted.add(endpoint)
                 if not isinstance(error, OverloadedError):
                     self.pool.mark_unhealthy(endpoint)
+                else:
+                    self._follow_job_progress()
                 if len(distrusted) == len(self.pool.endpoints):
                     raise
                 if loop.time() >= self._end_time_s:
@@ -122,11 +134,18 @@ class ChunkSubmitter:
                     has_logged = True
                     _logger.info("Retrying for up to %.0f s. Last error: %s", remaining_s, error)
                 await asyncio.sleep(min(compute_backoff_s(error, failure_count), remaining_s))
+                if is_expected:
+                    self._follow_job_progress()
                 failure_count, last_error = failure_count + 1, error
 
     def _extend_timeout(self) -> None:
         timeout_s = self.deadline_s + self.retry_timeout_s
         self._end_time_s = asyncio.get_running_loop().time() + timeout_s
+
+    def _follow_job_progress(self) -> None:
+        """The job's other chunks can be the cause of a 429, so their results count too."""
+        end_time_s = self.progress.result_time_s + self.deadline_s + self.retry_timeout_s
+        self._end_time_s = max(self._end_time_s, end_time_s)
 
     def _get_remaining_s(self) -> float:
         return self._end_time_s - asyncio.get_running_loop().time()
@@ -218,6 +237,7 @@ class ChunkSubmitter:
 
     def _finish_item(self, item: Item, reply: Reply) -> None:
         del self.pending[reply.request_id]
+        self.progress.result_time_s = asyncio.get_running_loop().time()
         self._extend_timeout()
         if reply.status == "refused" and item.resubmission_count < self.max_resubmission_count:
             request_id = derive_request_id(reply.request_id)
