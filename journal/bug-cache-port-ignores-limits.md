@@ -9,3 +9,6 @@
 **Cost.** A refused connection's next request waits until up to 1 s after the pause.
 
 **Test.** `tests/transport/test_paused_cache.py`.
+
+A refused connection is not read, so its close goes unnoticed: a paused cache can hold up to 8,192 such descriptors until the pause
+ends (`v4/cache_reconnects_ignore_limits`). That is part of the open bug, and no fix was tried.

@@ -64,7 +64,9 @@ class BlobConnection(asyncio.Protocol):
             del self._server.streams[self.stream_path]
 
     def data_received(self, data: bytes) -> None:
-        self._server.charge_received_bytes(len(data))
+        # Charges during a pause would let anonymous uploads extend it without a bound.
+        if not self._server.is_refusing():
+            self._server.charge_received_bytes(len(data))
         self._request_size_bytes += len(data)
         if self._request_size_bytes > MAX_REQUEST_SIZE_BYTES:
             self.transport.abort()
@@ -173,6 +175,9 @@ class BlobServer:
         self.activity_times_s[connection] = asyncio.get_running_loop().time()
         if len(self.activity_times_s) > MAX_CONNECTION_COUNT:
             self._close_oldest_connection()
+
+    def is_refusing(self) -> bool:
+        return bool(self._is_paused())
 
     def handle_request(self, connection: BlobConnection, path: str) -> None:
         if self._is_paused():
