@@ -4,7 +4,7 @@
 
 **Cause.** A paused cache read every request and answered it with 503. The bytes of requests were not counted.
 
-**Fix.** After a 503, a connection is not read until the pause ends, and the bytes of requests count. This is partial: a paused cache still accepts new connections and answers each once, so a client that reconnects is unbounded. `test_reconnecting_client_gets_a_bounded_number_of_responses` is expected to fail for that. Closing the port during a pause was not tried.
+**Fix.** After a 503, a connection is not read until the pause ends. This is partial: the bytes of requests [are still not counted](bug-uploads-extend-pause.md), and a paused cache still accepts new connections and answers each once, so a client that reconnects is unbounded. `test_reconnecting_client_gets_a_bounded_number_of_responses` is expected to fail for that. Closing the port during a pause was not tried.
 
 **Cost.** A refused connection's next request waits until up to 1 s after the pause.
 

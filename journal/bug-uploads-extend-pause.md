@@ -1,12 +1,13 @@
-# Anonymous uploads to a cache port kept its node paused
+# Anonymous uploads to a cache port paused its node for hours
 
 **Found by** an independent tester, a model, with `v4/cache_uploads_pause_node`.
 
-**Cause.** Since received bytes count towards the bandwidth limit, those that arrived during a pause added to its length without a
-bound. It is a regression since 0.3.0.
+**Cause.** A fix since 0.3.0 charged the bytes that a cache port receives to the bandwidth limit, so 3 s of uploads ran up hours
+of debt.
 
-**Fix.** Bytes that arrive during a pause are not charged.
+**Fix.** That charge is undone, with its test. Ending it once the node refuses work was tried first, and the script still failed:
+494 MB were charged before that.
 
-**Test.** `tests/transport/test_paused_cache.py::test_requests_count_as_received_bytes_until_a_pause`.
+**Test.** None in the suite, because the charging code is gone. The script above shows it.
 
 **Cost.** As in 0.3.0, those bytes are missing from the node's traffic.

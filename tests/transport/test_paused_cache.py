@@ -48,14 +48,3 @@ async def test_reconnecting_client_gets_a_bounded_number_of_responses(server):
                 )
                 client.close()
     assert server.sent_bytes < 1000
-
-
-@pytest.mark.parametrize("is_paused", [False, True])
-async def test_requests_count_as_received_bytes_until_a_pause(server, is_paused):
-    server.is_paused = is_paused
-    server.charge_received_bytes = (sizes := []).append
-    reader, writer = await asyncio.open_connection(server.url.host, server.url.port)
-    writer.write(REQUEST)
-    await reader.readuntil(b"\r\n\r\n")
-    writer.close()
-    assert sum(sizes) == (0 if is_paused else len(REQUEST))

@@ -94,7 +94,6 @@ class Node:
         self._cache = BlobServer(
             CacheDescription(1, upload_mbit_s, self.identity.join.public_key),
             charge_sent_bytes=self.meter.charge_sent_bytes,
-            charge_received_bytes=self.meter.charge_received_bytes,
             is_paused=self._is_refusing_work,
             send_blob=self.send_blob,
         )

@@ -64,9 +64,7 @@ class BlobConnection(asyncio.Protocol):
             del self._server.streams[self.stream_path]
 
     def data_received(self, data: bytes) -> None:
-        # Charges during a pause would let anonymous uploads extend it without a bound.
-        if not self._server.is_refusing():
-            self._server.charge_received_bytes(len(data))
+        # These bytes are not charged: an anonymous upload could then pause the node for hours.
         self._request_size_bytes += len(data)
         if self._request_size_bytes > MAX_REQUEST_SIZE_BYTES:
             self.transport.abort()
@@ -106,14 +104,12 @@ class BlobServer:
         description: CacheDescription,
         *,
         charge_sent_bytes: Callable[[int], None] = lambda size_bytes: None,
-        charge_received_bytes: Callable[[int], None] = lambda size_bytes: None,
         is_paused: Callable[[], object] = lambda: False,
         send_blob: Callable[[BlobConnection, bytes], None] = BlobConnection.send_response,
     ) -> None:
         self._description = encode_response(HTTPStatus.OK, msgspec.json.encode(description))
         self.sent_bytes = 0
         self.charge_sent_bytes = charge_sent_bytes
-        self.charge_received_bytes = charge_received_bytes
         self._is_paused = is_paused
         # Those that got a 503. They are not read until the pause ends, so they cost nothing.
         self.refused_connections: set[BlobConnection] = set()
@@ -175,9 +171,6 @@ class BlobServer:
         self.activity_times_s[connection] = asyncio.get_running_loop().time()
         if len(self.activity_times_s) > MAX_CONNECTION_COUNT:
             self._close_oldest_connection()
-
-    def is_refusing(self) -> bool:
-        return bool(self._is_paused())
 
     def handle_request(self, connection: BlobConnection, path: str) -> None:
         if self._is_paused():
