@@ -78,8 +78,8 @@ async def _wait_for_earlier_end(config: LogMemberConfig, executable: Path) -> No
                 await run_until_first(*(poll_peer(peer, end) for peer in config.get_other_peers()))
                 return
         logger.warning(
-            "not voting until a quorum of the other members confirms that this disk is current; "
-            "if one is lost permanently, restart with --trust-data",
+            "waiting, and not voting until a quorum of the other members confirms that this disk "
+            "is current; if one is lost permanently, restart with --trust-data",
             extra={"unreachable_members": errors},
         )
 
