@@ -9,3 +9,6 @@
 **Cost.** A rollout that saturates its caches now also uses the gateway's uplink, with at most four chunks in flight. Each of several dishonest members can still hold a slot for 1 s per turn.
 
 **Test.** `tests/delivery/test_model_fairness.py`.
+
+**Still open.** An independent test of this fix, which a model ran (`slow_cache_throttles_rollout`), showed that one cache of 1.5 Mbit/s still holds every
+node to one chunk per 2 s, because each chunk waits anew. No fix was tried. The test is `test_saturated_cache_does_not_delay_every_later_chunk`.

@@ -76,3 +76,17 @@ async def test_reconnecting_node_holds_one_slot(server):
     for link in links:
         server.handle_query(link, FetchModel(MODEL_ID, 0))
     assert await count_served_links(links, poll_count=20) == len(links)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Each chunk waits 2 s for the cache again."
+)
+async def test_saturated_cache_does_not_delay_every_later_chunk(server):
+    await test_chunks_go_directly_if_the_caches_are_too_slow(server, 300_000, 250)
+    server._send_times_s.clear()
+    links = list(map(create_link, range(6, 6 + models._MAX_CHUNKS_IN_FLIGHT)))
+    for link in list(server._latest_queries):
+        server.remove_link(link)
+    for link in links:
+        server.handle_query(link, FetchModel(MODEL_ID, 0, True))
+    assert await count_served_links(links, poll_count=20) == len(links)
