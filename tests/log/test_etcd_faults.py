@@ -17,7 +17,6 @@ from venire.log.etcd.command import build_command, build_environment, get_peer_u
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogUnavailableError
-from venire.log.rollback import _STAMP
 from venire.runtime import cancel_tasks
 
 PAYLOADS = [b"%d" % index for index in range(100)]
@@ -99,12 +98,6 @@ async def test_fenced_member_does_not_vote_until_it_has_caught_up(cluster, tmp_p
     config = cluster.configs[1]
     shutil.copytree(
         config.data_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp")
-    )
-    # A copy is fenced only once the rollback counter, which advances each second, has passed it.
-    [stamp_path], state_path = (tmp_path / "copy").rglob("stamp"), config.state_directory
-    copied_stamp = _STAMP.unpack(stamp_path.read_bytes())
-    await wait_until_async(
-        lambda: _STAMP.unpack((state_path / "log-stamp").read_bytes()) > copied_stamp
     )
     await append_without_last_member(cluster)
     shutil.rmtree(config.data_directory)
