@@ -15,5 +15,9 @@ condition.
 
 **Cost.** "1,000 years" loses its first digit.
 
-**Open.** Smaller amounts in that position, and the surnames (`test_surname_that_is_a_condition_word_is_replaced`, expected to
-fail). A verifier cannot tell the surname from the condition.
+**The surnames.** A condition governs the words after it, and a surname follows a given name or a title. Both verifiers now let a
+name cover Prior, Till, Save or Given if a capitalized word precedes it and punctuation, a verb or a legal form follows.
+Tests: `test_surname_that_is_a_condition_word_is_replaced`, and the cases of `VERSION_4_DERIVATIONS`, which keep "Acme Prior to" and
+"30 Days Prior" protected. Cost: a submitter can also hide such a word in a sentence that capitalizes it there.
+
+**Limit.** Smaller amounts in that position are sent, because they cannot be told from a period.

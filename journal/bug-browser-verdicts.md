@@ -14,5 +14,7 @@
 - **Scripts:** None.
 - **Cost:** None.
 
-**Open.** The browser cannot read replies that share one line (`tests/web/test_agreement.py::test_replies_on_one_line_are_verified`,
-expected to fail). No fix was tried.
+**Replies on one line.** A model's test of that fix found that the page could not read what `cat` makes of files without a final
+line feed, although `venire verify` can. The page now also splits between adjacent objects, outside strings. That costs one more
+pass over a file. Tests: `test_agreement.py::test_replies_on_one_line_are_verified` and
+`test_only_braces_between_replies_split_a_line`.

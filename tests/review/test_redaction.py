@@ -59,6 +59,10 @@ DERIVATIONS = {
     "period as amount": (build_redaction("ten (10) Business Days", ("10", "amount")), False),
     "birth date": (build_redaction("Jo, born 3 May 1980", ("3 May 1980", "date")), True),
     "other date": (build_redaction("It ends 3 May 2030.", ("3 May 2030", "date")), False),
+    "surname": (build_redaction("Ms. Prior shall sign.", ("Prior", "name")), True),
+    "company": (build_redaction("Acme Save Ltd pays.", ("Acme Save Ltd", "name")), True),
+    "verb in a heading": (build_redaction("Acme May Assign", ("Acme May", "name")), False),
+    "verb with a comma": (build_redaction("Acme May, at will, go.", ("Acme May", "name")), False),
     "too long": (build_redaction("A" * 257, ("A" * 257, "name")), False),
 }
 # As DERIVATIONS, for the replacements that version 3 judges the other way.
@@ -66,6 +70,13 @@ VERSION_4_DERIVATIONS = {
     "condition": (build_redaction("(b) Absent Acme Ltd consent", ("Absent Acme", "name")), False),
     "qualified period": (build_redaction("Pay 3 full months' rent.", ("3", "amount")), False),
     "single period": (build_redaction("It lasts one full year.", ("one", "amount")), False),
+    "condition after a name": (build_redaction("Pay Acme Prior to it.", ("Prior", "name")), False),
+    "exception after a name": (build_redaction("Acme Save as agreed", ("Save", "name")), False),
+    "exception in pairs": (build_redaction("Acme Save and Except it", ("Save", "name")), False),
+    "first word": (build_redaction("It is Acme. Prior claims stay.", ("Prior", "name")), False),
+    "adverb": (build_redaction("Notice Of 30 Days Prior.", ("Prior", "name")), False),
+    "month": (build_redaction("clerk | 12 May 1980", ("May", "name")), True),
+    "law firm": (build_redaction("Baker Law LLC acts.", ("Baker Law LLC", "name")), True),
     "rate": (build_redaction("Pay a $950 day rate.", ("950", "amount")), True),
 }
 
@@ -243,18 +254,7 @@ def test_price_keeps_its_column_if_a_sentence_ends_in_its_row():
     assert text == re.sub("295|385|475", "[AMOUNT]", " ".join(rows))
 
 
-@pytest.mark.parametrize(
-    "month",
-    [
-        "March",
-        pytest.param(
-            "May",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="verifiers protect the verb 'may'"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("month", ["March", "May"])
 def test_month_in_a_birth_column_is_replaced(month):
     assert month not in list_redacted_texts("Role | Date of birth", f"clerk | 12 {month} 1980")[1]
 
@@ -272,12 +272,10 @@ def test_hyphenated_name_is_not_sent():
         redact_texts(["It is Overlook.", "It is called Over-look."], names=["Overlook"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verifiers protect the word 'Save'")
 def test_party_name_is_replaced_whole():
     assert list_redacted_texts("It binds Quillon Save Ltd.") == ["It binds [NAME]."]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verifiers protect condition words")
 @pytest.mark.parametrize("surname", ["Prior", "Till"])
 def test_surname_that_is_a_condition_word_is_replaced(surname):
     assert surname not in list_redacted_texts(f"It binds Ms. Susan {surname}.")[0]

@@ -188,13 +188,20 @@ def test_repeated_epoch_records_are_reported_for_their_input(tmp_path):
     assert create_reports({"repeated": inputs}, tmp_path)["repeated"]["inputName"] == "epochs"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The browser splits replies only at line ends"
-)
 def test_replies_on_one_line_are_verified(tmp_path):
     inputs = build_answer_inputs(BASE) | {"evidence": json.dumps(BASE["reply"]) * 2}
     report = create_reports({"joined": inputs}, tmp_path)["joined"]
     assert [row.get("status") for row in report.get("rows", ())] == ["certified"] * 2
+
+
+def test_only_braces_between_replies_split_a_line(tmp_path):
+    line, other_line = json.dumps(BASE["reply"]), json.dumps(BASE["reply"] | {"text": '\\"}{'})
+    content = f"{line}{other_line}, {line}\n{line} {line[:100]}\n{line}"
+    inputs = build_answer_inputs(BASE) | {"evidence": content}
+    rows = create_reports({"joined": inputs}, tmp_path)["joined"]["rows"]
+    failed_steps = list(map(get_failed_step, rows))
+    assert failed_steps[1] not in (None, "format")
+    assert failed_steps[:1] + failed_steps[2:] == [None, None, None, "format", None]
 
 
 def test_layout_of_an_answer_file_does_not_change_its_rows(tmp_path):

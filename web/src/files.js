@@ -44,7 +44,23 @@ function* iterateNonBlankLines(text) {
 /** Yield each line, or each indented object as `jq .` prints it. */
 function* iterateRecords(text) {
   const pattern = /\{[ \t\r]*\n[^]*?(?:\}(?=[ \t\r]*\n[ \t\r\n]*\{)|$)|[^ \t\r\n][^\n]*/g;
-  for (const [record] of text.matchAll(pattern)) yield record;
+  for (const [record] of text.matchAll(pattern)) yield* splitObjects(record);
+}
+
+/** Split `text` between adjacent objects, as `cat` joins files without a final line feed. */
+function* splitObjects(text) {
+  let [start, depth] = [0, 0];
+  // The closing quotation mark is optional, so that a truncated string is scanned only once.
+  const pattern = /"[^"\\]*(?:\\.[^"\\]*)*"?|(\})[ \t,]*(?=\{)|[{}[\]]/g;
+  for (const { 0: token, 1: boundary, index } of text.matchAll(pattern)) {
+    if ("{[".includes(token[0])) depth += 1;
+    else if (token[0] !== '"') depth -= 1;
+    if (depth === 0 && boundary) {
+      yield text.slice(start, index + 1);
+      start = index + token.length;
+    }
+  }
+  yield text.slice(start);
 }
 
 export async function readGenesis(files) {
@@ -82,6 +98,8 @@ export async function readEvidence(files) {
     // Within one JSON value, "}" is never followed by "{", and a string has no line feed.
     if (/\}[ \t\r]*\n[ \t\r\n]*\{/.test(text))
       return createReplyLoaders(iterateRecords(text), parseJson);
+    const [, secondObject] = splitObjects(text);
+    if (secondObject) return createReplyLoaders(splitObjects(text), parseJson);
     const json = parseJsonSyntax(text);
     const isBundle = json?.format !== undefined || json?.replies !== undefined;
     try {

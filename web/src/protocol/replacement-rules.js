@@ -16,7 +16,11 @@ const CLASSES = new Map(
 const PERIOD_UNIT = new RegExp(patterns.period_unit.join("|"), "iy");
 const QUALIFIED_PERIOD_UNIT = new RegExp(patterns.qualified_period_unit.join("|"), "iy");
 const CURRENCY_PREFIX = new RegExp(patterns.currency_prefix.join("|"), "i");
-const CURRENCY_PREFIX_LENGTH = 32;
+const PREFIX_LENGTH = 32;
+const NAME_USE = new RegExp(patterns.name_use.join("|"), "iy");
+const MONTH_USE = new RegExp(patterns.month_use.join("|"), "iy");
+const NAME_START =
+  /(?<![A-Za-z])(?!(?:Hour|Day|Week|Month|Year)s? )(?:[A-Z][A-Za-z]+|(?:Mrs?|Ms|Dr|[A-Z])\.) $/;
 const LETTER = String.raw`[A-Za-z0-9\u00c0-\u1fff\u2c00-\u{10ffff}]`;
 const APOSTROPHE = `['’](?![sS](?!${LETTER}))`;
 const FULL_STOP =
@@ -63,6 +67,7 @@ function analyzeParts(parts, isVersion3) {
       index,
       precedesPeriodUnit: isPeriod(text, index, index + word.length, isVersion3),
       isCondition: !isVersion3 && isInClass(word, "condition_word"),
+      isName: !isVersion3 && isProperNoun(text, index, word),
       isProse: false,
     };
   });
@@ -81,8 +86,17 @@ function isPeriod(text, start, end, isVersion3) {
   PERIOD_UNIT.lastIndex = QUALIFIED_PERIOD_UNIT.lastIndex = end;
   const unit = PERIOD_UNIT.exec(text)?.[0] ?? "";
   if (isVersion3 || /s$/i.test(unit)) return unit !== "";
-  const prefix = text.slice(Math.max(start - CURRENCY_PREFIX_LENGTH, 0), start);
-  return QUALIFIED_PERIOD_UNIT.test(text) && !CURRENCY_PREFIX.test(prefix);
+  return QUALIFIED_PERIOD_UNIT.test(text) && !CURRENCY_PREFIX.test(getPrefix(text, start));
+}
+
+function getPrefix(text, start) {
+  return text.slice(Math.max(start - PREFIX_LENGTH, 0), start);
+}
+
+function isProperNoun(text, start, word) {
+  if (!/^[A-Z][a-z]+$/.test(word)) return false;
+  NAME_USE.lastIndex = MONTH_USE.lastIndex = start;
+  return MONTH_USE.test(text) || (NAME_USE.test(text) && NAME_START.test(getPrefix(text, start)));
 }
 
 function isSentence(words) {
@@ -139,7 +153,8 @@ function isReplaceable(part, nameWords) {
 }
 
 function isReplaceableWord(item, { kind, hasBirthLabel }, nameWords) {
-  const { word, precedesPeriodUnit, isCondition, isProse } = item;
+  const { word, precedesPeriodUnit, isCondition, isName, isProse } = item;
+  if (isName && isNameKind(kind)) return true;
   const hasDigit = /[0-9]/.test(word);
   const isNumber = hasDigit || isInClass(word, "number_word", "scale_word");
   if (isCondition || (isNumber && precedesPeriodUnit)) return false;

@@ -12,7 +12,7 @@ from typing import Final
 
 from venire.review.redaction.public_terms import ROLE, is_public_term
 from venire.review.redaction.replacements import Replacement
-from venire.review.redaction.rules import WORD, is_in_class, is_ordinary_word
+from venire.review.redaction.rules import WORD, is_in_class, is_ordinary_word, is_proper_noun
 from venire.review.structure import is_heading
 
 # On each side of a phrase. The recognizer's time is proportional to it.
@@ -221,7 +221,7 @@ def _find_companies(words: _Words) -> Iterator[range]:
 def _is_prose(words: _Words, index: int) -> bool:
     """Return whether a word's capital may only mark a sentence's start, or a text in capitals."""
     word = words.words[index]
-    return (
+    return not is_proper_noun(words.matches[index]) and (
         is_in_class(word, "prose_word", "protected_word", "condition_word")
         or word.casefold() in ("the", "and", "of", "for", "between", "whereas", "agreement")
         or (index == 0 and is_ordinary_word(word))

@@ -17,8 +17,8 @@ from venire.review.redaction.replacements import Kind, Redaction
 MAX_REPLACED_LENGTH: Final = 256
 # More ordinary words in capitals are a sentence.
 _MAX_NAME_WORD_COUNT: Final = 6
-# More than the longest `currency_prefix`.
-_CURRENCY_PREFIX_LENGTH: Final = 32
+# More than the longest `currency_prefix`, and than a usual given name.
+_PREFIX_LENGTH: Final = 32
 # A legal form or a street type marks itself and four preceding words as a name or an address.
 _MAX_SUFFIXED_WORD_COUNT: Final = 5
 
@@ -51,6 +51,11 @@ _NEXT_SENTENCE: Final = re.compile(r"[a-z]\.[A-Z][A-Za-z]*\Z")
 _COUNTRY_CODE: Final = re.compile("[a-z]{2}")
 _ENGLISH_WORD: Final = re.compile("[A-Za-z'\u2019]+")
 _LOWERCASE_LETTER: Final = re.compile("[a-z]")
+_CAPITALIZED_WORD: Final = re.compile("[A-Z][a-z]+")
+# A capitalized word other than a unit of time, or a title or an initial.
+_NAME_START: Final = re.compile(
+    r"(?<![A-Za-z])(?!(?:Hour|Day|Week|Month|Year)s? )(?:[A-Z][A-Za-z]+|(?:Mrs?|Ms|Dr|[A-Z])\.) \Z"
+)
 DIGIT: Final = re.compile("[0-9]")
 
 
@@ -104,6 +109,23 @@ def _is_sentence(words: list[str]) -> bool:
     )
 
 
+def _get_prefix(word: re.Match[str]) -> str:
+    return word.string[max(word.start() - _PREFIX_LENGTH, 0) : word.start()]
+
+
+def is_proper_noun(word: re.Match[str]) -> bool:
+    """Return whether the context shows that "Prior" or "May" is a name or a month."""
+    if not _CAPITALIZED_WORD.fullmatch(word[0]):
+        return False
+    return bool(
+        _CLASSES["month_use"].match(word.string, word.start())
+        or (
+            _CLASSES["name_use"].match(word.string, word.start())
+            and _NAME_START.search(_get_prefix(word))
+        )
+    )
+
+
 class ReplacementRules:
     """The rules for the `redactions` of one document."""
 
@@ -153,8 +175,11 @@ class ReplacementRules:
         is_number = has_digit or is_in_class(word, "number_word", "scale_word")
         if is_number and self._is_period(clause.text, match):
             return False
-        if not self._is_version_3 and is_in_class(word, "condition_word"):
-            return False
+        if not self._is_version_3:
+            if kind in ("name", "address") and is_proper_noun(match):
+                return True
+            if is_in_class(word, "condition_word"):
+                return False
         if kind == "date":
             return clause.has_birth_label and (has_digit or is_in_class(word, "month"))
         if is_in_class(word, "protected_word", "operative_word"):
@@ -176,15 +201,14 @@ class ReplacementRules:
         return not word.islower()
 
     def _is_period(self, text: str, number: re.Match[str]) -> bool:
-        start, end = number.span()
+        end = number.end()
         unit = _CLASSES["period_unit"].match(text, end)
         # "USD 30 days" is a period, and "USD 950 day rate" an amount.
         if self._is_version_3 or (unit and unit[0][-1] in "sS"):
             return unit is not None
-        prefix = text[max(start - _CURRENCY_PREFIX_LENGTH, 0) : start]
         return bool(
             _CLASSES["qualified_period_unit"].match(text, end)
-            and not _CLASSES["currency_prefix"].search(prefix)
+            and not _CLASSES["currency_prefix"].search(_get_prefix(number))
         )
 
 
