@@ -20,5 +20,4 @@ cannot start reports an empty log, so the others start. The check of the member 
 `test_member_that_lacks_what_it_confirmed_to_the_leader_rejoins`. The first writes the old database back,
 instead of racing a defragmentation.
 
-**Cost.** One more start of etcd. A member whose etcd exits for another cause, such as a port in use, discards
-its copy of the log once a quorum of the others holds all of it.
+**Cost.** One more start of etcd. Rejoining after every exit was [a bug](bug-any-etcd-exit-removes-member.md).

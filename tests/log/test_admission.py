@@ -1,20 +1,25 @@
 """Restarts of etcd members whose disks look current, with real members."""
 
 import asyncio
+import errno
 import os
 import shutil
 import signal
+import socket
 from types import SimpleNamespace
 
 import pytest
 
 from tests.log.harness import LogCluster, read_records
 from tests.support.waiting import wait_until_async
-from venire.log.etcd import raft_log
+from venire.log.etcd import crl, raft_log
 from venire.log.etcd.channel import messages
 from venire.log.etcd.command import get_peer_url
+from venire.log.etcd.install import find_or_install_etcd
 from venire.log.interface import LogUnavailableError
 from venire.restart_approval import consume_restart_approval, write_restart_approval
+from venire.transport.dialing import parse_address
+from venire.transport.revocation import RevocationSet
 
 PAYLOADS = [b"%d" % index for index in range(20)]
 
@@ -198,3 +203,68 @@ async def test_only_damage_counts_as_an_empty_log(tmp_path, monkeypatch, failure
     monkeypatch.setattr(raft_log, "_RETRY_INTERVAL_S", 0)
     config = SimpleNamespace(state_directory=tmp_path)
     assert await raft_log.read_log_end(config, tmp_path / "etcd") == expected
+
+
+async def test_lost_disk_does_not_admit_an_old_disk_among_five_members(tmp_path):
+    def list_running_members():
+        return [index for index in (0, 3, 4) if cluster.is_etcd_running(index)]
+
+    async with LogCluster(tmp_path, "etcd", member_count=5) as cluster:
+        restore_snapshot = await take_snapshot(cluster, 0)
+        cluster.kill_members(3, 4)
+        await append_payloads(cluster)
+        cluster.kill_members(0, 1, 2)
+        restore_snapshot()
+        shutil.rmtree(cluster.configs[1].data_directory)
+        cluster.start_members(0, 1, 3, 4)
+        await wait_until_async(lambda: len(list_running_members()) >= 2)
+        with pytest.raises(LogUnavailableError):
+            await cluster.open_client(operation_timeout_s=3).get_end_position()
+        cluster.start_members(2)
+        await cluster.wait_for_voters(0, 2, 3, 4)
+        assert await read_payloads(cluster, 0) == PAYLOADS
+
+
+async def test_three_of_five_members_restart_beside_two_lost_disks(tmp_path):
+    async with LogCluster(tmp_path, "etcd", member_count=5) as cluster:
+        await append_payloads(cluster)
+        cluster.kill_members(*cluster.indices)
+        for config in cluster.configs[3:]:
+            shutil.rmtree(config.data_directory)
+        cluster.start_members(*cluster.indices)
+        await cluster.wait_for_voters(0, 1, 2)
+        assert await read_payloads(cluster, 0) == PAYLOADS
+
+
+async def test_member_whose_port_is_in_use_keeps_its_data_and_its_vote(cluster):
+    async def list_voter_ids():
+        response = await cluster.call_member(1, messages.MemberListRequest())
+        return {member.ID for member in response.members if not member.isLearner}
+
+    await append_payloads(cluster)
+    voter_ids = await list_voter_ids()
+    cluster.kill_members(0)
+    with socket.create_server(parse_address(cluster.peers[0].peer_address)):
+        cluster.start_members(0)
+        await wait_until_async(lambda: cluster.processes[0].poll() is not None)
+    assert await list_voter_ids() == voter_ids
+    assert "address already in use" in cluster.read_output(0).splitlines()[-1]
+    cluster.start_members(0)
+    assert await read_payloads(cluster, 0) == PAYLOADS
+    assert await list_voter_ids() == voter_ids
+
+
+async def test_start_needs_no_space_in_the_state_directory(cluster, monkeypatch):
+    def fail_for_lack_of_space(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    await append_payloads(cluster)
+    await read_payloads(cluster, 0)
+    cluster.kill_members(0)
+    config, etcd = cluster.configs[0], find_or_install_etcd()
+    paths = set(config.state_directory.iterdir())
+    monkeypatch.setattr(os, "mkdir", fail_for_lack_of_space)
+    monkeypatch.setattr(crl, "write_file_atomically", fail_for_lack_of_space)
+    crl.write_crl(config, RevocationSet(config.tls.ca_path))
+    assert (await raft_log.read_log_end(config, etcd.path)).last_index > len(PAYLOADS)
+    assert set(config.state_directory.iterdir()) == paths

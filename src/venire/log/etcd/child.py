@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import AsyncIterator, Sequence
 from typing import Any, Final
 
@@ -9,6 +10,14 @@ from venire.log.etcd.command import build_environment
 
 # Runs its arguments and kills them if standard input closes without a line: the launcher has died.
 _SUPERVISOR_SCRIPT: Final = 'exec 3<&0; (read -r _ <&3 || kill -KILL $$) 2>&- & exec "$@"'
+MAX_LINE_SIZE_BYTES: Final = 1 << 20
+# A line of output that ends etcd.
+FAILURE_PATTERN: Final = re.compile(rb'"level":"(fatal|panic)"|^panic|^fatal')
+# These failures do not show that the data is damaged.
+TRANSIENT_FAILURE_PATTERN: Final = re.compile(
+    rb"no space left|disk quota|out of memory|cannot allocate memory|too many open files"
+    rb"|permission denied|read-only file system|newosproc|resource temporarily unavailable"
+)
 
 
 @contextlib.asynccontextmanager

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -17,7 +18,13 @@ logger = logging.getLogger(__name__)
 
 def write_crl(config: LogMemberConfig, revocations: RevocationSet) -> None:
     """etcd takes a single CRL and does not check its issuer, so a temporary key signs it."""
-    pem = issue_crl(create_authority(), revocations.list_serial_numbers())
+    serial_numbers = revocations.list_serial_numbers()
+    # A member must be able to start on a full state volume.
+    with suppress(FileNotFoundError, ValueError):
+        stored = x509.load_der_x509_crl(config.get_etcd_crl_path().read_bytes())
+        if sorted(revoked.serial_number for revoked in stored) == serial_numbers:
+            return
+    pem = issue_crl(create_authority(), serial_numbers)
     # 3.6 reads only DER. Earlier series read both encodings.
     der = x509.load_pem_x509_crl(pem.encode()).public_bytes(Encoding.DER)
     write_file_atomically(config.get_etcd_crl_path(), der)

@@ -5,13 +5,17 @@ import contextlib
 import logging
 import re
 import struct
-import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from venire.log.config import LogMemberConfig, LogPeer
-from venire.log.etcd.child import run_child_etcd
+from venire.log.etcd.child import (
+    FAILURE_PATTERN,
+    MAX_LINE_SIZE_BYTES,
+    TRANSIENT_FAILURE_PATTERN,
+    run_child_etcd,
+)
 from venire.log.etcd.command import build_isolated_command
 from venire.log.interface import LogError
 from venire.transport.dialing import parse_address
@@ -23,14 +27,7 @@ logger = logging.getLogger(__name__)
 # etcd has no call that a member without a quorum answers, so these are lines of its output.
 _END_PATTERN: Final = re.compile(rb"newRaft .* lastindex: (\d+), lastterm: (\d+)")
 _STARTED_TEXT: Final = b"now serving peer/client/metrics"
-_FAILURE_PATTERN: Final = re.compile(rb'"level":"(fatal|panic)"|^panic|^fatal')
-# These failures do not show that the data is damaged.
-_TRANSIENT_FAILURE_PATTERN: Final = re.compile(
-    rb"no space left|disk quota|out of memory|cannot allocate memory|too many open files"
-    rb"|permission denied|read-only file system"
-)
 _RETRY_INTERVAL_S: Final = 2.0
-_MAX_LINE_SIZE_BYTES: Final = 1 << 20
 # A running etcd answers this line with an HTTP error.
 _GREETING: Final = b"venire-raft-log-end/1\r\n"
 _END: Final = struct.Struct(">QQ")
@@ -50,35 +47,45 @@ EMPTY_LOG_END: Final = RaftLogEnd(0, 0)
 async def read_log_end(config: LogMemberConfig, executable: Path) -> RaftLogEnd:
     """Return the end that remains after etcd's own repairs, or EMPTY_LOG_END if it is damaged.
 
-    EMPTY_LOG_END admits every other member, so a failure that leaves the data intact is retried.
+    EMPTY_LOG_END can admit other members, so a failure that leaves the data intact is retried.
     """
-    while (end := await _try_reading_log_end(config, executable)) is None:
+    while (end := await try_reading_log_end(config, executable)) is None:
         await asyncio.sleep(_RETRY_INTERVAL_S)
     return end
 
 
-async def _try_reading_log_end(config: LogMemberConfig, executable: Path) -> RaftLogEnd | None:
+async def try_reading_log_end(config: LogMemberConfig, executable: Path) -> RaftLogEnd | None:
+    """Return None after a failure that leaves the data intact."""
+    try:
+        return await _run_isolated_etcd(config, executable)
+    finally:
+        for path in config.state_directory.iterdir():
+            if path.is_socket():
+                path.unlink()
+
+
+async def _run_isolated_etcd(config: LogMemberConfig, executable: Path) -> RaftLogEnd | None:
     command, end, failure = build_isolated_command(executable, config), None, b""
-    with tempfile.TemporaryDirectory(dir=config.state_directory) as socket_directory:
-        async with run_child_etcd(
-            command,
-            cwd=socket_directory,
-            stderr=asyncio.subprocess.PIPE,
-            limit=_MAX_LINE_SIZE_BYTES,
-        ) as child:
-            assert child.stderr is not None
-            async for line in child.stderr:
-                if match := _END_PATTERN.search(line):
-                    end = RaftLogEnd(last_term=int(match[2]), last_index=int(match[1]))
-                elif _FAILURE_PATTERN.search(line):
-                    failure = failure or line
-                elif _STARTED_TEXT in line:
-                    if end is None:
-                        raise LogError(f"{executable} did not report the end of its Raft log")
-                    return end
+    # Unlike a new directory, etcd's sockets need no block of a volume that may be full.
+    async with run_child_etcd(
+        command,
+        cwd=config.state_directory,
+        stderr=asyncio.subprocess.PIPE,
+        limit=MAX_LINE_SIZE_BYTES,
+    ) as child:
+        assert child.stderr is not None
+        async for line in child.stderr:
+            if match := _END_PATTERN.search(line):
+                end = RaftLogEnd(last_term=int(match[2]), last_index=int(match[1]))
+            elif FAILURE_PATTERN.search(line):
+                failure = failure or line
+            elif _STARTED_TEXT in line:
+                if end is None:
+                    raise LogError(f"{executable} did not report the end of its Raft log")
+                return end
     logger.warning("etcd cannot start", extra={"error": failure.decode(errors="replace")})
     # An etcd that was killed has logged no failure.
-    return EMPTY_LOG_END if failure and not _TRANSIENT_FAILURE_PATTERN.search(failure) else None
+    return EMPTY_LOG_END if failure and not TRANSIENT_FAILURE_PATTERN.search(failure) else None
 
 
 @contextlib.asynccontextmanager
