@@ -15,5 +15,7 @@ the section uncertain, and so does a sentence that starts like "I. Smith" after 
 
 **Cost.** A list of annexes inside an exhibit starts an annex, as in 0.3.0.
 
-**Open.** A list of exhibits after the last numbered section counts as exhibits
-(`test_list_of_exhibits_after_the_last_section_starts_no_exhibit`, expected to fail). No fix was tried.
+**Second fix.** A list of exhibits after the last numbered section counted as exhibits. An attachment whose label follows another
+of its kind, with at most a heading between them, is now uncertain until its first section, or until a label of the list recurs
+(`test_list_of_exhibits_after_the_last_section_starts_no_exhibit`). The cost is that unnumbered text in an exhibit that follows an
+empty one is cited by its clause's number. A "list" of one exhibit reads exactly like that exhibit's title, and counts as it.

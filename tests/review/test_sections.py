@@ -57,6 +57,32 @@ OUTLINES = {
         "1. Apples cost $5.": "Exhibit A, § 1",
         "2. Pears cost $6.": "Exhibit A, § 2",
     },
+    "list of exhibits before the exhibits": {
+        "9.1 These exhibits apply.": "§ 9.1",
+        "Exhibit A - Services": "",
+        "Exhibit B:": "",
+        "Fees": "",
+        "Schedule 1 - Prices": "",
+        "The parties have signed.": "",
+        "Exhibit A": "Exhibit A",
+        "The Supplier hosts it.": "Exhibit A",
+        "Exhibit B": "Exhibit B",
+        "Annex 1": "Annex 1",
+        "Apples cost $5.": "Annex 1",
+    },
+    "exhibit directly after its list": {
+        "9.1 These exhibits apply.": "§ 9.1",
+        "Exhibit A - Services": "",
+        "Exhibit B - Fees": "",
+        "EXHIBIT A": "EXHIBIT A",
+        "The Supplier hosts it.": "EXHIBIT A",
+    },
+    "exhibit after an empty one": {
+        "9.1 These exhibits apply.": "§ 9.1",
+        "Exhibit A - Reserved": "",
+        "Exhibit B - Fees": "",
+        "1. Apples cost $5.": "Exhibit B, § 1",
+    },
     "schedules numbered by their own number": {
         "8.1 The parties act in good faith.": "§ 8.1",
         "Schedule 1": "Schedule 1",
@@ -84,9 +110,6 @@ def test_clause_never_cites_an_earlier_section(name):
     assert list(assign_sections(OUTLINES[name])) == list(OUTLINES[name].values())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No later number shows that they were only listed"
-)
 def test_list_of_exhibits_after_the_last_section_starts_no_exhibit():
     clauses = [
         "9.1 These exhibits are part of this Agreement.",

@@ -72,8 +72,20 @@ class Outline {
   hasMarkedNumbers = false;
   lastLetter = "";
 
-  constructor(attachment, lastNumeral) {
-    Object.assign(this, { attachment, lastNumeral });
+  constructor(attachment, lastNumeral, adjacentLabels = new Set()) {
+    Object.assign(this, { attachment, lastNumeral, adjacentLabels });
+  }
+
+  get isListed() {
+    return this.adjacentLabels.size > 1 && !this.section;
+  }
+
+  isListContinuedBy(label) {
+    const [kind] = this.attachment.toLowerCase().split(" ");
+    return (
+      !this.adjacentLabels.has(label.toLowerCase()) &&
+      (this.isListed || (!this.section && label.toLowerCase().split(" ")[0] === kind))
+    );
   }
 
   parseLabel(text) {
@@ -155,14 +167,23 @@ export function assignSections(rows) {
   const results = [];
   let outline = new Outline("", "");
   let [previousOutline, attachmentIndex, hasBodyStarted] = [null, 0, false];
+  let [titleIndex, maxAdjacentIndex] = [0, -1];
   for (const row of rows) {
+    const index = results.length;
     const label = outline.parseLabel(row.text);
     const bareLabel = row.text.match(BARE_NUMBER)?.[1];
     const isHeading = isHeadingText(row.text);
     if (ATTACHMENT.test(label)) {
       if (!previousOutline && hasBodyStarted && !outline.attachment)
-        [previousOutline, attachmentIndex] = [outline, results.length];
-      outline = new Outline(hasBodyStarted ? label : "", outline.lastNumeral);
+        [previousOutline, attachmentIndex] = [outline, index];
+      let labels = new Set();
+      if (index <= maxAdjacentIndex && outline.isListContinuedBy(label)) {
+        labels = outline.adjacentLabels;
+        for (const result of results.slice(titleIndex)) result.section = "";
+      }
+      labels.add(label.toLowerCase());
+      outline = new Outline(hasBodyStarted ? label : "", outline.lastNumeral, labels);
+      [titleIndex, maxAdjacentIndex] = [index, index + 1];
     } else if (label || bareLabel) {
       if (previousOutline && (label || !previousOutline.hasMarkedNumbers)) {
         if (previousOutline.isContinuedBy(parseNumbers(label || bareLabel))) {
@@ -175,12 +196,14 @@ export function assignSections(rows) {
       else outline.addBareNumber(bareLabel, row.text, hasBodyStarted);
     }
     hasBodyStarted ||= outline.section !== "" && row.text.endsWith(".") && !isHeading;
+    if (index === titleIndex + 1 && index === maxAdjacentIndex && isHeading) maxAdjacentIndex++;
+    const parts = outline.isListed ? [] : [outline.attachment, outline.section];
     const title = row.text.slice(row.text.match(SECTION_NUMBER)?.[1].length);
     const wordCount = title.match(/[A-Za-z][^ ]*/g)?.length ?? 0;
     results.push({
       ...row,
       isHeading: isHeading && wordCount <= MAX_TITLE_WORD_COUNT,
-      section: [outline.attachment, outline.section].filter(Boolean).join(", "),
+      section: parts.filter(Boolean).join(", "),
     });
   }
   return results;

@@ -5,7 +5,7 @@ web/src/sections.js has the same rules.
 
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Final
 
 from venire.review.structure import (
@@ -41,6 +41,20 @@ class _Outline:
     has_marked_numbers: bool = False
     last_letter: str = ""
     last_numeral: str = ""
+    # The attachments whose titles directly precede this one's, as in a list, and this one.
+    adjacent_labels: set[str] = field(default_factory=set)
+
+    @property
+    def is_listed(self) -> bool:
+        """An attachment that follows empty ones is uncertain until it has a section."""
+        return len(self.adjacent_labels) > 1 and not self.section
+
+    def is_list_continued_by(self, label: str) -> bool:
+        kind = self.attachment.lower().partition(" ")[0]
+        # An exhibit can start with its own "Schedule 1".
+        return label.lower() not in self.adjacent_labels and (
+            self.is_listed or (not self.section and label.lower().partition(" ")[0] == kind)
+        )
 
     def parse_label(self, clause: str) -> str:
         """Return the marked section number that starts `clause`, or ""."""
@@ -119,13 +133,24 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
     previous_outline, attachment_index = None, 0
     # Before the first numbered sentence, "Exhibit A" is a filing label or in a table of contents.
     has_body_started = False
-    for clause in clauses:
+    # In a list, at most a heading separates an attachment's label from the next one.
+    title_index, max_adjacent_index = 0, -1
+    for index, clause in enumerate(clauses):
         label = outline.parse_label(clause)
         bare_label = match[1] if (match := _BARE_NUMBER.match(clause)) else ""
         if label.lower().startswith(ATTACHMENT_KINDS):
             if previous_outline is None and has_body_started and not outline.attachment:
-                previous_outline, attachment_index = outline, len(references)
-            outline = _Outline(label if has_body_started else "", last_numeral=outline.last_numeral)
+                previous_outline, attachment_index = outline, index
+            labels = set()
+            if index <= max_adjacent_index and outline.is_list_continued_by(label):
+                labels = outline.adjacent_labels
+                references[title_index:] = [""] * (index - title_index)
+            labels.add(label.lower())
+            attachment = label if has_body_started else ""
+            outline = _Outline(
+                attachment, last_numeral=outline.last_numeral, adjacent_labels=labels
+            )
+            title_index, max_adjacent_index = index, index + 1
         elif label or bare_label:
             if previous_outline and (label or not previous_outline.has_marked_numbers):
                 # The numbering continues, so the attachments were only listed.
@@ -139,5 +164,8 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
                 outline.add_bare_number(bare_label, clause, has_body_started=has_body_started)
         if outline.section and clause.endswith(".") and not is_heading(clause):
             has_body_started = True
-        references.append(", ".join(filter(None, (outline.attachment, outline.section))))
+        if index == title_index + 1 == max_adjacent_index and is_heading(clause):
+            max_adjacent_index += 1
+        parts = () if outline.is_listed else (outline.attachment, outline.section)
+        references.append(", ".join(filter(None, parts)))
     return references
