@@ -198,3 +198,17 @@ def test_only_opaque_picture_covers_text(alpha, x_points, is_covered):
         is_covered,
         "Fees apply.",
     )
+
+
+@pytest.mark.parametrize(("party", "expected"), [("Seller", "[as above]"), ("", "[empty]")])
+def test_vertically_merged_cell_is_not_empty(party, expected):
+    start, rest = (f"<w:tcPr><w:vMerge{value}/></w:tcPr>" for value in (' w:val="restart"', ""))
+    table = build_row(build_paragraph("Party"), build_paragraph("Duty"))
+    table += build_row(start + build_paragraph(party), build_paragraph("Tax"))
+    for prefix, duty in [(rest, "Freight"), (rest, ""), (rest, "Storage"), ("", "Audit")]:
+        table += build_row(prefix + build_paragraph(""), build_paragraph(duty))
+    assert read_word_clauses(f"<w:tbl>{table}</w:tbl>")[2:] == [
+        f"{expected} | Freight",
+        f"{expected} | Storage",
+        "[empty] | Audit",
+    ]

@@ -281,6 +281,8 @@ def _read_row(row: Element, formatting: _Formatting) -> Row:
     for cell in _find_outermost(row, _CELL, *_BLOCK_TAGS) if row.tag == _ROW else [row]:
         if paragraphs := list(filter(None, _read_blocks([cell], formatting))):
             cells[column] = paragraphs
+        elif get_value(cell, "w:tcPr/w:vMerge") in ("", "continue"):
+            cells[column] = []
         column += max(parse_integer(get_value(cell, "w:tcPr/w:gridSpan")), 1)
     return cells
 
