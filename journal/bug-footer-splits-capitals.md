@@ -9,7 +9,9 @@ and "1 | Page" was no page label.
 
 **Test.** `tests/review/test_pdf_layout.py::test_numbered_footer_does_not_split_a_sentence_in_capitals`.
 
-**Cost.** None known.
+**Second fix.** Between two sentences, a footer such as "Services Agreement 2" stayed, because its number could be a value, and
+joined the next page's first clause. In a PDF's margin it now follows the body, and does not join the body's last clause.
+Elsewhere it is a paragraph of its own. Tests: `test_numbered_footer_does_not_join_the_next_page` and
+`test_numbered_line_in_the_margin_follows_the_body`.
 
-**Open.** Between two sentences, a footer such as "Services Agreement 2" stays, because its number could be a value, and joins the
-next page's first clause (`test_numbered_footer_does_not_join_the_next_page`, expected to fail).
+**Cost.** Each page's copy of such a footer is kept.

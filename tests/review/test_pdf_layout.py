@@ -209,12 +209,12 @@ def test_hanging_number_of_the_right_column_stays_in_its_column():
     ]
 
 
-def list_clauses_with_footer(pages, footer):
+def list_clauses_with_footer(pages, footer, y=40):
     canvas = Canvas(None)
     for number, lines in enumerate(pages, start=1):
         for index, line in enumerate(lines):
             canvas.drawString(72, 700 - 14 * index, line)
-        canvas.drawString(250, 40, footer.format(number))
+        canvas.drawString(250, y, footer.format(number))
         canvas.showPage()
     return list_clauses(canvas.getpdfdata())
 
@@ -226,21 +226,21 @@ def test_numbered_footer_does_not_split_a_sentence_in_capitals(footer):
     assert f"{start} {end}" in list_clauses_with_footer(pages, footer)
 
 
-@pytest.mark.parametrize(
-    "footer",
-    [
-        "{} | Page",
-        pytest.param(
-            "Services Agreement {}",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the number could be a value"
-            ),
-        ),
-    ],
-)
-def test_numbered_footer_does_not_join_the_next_page(footer):
+@pytest.mark.parametrize("y", [40, 100])
+@pytest.mark.parametrize("footer", ["{} | Page", "Services Agreement {}"])
+def test_numbered_footer_does_not_join_the_next_page(footer, y):
     pages = [["Fees apply."], ["The Buyer may audit."], ["Tax applies."]]
-    assert "The Buyer may audit." in list_clauses_with_footer(pages, footer)
+    assert "The Buyer may audit." in list_clauses_with_footer(pages, footer, y)
+
+
+@pytest.mark.parametrize("y", [40, 800])
+def test_numbered_line_in_the_margin_follows_the_body(y):
+    footer = "Agreement for the supply of goods and related services, sheet {}"
+    pages = [["The Buyer shall not:"], ["(a) resell the goods."], ["Signed by:"]]
+    assert list_clauses_with_footer(pages, footer, y)[:2] == [
+        "The Buyer shall not: (a) resell the goods.",
+        "Signed by:",
+    ]
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.review.omissions import is_omission_notice
 from venire.review.structure import (
     CELL_SEPARATOR,
+    CLAUSE_BREAK,
     FUNCTION_WORD,
     MAX_HEADING_WORD_COUNT,
     SUPERSCRIPT_DIGITS,
@@ -64,11 +65,15 @@ def split_clauses(paragraphs: Iterable[str]) -> Iterator[str]:
     """Yield the clauses in order. Together they hold every word of `paragraphs`."""
     words: list[str] = []
     paragraph_ends, forced_boundaries = set(), set()
-    for paragraph in map(_normalize_text, paragraphs):
-        start_index = len(words)
+    for raw_paragraph in paragraphs:
+        paragraph, start_index = _normalize_text(raw_paragraph), len(words)
         words += _WORD.findall(paragraph)
         paragraph_ends.add(len(words))
-        if CELL_SEPARATOR in paragraph or is_omission_notice(paragraph):
+        if (
+            raw_paragraph == CLAUSE_BREAK
+            or CELL_SEPARATOR in paragraph
+            or is_omission_notice(paragraph)
+        ):
             forced_boundaries |= {start_index, len(words)}
     clause: list[str] = []
     length = 0

@@ -4,6 +4,8 @@ import re
 from typing import Final
 
 CELL_SEPARATOR: Final = " | "
+# A paragraph that only ends a clause. No extracted text contains a NUL character.
+CLAUSE_BREAK: Final = "\0"
 SUPERSCRIPT_DIGITS: Final = "\u2070\xb9\xb2\xb3\u2074\u2075\u2076\u2077\u2078\u2079"
 # Lowercase in a title, and never the last word of one.
 FUNCTION_WORD: Final = re.compile(

@@ -5,7 +5,7 @@ Only page numbers and exact repetitions are dropped. A number that may be a valu
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from itertools import chain, pairwise
 from typing import Final, TypeAlias
 
@@ -68,13 +68,16 @@ def split_pages(text: str) -> list[Page]:
     return [page_text.splitlines() for page_text in page_texts]
 
 
-def separate_running_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
+def separate_running_lines(
+    pages: list[Page], margin_lines: Container[str] = ()
+) -> tuple[list[Page], list[str]]:
     """Strip blank lines, and lines that most pages repeat, from each page's top and bottom.
 
     Also return one copy of each stripped line that is more than a page number: it may be a term.
-    A line with a number that only may count pages is stripped where it interrupts a sentence.
+    A line with a number that only may count pages is stripped where it interrupts a sentence,
+    or if it is one of `margin_lines`, which are printed outside the body.
     """
-    bodies, _ = _strip_edges(pages, set(range(len(pages) + 1)))
+    bodies, _ = _strip_edges(pages, set(range(len(pages) + 1)), margin_lines)
     return _strip_edges(
         pages,
         {
@@ -82,6 +85,7 @@ def separate_running_lines(pages: list[Page]) -> tuple[list[Page], list[str]]:
             for index, (previous, page) in enumerate(pairwise(bodies), start=1)
             if previous and page and is_inside_sentence(previous[-1], page[0])
         },
+        margin_lines,
     )
 
 
@@ -157,16 +161,22 @@ def _find_number_sequences(text: str) -> Iterator[list[re.Match[str]]]:
     yield from sequences.values()
 
 
-def _strip_edges(pages: list[Page], break_indices: set[int]) -> tuple[list[Page], list[str]]:
+def _strip_edges(
+    pages: list[Page], break_indices: set[int], margin_lines: Container[str]
+) -> tuple[list[Page], list[str]]:
     """`break_indices` holds the index of each page that starts inside a sentence."""
     footer_indices = {index - 1 for index in break_indices}
-    reversed_pages, footers = _strip_leading_lines([page[::-1] for page in pages], footer_indices)
-    pages, headers = _strip_leading_lines([page[::-1] for page in reversed_pages], break_indices)
+    reversed_pages, footers = _strip_leading_lines(
+        [page[::-1] for page in pages], footer_indices, margin_lines
+    )
+    pages, headers = _strip_leading_lines(
+        [page[::-1] for page in reversed_pages], break_indices, margin_lines
+    )
     return pages, [*chain.from_iterable(headers), *chain.from_iterable(map(reversed, footers))]
 
 
 def _strip_leading_lines(
-    pages: list[Page], interrupted_indices: set[int]
+    pages: list[Page], interrupted_indices: set[int], margin_lines: Container[str]
 ) -> tuple[list[Page], list[Page]]:
     """Return each page's remainder, and its stripped lines that no earlier page has."""
     page_counts: Counter[_LineKey] = Counter()
@@ -174,15 +184,18 @@ def _strip_leading_lines(
         lines = [line for line in page if line.strip()][:MAX_RUNNING_LINE_COUNT]
         page_counts.update({key for line in lines for key in _list_line_keys(line, page_index)})
 
+    def list_common_keys(line: str, page_index: int) -> list[_LineKey]:
+        repeat_count = _MIN_SENTENCE_REPEAT_COUNT if line.rstrip().endswith(".") else 2
+        min_page_count = max(repeat_count, len(pages) // 2 + 1)
+        return [
+            key for key in _list_line_keys(line, page_index) if page_counts[key] >= min_page_count
+        ]
+
     def find_running_key(line: str, page_index: int) -> _LineKey | None:
         """Return what identifies `line` among the running lines, or None for a line of the body."""
         if _is_marked_page_number(line) and parse_page_number(line) == page_index + 1:
             return line
-        repeat_count = _MIN_SENTENCE_REPEAT_COUNT if line.rstrip().endswith(".") else 2
-        min_page_count = max(repeat_count, len(pages) // 2 + 1)
-        keys = [
-            key for key in _list_line_keys(line, page_index) if page_counts[key] >= min_page_count
-        ]
+        keys = list_common_keys(line, page_index)
         for key in keys:
             if isinstance(key, str) or _PAGE_LABEL.search(key[0]) or _is_marked_page_number(line):
                 return key
@@ -193,7 +206,9 @@ def _strip_leading_lines(
             # Cover pages have no number, so page numbers can only lag behind the pages.
             if is_page_number(line) and key[1] <= 1:
                 return key
-        return line if keys and page_index in interrupted_indices else None
+        return (
+            line if keys and (page_index in interrupted_indices or line in margin_lines) else None
+        )
 
     stripped_pages = []
     running_lines: list[Page] = [[] for _ in pages]
@@ -212,7 +227,11 @@ def _strip_leading_lines(
                 seen_keys.add(key)
                 running_lines[page_index].append(line)
             body_index += 1
-        stripped_pages.append(page[[*line_indices, len(page)][body_index] :])
+        body = page[[*line_indices, len(page)][body_index] :]
+        # A line that stays although it may count pages is a paragraph of its own.
+        if body and not is_page_number(body[0]) and list_common_keys(body[0], page_index):
+            body = ["", body[0], "", *body[1:]]
+        stripped_pages.append(body)
     return stripped_pages, running_lines
 
 

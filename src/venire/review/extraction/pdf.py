@@ -18,6 +18,7 @@ from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count, check_page_count
 from venire.review.omissions import format_omission_notice
+from venire.review.structure import CLAUSE_BREAK
 
 
 def extract_pdf_paragraphs(content: bytes) -> list[str]:
@@ -29,14 +30,17 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
             message = "the file is password-protected: save a copy without a password"
             raise DocumentError(message) from error
         raise DocumentError(f"the file is damaged, encrypted or not a PDF: {error}") from error
-    pages, running_lines = separate_running_lines([item.text.splitlines() for item in contents])
+    pages, running_lines = separate_running_lines(
+        [item.text.splitlines() for item in contents],
+        {line for item in contents for line in item.margin_lines},
+    )
     if not any(pages) and (not running_lines or any(item.has_image for item in contents)):
         raise DocumentError("the PDF is damaged or has no text layer: run OCR on a scan first")
     _append_page_notices(pages, contents)
     if any(item.has_struck_text for item in contents):
         notices.append(format_omission_notice("struck text"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
-    return unwrap_lines([lines]) + notices + running_lines + embedded_lines
+    return [*unwrap_lines([lines]), CLAUSE_BREAK, *notices, *running_lines, *embedded_lines]
 
 
 def _append_page_notices(pages: list[Page], contents: list[PageContent]) -> None:

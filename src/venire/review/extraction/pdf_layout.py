@@ -32,6 +32,9 @@ _MIN_DROP_CAP_SIZE: Final = 1.8
 _DROP_CAP_HEIGHT: Final = 0.75
 # The lines that a fragment can join have their baselines within this distance.
 _MAX_BASELINE_OFFSET_POINTS: Final = 8
+# The baseline of a footer, and of a header, is at most this far from the edge of its page.
+_BOTTOM_MARGIN_POINTS: Final = 70
+_TOP_MARGIN_POINTS: Final = 54
 
 
 class Field(NamedTuple):
@@ -62,10 +65,18 @@ def arrange_text(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) ->
     parts = []
     for line, gap in zip(lines, [*gaps, 0], strict=False):
         # An omitted line must not end its paragraph.
-        if (text := _format_line(line)).strip():
+        if (text := format_line(line)).strip():
             parts.append(text + "\n")
         parts.append("\n" * (gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing))
     return "".join(parts)
+
+
+def is_in_margin(line: Line, page_bounds: Bounds) -> bool:
+    if (glyph := next((item for item in line if item is not SPACE), None)) is None:
+        return False
+    corners = (page_bounds[:2], page_bounds[2:])
+    _, bottom, _, top = enclose_points([rotate_point(point, -glyph.angle) for point in corners])
+    return not bottom + _BOTTOM_MARGIN_POINTS < glyph.baseline < top - _TOP_MARGIN_POINTS
 
 
 def _list_inked(line: Line) -> Line:
@@ -151,7 +162,7 @@ def _join_superscripts(lines: list[Line]) -> list[Line]:
     return joined
 
 
-def _format_line(line: Line) -> str:
+def format_line(line: Line) -> str:
     glyphs, flags = [item for item in line if not item.is_omitted], []
     base = previous = None
     for item in glyphs:

@@ -12,7 +12,7 @@ from venire.review.errors import DocumentError
 from venire.review.extraction.pdf_fields import read_annotation_bounds, read_field, separate_values
 from venire.review.extraction.pdf_glyphs import read_lines
 from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
-from venire.review.extraction.pdf_layout import Field, arrange_text
+from venire.review.extraction.pdf_layout import Field, arrange_text, format_line, is_in_margin
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
 from venire.review.extraction.pdf_tables import mark_empty_cells
 from venire.review.extraction.pdf_visibility import VisibleText
@@ -32,6 +32,7 @@ _EMBEDDED_CONTENT: Final = {
 
 class PageContent(NamedTuple):
     text: str
+    margin_lines: list[str]
     has_image: bool
     omissions: list[str]
     graphics: set[Graphic]
@@ -66,6 +67,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
             return bytes(raw.FPDFText_GetTextObject(visible_text.text_page.raw, index)) in addresses
 
         text = arrange_text(*separate_values(lines, annotations.fields, is_annotation))
+        margin_lines = [format_line(line) for line in lines if is_in_margin(line, page.get_bbox())]
     omissions = sorted(annotations.omissions)
     if visible_text.hidden_indices:
         omissions.append("hidden text")
@@ -73,6 +75,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
         omissions.append("text in an unreadable font")
     return PageContent(
         text,
+        margin_lines,
         has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
         graphics=graphics,
