@@ -19,6 +19,7 @@ from venire.log.etcd.local import LocalEtcd
 from venire.log.failover import MemberPool
 from venire.log.interface import LogError, LogUnavailableError
 from venire.log.messages import EXPIRING_WRITER_PREFIX, WriteId
+from venire.protocol.entries import ChangeTenants, encode_record
 from venire.runtime import cancel_tasks
 
 
@@ -141,3 +142,29 @@ async def test_connection_to_etcd_is_replaced_after_its_last_stream_id(tmp_path)
             for _ in range(5):
                 status = await etcd.send_request(etcd_messages.StatusRequest())
                 assert status.header.member_id == expected.header.member_id
+
+
+@pytest.mark.parametrize("backend", ["etcd"], indirect=True)
+async def test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants(
+    backend, monkeypatch
+):
+    """A paused etcd reads the request from its socket later, although the call was cancelled."""
+
+    async def hold_request(request):
+        held_requests.append(request)
+        raise TimeoutError
+
+    held_requests = []
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setattr(backend._etcd, "send_request", hold_request)
+        await backend.write_records(WriteId(b"late", 0), [b"late"])
+    change = ChangeTenants(previous_hash=bytes(32), value=b"", signature=bytes(64))
+    position = await backend.write_records(WriteId(b"operator", 0), [encode_record(change)])
+    await backend._etcd.send_request(held_requests[0])
+    assert await backend.read_end_position() == position
+
+    for _ in range(2):
+        await backend.write_records(WriteId(b"next", 0), [b"next"])
+    async with contextlib.aclosing(backend.subscribe(position)) as batches:
+        [record] = await anext(batches)
+    assert (record.data, record.position) == (b"next", await backend.read_end_position())

@@ -412,10 +412,15 @@ def decode_record(data: bytes) -> tuple[Entry, bytes]:
     return Malformed(hash_payload(data)), b""
 
 
-def estimate_record_cost(data: bytes) -> int:
-    """Return about how many milliseconds a signer may spend on a record, valid or not."""
+def decode_entry_type(data: bytes) -> type:
+    """Return the type that a record claims to have, without hashing its payload."""
     try:
         entry, _ = _RECORD_DECODER.decode(memoryview(data)[len(_RECORD_PREFIX) :])
     except (msgspec.DecodeError, UnicodeError, RecursionError):
-        entry = None
-    return _CHECK_COSTS_MS.get(type(entry), 1) + len(data) // _BYTES_PER_MS
+        return Malformed
+    return type(entry)
+
+
+def estimate_record_cost(data: bytes) -> int:
+    """Return about how many milliseconds a signer may spend on a record, valid or not."""
+    return _CHECK_COSTS_MS.get(decode_entry_type(data), 1) + len(data) // _BYTES_PER_MS

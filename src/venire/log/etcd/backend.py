@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import ssl
 from typing import Any, Final
 
@@ -10,6 +11,7 @@ from venire.log.buffer import RecordBuffer
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import messages
 from venire.log.etcd.layout import (
+    FENCE_KEY,
     MAX_BATCH_RECORD_COUNT,
     RECORD_KEY,
     REVISION_OFFSET,
@@ -21,10 +23,13 @@ from venire.log.etcd.local import LocalEtcd, RevisionRangeError
 from venire.log.etcd.maintenance import Maintenance
 from venire.log.etcd.subscription import Subscription
 from venire.log.messages import EXPIRING_WRITER_PREFIX, WriteId
+from venire.protocol.entries import ChangeTenants, decode_entry_type
 from venire.runtime import run_together
 
 # etcd allows 128 operations in a transaction.
 _MAX_DELETION_COUNT: Final = 64
+# The first may only learn the version. A hostile gateway could make every fenced attempt fail.
+_FENCED_ATTEMPT_COUNT: Final = 2
 
 
 class EtcdBackend(Backend):
@@ -32,37 +37,64 @@ class EtcdBackend(Backend):
         self._etcd = LocalEtcd(config, context)
         self._maintenance = Maintenance(config, self._etcd)
         self._unused_writer_ids: list[bytes] = []
+        self._fence_version = 0
 
     async def run(self) -> None:
         await run_together(self._etcd.watch_leader(), self._maintenance.reclaim_space())
 
     async def write_records(self, write_id: WriteId | None, records: list[bytes]) -> int:
         request = messages.TxnRequest()
-        if write_id is not None:
-            writer_key = WRITER_KEY_PREFIX + write_id.writer_id
-            # The comparison fails if an earlier attempt was applied, or the counter is deleted.
-            request.compare.add(
-                key=writer_key,
-                target=messages.Compare.VERSION,
-                result=messages.Compare.EQUAL,
-                version=write_id.sequence_number,
-            )
-            request.success.add().request_put.key = writer_key
-            request.failure.add().request_range.key = writer_key
-        else:
+        if write_id is None:
             # A transaction of their own would add a revision without a batch.
             for _ in range(min(len(self._unused_writer_ids), _MAX_DELETION_COUNT)):
                 writer_key = WRITER_KEY_PREFIX + self._unused_writer_ids.pop()
                 request.success.add().request_delete_range.key = writer_key
+        if ChangeTenants in map(decode_entry_type, records):
+            request.success.add().request_put.key = FENCE_KEY
         put = request.success.add().request_put
         put.key, put.value = RECORD_KEY, encode_batch(records)
-        response = await self._etcd.send_request(request)
-        if write_id is not None and not response.succeeded:
-            counters = response.responses[0].response_range.kvs
-            if not counters or counters[0].version <= write_id.sequence_number:
+        if write_id is None:
+            response = await self._etcd.send_request(request)
+        else:
+            response = await self._apply_once(write_id, request)
+        return (int(response.header.revision) - REVISION_OFFSET) * MAX_BATCH_RECORD_COUNT
+
+    async def _apply_once(self, write_id: WriteId, request: Any) -> Any:
+        """Apply the transaction `request`, unless an earlier attempt with `write_id` has.
+
+        A paused etcd can propose a transaction long after its call has ended. The comparison of
+        FENCE_KEY makes it fail then if the operator has meanwhile erased a tenant.
+        """
+        writer_key = WRITER_KEY_PREFIX + write_id.writer_id
+        request.success.add().request_put.key = writer_key
+        for key in (writer_key, FENCE_KEY):
+            request.failure.add().request_range.key = key
+        for attempt_index in itertools.count():
+            versions = {writer_key: write_id.sequence_number}
+            if attempt_index < _FENCED_ATTEMPT_COUNT:
+                versions[FENCE_KEY] = self._fence_version
+            del request.compare[:]
+            for key, version in versions.items():
+                request.compare.add(
+                    key=key,
+                    target=messages.Compare.VERSION,
+                    result=messages.Compare.EQUAL,
+                    version=version,
+                )
+            response = await self._etcd.send_request(request)
+            if response.succeeded:
+                break
+            counter, fence_version = (
+                sum(item.version for item in result.response_range.kvs)
+                for result in response.responses
+            )
+            self._fence_version = max(self._fence_version, fence_version)
+            if counter > write_id.sequence_number:
+                break
+            if counter < write_id.sequence_number:
                 # Without a reply, the client's call times out, and it takes a new writer ID.
                 raise TimeoutError(f"the counter of {write_id} was deleted")
-        return (int(response.header.revision) - REVISION_OFFSET) * MAX_BATCH_RECORD_COUNT
+        return response
 
     async def read_end_position(self) -> int:
         request = messages.RangeRequest(key=RECORD_KEY, keys_only=True)

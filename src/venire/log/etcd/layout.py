@@ -15,6 +15,8 @@ from venire.log.messages import MAX_WRITE_RECORD_COUNT
 RECORD_KEY: Final = b"venire/1/record"
 # Followed by a writer ID. The version of such a key is the writer's next sequence number.
 WRITER_KEY_PREFIX: Final = b"venire/1/writer/"
+# Its version counts the batches that change the tenants. A write is conditional on that version.
+FENCE_KEY: Final = b"venire/1/tenants"
 # An empty store has revision 1 and each write adds one, so a batch's revision is its version
 # plus this. Foreign writes make that a lower bound: subscribers then skip some known records, and
 # a trim retains some more.
