@@ -14,10 +14,16 @@ the client knows from heartbeats. The member drops it afterward.
 
 **Test.** `tests/log/test_lifetimes.py::test_append_that_timed_out_is_not_applied_after_the_outage`.
 
-**Limits.** A proposal that etcd has already received is beyond the member's reach, and a later leader can
-still commit it. That commit precedes every entry of that leader. Only an etcd that is paused before it has
-proposed the write can place it after an erasure. A write has no deadline at a member of 0.3.0, nor before a
-connection's first heartbeat.
+**A paused etcd.** A model noticed that an etcd which is paused before it has proposed a write can place it after
+an erasure. A batch with a `ChangeTenants` now advances a key's version, and every gateway's transaction compares
+that version. The member repeats a failed comparison only while the call lasts. `admin erase` changes the tenants
+before it takes its second cutoff, so an earlier write is either covered or void. The test is
+`test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants`, which delivers the transaction late itself.
 
-**Cost.** `Append` and `Heartbeat` have one more field each, which earlier releases ignore. A write that needs
-longer than `operation_timeout_s` to reach a member is now never applied.
+**Limits.** Members of 0.3.0 neither drop nor fence a write, and a write has no deadline before a connection's first
+heartbeat. A third attempt is not fenced, because a hostile gateway could otherwise stop all writes with invalid
+changes. Only a write that has met two different changes makes one.
+
+**Cost.** `Append` and `Heartbeat` have more fields, which earlier releases ignore. After a change of tenants, each
+member's first write takes two transactions, and a hostile gateway can make every write take three. The deadline
+first [stopped slow writes](bug-slow-write-never-lands.md).

@@ -1,5 +1,7 @@
 """Catch-up over links on which one transfer takes longer than a query's timeout."""
 
+from msgspec.structs import replace
+
 from tests.replica.test_catch_up import restart_without_disk
 from venire.protocol.entries import Accept, Sync, encode_record, hash_payload
 from venire.replica import catch_up
@@ -28,14 +30,14 @@ def limit_peer_rates(loop, name, *, bytes_per_second):
     loop.mean_latency_s = 0.0  # A random latency would reorder the chunks.
 
 
-def append_large_rounds(cluster, round_count):
+def append_large_rounds(cluster, round_count, *, deadline_ms=0):
     for index in range(round_count):
         entry = Accept(
             gateway="gateway-1",
             model_id=cluster.keys.model_id,
             request_keys=(index.to_bytes(32),),
             input_commitments=(bytes(32),),
-            deadlines_ms=(0,),
+            deadlines_ms=(deadline_ms,),
             payload_hash=hash_payload(PAYLOAD),
         )
         cluster.log.append_record(encode_record(entry, PAYLOAD))
@@ -60,3 +62,24 @@ def test_slow_transfers_complete_and_are_seldom_repeated(cluster, monkeypatch):
         lambda: cluster.read_signed_round("signer-0") >= target_round, timeout_s=40
     )
     assert sum(round_counts) < 2 * target_round
+
+
+def test_payload_gap_is_filled_by_a_slow_transfer(cluster):
+    def omit_payloads(source, destination, transfer):
+        rounds = [
+            replace(stored, entries=[replace(entry, payload=b"") for entry in stored.entries])
+            for stored in transfer.rounds
+        ]
+        return [replace(transfer, rounds=rounds)]
+
+    def count_gaps():
+        return len(list(cluster.read_tables("signer-0").payload_gaps.scan()))
+
+    append_large_rounds(cluster, 16, deadline_ms=2**50)
+    cluster.loop.intercept_messages(Transfer, omit_payloads)
+    restart_without_disk(cluster, "signer-0")
+    cluster.loop.run_for(5)
+    assert count_gaps()
+    cluster.loop.frame_filters.clear()
+    limit_peer_rates(cluster.loop, "signer-0", bytes_per_second=100_000)
+    assert cluster.loop.run_until(lambda: not count_gaps(), timeout_s=40)

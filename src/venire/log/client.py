@@ -32,6 +32,7 @@ ResultT = TypeVar("ResultT")
 class _QueuedAppend(NamedTuple):
     data: bytes
     deadline_s: float
+    timeout: asyncio.Timeout
 
 
 class LogClient(OrderedLog):
@@ -56,16 +57,18 @@ class LogClient(OrderedLog):
             raise RecordTooLargeError(size_bytes=len(data))
         durable_event = asyncio.Event()
         deadline_s = self._loop.time() + self._config.operation_timeout_s
-        self._queued_appends[durable_event] = _QueuedAppend(data, deadline_s)
+        timeout = asyncio.timeout_at(deadline_s)
+        self._queued_appends[durable_event] = _QueuedAppend(data, deadline_s, timeout)
         self._queued_event.set()
         try:
-            await self._run_operation("append", durable_event.wait())
+            await self._run_operation("append", durable_event.wait(), timeout)
             self.latest_error = None
         except LogUnavailableError as error:
             self.latest_error = str(error)
             raise
         finally:
             self._queued_appends.pop(durable_event, None)
+            self._members.transfer_timeouts.discard(timeout)
 
     def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
         self._raise_failure()
@@ -118,7 +121,9 @@ class LogClient(OrderedLog):
             if self._loop.time() > idle_deadline_s:
                 write_id = _create_write_id()
             idle_deadline_s = self._loop.time() + messages.MAX_WRITER_IDLE_TIME_S
-            records, deadlines_s = zip(*batch.values(), strict=True)
+            records, deadlines_s, timeouts = zip(*batch.values(), strict=True)
+            # Appends that are still queued time out as usual, which bounds the queue.
+            self._members.transfer_timeouts.update(timeouts)
             try:
                 await self._send_write(write_id, list(records), max(deadlines_s))
             except TimeoutError:
@@ -149,8 +154,8 @@ class LogClient(OrderedLog):
         self, write_id: messages.WriteId, records: list[bytes], deadline_s: float | None = None
     ) -> None:
         request = messages.Append(next(self._call_ids), write_id, records)
-        async with asyncio.timeout_at(deadline_s):
-            await self._members.send_request(request, deadline_s=deadline_s)
+        async with self._members.limit_transfer(deadline_s) as expiry:
+            await self._members.send_request(request, expiry=expiry)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
@@ -158,10 +163,12 @@ class LogClient(OrderedLog):
         task.add_done_callback(self._tasks.discard)
         return task
 
-    async def _run_operation(self, name: str, operation: Awaitable[ResultT]) -> ResultT:
+    async def _run_operation(
+        self, name: str, operation: Awaitable[ResultT], timeout: asyncio.Timeout | None = None
+    ) -> ResultT:
         timeout_s = self._config.operation_timeout_s
         try:
-            async with asyncio.timeout(timeout_s):
+            async with timeout or asyncio.timeout(timeout_s):
                 return await operation
         except TimeoutError:
             self._raise_failure()

@@ -30,11 +30,13 @@ class CallConnection(LogConnection[MemberMessage]):
         handle_reply: Callable[[messages.Reply], None],
         handle_state_change: Callable[[], None],
         get_consumed_position: Callable[[], int | None],
+        extend_timeouts: Callable[[float], None],
     ) -> None:
         super().__init__(revocations)
         self._handle_reply = handle_reply
         self._handle_state_change = handle_state_change
         self._get_consumed_position = get_consumed_position
+        self._extend_timeouts = extend_timeouts
         self._reported_position: int | None = None
         self._next_revocation_s = 0.0
         self._silent_check_count = 0
@@ -75,6 +77,9 @@ class CallConnection(LogConnection[MemberMessage]):
             case messages.Reply():
                 self._handle_reply(message)
             case messages.Heartbeat():
+                duration_ms = message.transfer_duration_ms - self.heartbeat.transfer_duration_ms
+                if duration_ms > 0:
+                    self._extend_timeouts(duration_ms / 1000)
                 self.heartbeat, self._silent_check_count = message, 0
                 self.has_heartbeat, self._heartbeat_s = True, self._loop.time()
                 if message.requests_progress:

@@ -9,7 +9,8 @@ import logging
 import math
 import random
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Final
@@ -69,6 +70,8 @@ class MemberPool:
         self._loop = asyncio.get_running_loop()
         self._replies: dict[int, asyncio.Future[Reply]] = {}
         self._latest_buffer: RecordBuffer | None = None
+        # These do not advance while a member reports that a frame is arriving.
+        self.transfer_timeouts: set[asyncio.Timeout] = set()
         addresses = random.sample(config.addresses, len(config.addresses))
         self._members = [_Member(address, self._create_connection()) for address in addresses]
         self._route = (self._members[0], self._members[0].connection)
@@ -89,8 +92,20 @@ class MemberPool:
             ),
         )
 
-    async def send_request(self, request: Request, *, deadline_s: float | None = None) -> Reply:
-        """Send an idempotent request until any member replies. Members get `deadline_s`."""
+    @asynccontextmanager
+    async def limit_transfer(self, deadline_s: float | None) -> AsyncIterator[asyncio.Timeout]:
+        """Like `asyncio.timeout_at`, for one of `transfer_timeouts`."""
+        async with asyncio.timeout_at(deadline_s) as timeout:
+            self.transfer_timeouts.add(timeout)
+            try:
+                yield timeout
+            finally:
+                self.transfer_timeouts.discard(timeout)
+
+    async def send_request(
+        self, request: Request, *, expiry: asyncio.Timeout | None = None
+    ) -> Reply:
+        """Send an idempotent request until any member replies. Members get `expiry`'s deadline."""
         # Longer than an election, which the selected member waits for by itself.
         timeout_s = 5 * self._attempt_timeout_s + 2 * self._grace_s
         reply: asyncio.Future[Reply] = self._loop.create_future()
@@ -98,13 +113,12 @@ class MemberPool:
         try:
             while not reply.done():
                 member, connection = self._route
-                connection.send_request(request, deadline_s)
-                completed, _ = await asyncio.wait(
-                    (reply, self._route_change),
-                    timeout=timeout_s,
-                    return_when=asyncio.FIRST_COMPLETED,
-                )
-                if not completed:
+                connection.send_request(request, expiry.when() if expiry else None)
+                events = (reply, self._route_change)
+                with suppress(TimeoutError):
+                    async with self.limit_transfer(self._loop.time() + timeout_s):
+                        await asyncio.wait(events, return_when=asyncio.FIRST_COMPLETED)
+                if not any(event.done() for event in events):
                     member.penalty_end_s = self._loop.time() + _PENALTY_S
                     timeout_s = min(2 * timeout_s, _MAX_RESEND_TIMEOUT_S)
                     self._select_route(is_failing=True)
@@ -142,8 +156,17 @@ class MemberPool:
 
     def _create_connection(self) -> CallConnection:
         return CallConnection(
-            self._revocations, self._handle_reply, self._select_route, self._get_consumed_position
+            self._revocations,
+            self._handle_reply,
+            self._select_route,
+            self._get_consumed_position,
+            self._extend_timeouts,
         )
+
+    def _extend_timeouts(self, duration_s: float) -> None:
+        for timeout in self.transfer_timeouts:
+            if (deadline_s := timeout.when()) is not None and not timeout.expired():
+                timeout.reschedule(deadline_s + duration_s)
 
     def _get_consumed_position(self) -> int | None:
         return self._latest_buffer.consumed_position if self._latest_buffer else None

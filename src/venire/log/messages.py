@@ -94,8 +94,10 @@ class Heartbeat(Message, frozen=True):
     failure: str
     # Whether the client should answer with its `Progress`, if that has changed.
     requests_progress: bool = False
-    # The member's clock. A member of 0.3.0 or earlier reports none.
+    # The member's clock, less `transfer_duration_ms`. A member of 0.3.0 or earlier reports none.
     monotonic_ms: int | None = None
+    # For how long in total the member has been receiving parts of this connection's frames.
+    transfer_duration_ms: int = 0
 
 
 class Records(Message, frozen=True):

@@ -33,12 +33,15 @@ _CALL_TIMEOUT_S: Final = 10.0
 # A call holds up to 1 MiB. Beyond this number from one client, its connection is aborted.
 _MAX_PENDING_CALL_COUNT: Final = 256
 
+# A frame is making progress while its parts arrive at most this far apart.
+_MAX_TRANSFER_GAP_S: Final = 1.0
 
-def _compute_timeout_s(request: messages.Request) -> float:
+
+def _compute_timeout_s(request: messages.Request, now_ms: int) -> float:
     """Raise TimeoutError if `request` has expired."""
     if not isinstance(request, messages.Append) or request.expiry_ms is None:
         return _CALL_TIMEOUT_S
-    if (remaining_s := request.expiry_ms / 1000 - time.monotonic()) <= 0:
+    if (remaining_s := (request.expiry_ms - now_ms) / 1000) <= 0:
         raise TimeoutError
     return min(remaining_s, _CALL_TIMEOUT_S)
 
@@ -90,7 +93,7 @@ class LogServer:
     ) -> None:
         client, end_position = connection.access, 0
         with suppress(TimeoutError):
-            async with asyncio.timeout(_compute_timeout_s(request)):
+            async with asyncio.timeout(_compute_timeout_s(request, connection.read_clock_ms())):
                 match request:
                     case messages.Append():
                         await self._append_records(client, request)
@@ -126,11 +129,14 @@ class LogServer:
             needs_progress = any(quota.needs_progress() for quota in self._quotas.values())
             for connection in self.connections if self._backend.is_responsive() else ():
                 if not self.fanout.is_subscriber(connection):
-                    heartbeat = self._build_heartbeat(connection.access, needs_progress)
+                    heartbeat = self._build_heartbeat(connection, needs_progress)
                     connection.send_message(heartbeat)
             await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
 
-    def _build_heartbeat(self, client: ClientAccess, needs_progress: bool) -> messages.Heartbeat:
+    def _build_heartbeat(
+        self, connection: "_ClientConnection", needs_progress: bool
+    ) -> messages.Heartbeat:
+        client = connection.access
         wait_reason = self._quotas[client].wait_reason if client in self._quotas else None
         return messages.Heartbeat(
             self.fanout.delivered_position,
@@ -138,7 +144,8 @@ class LogServer:
             wait_reason or self._backend.describe_failure(),
             requests_progress=client.is_signer
             and (needs_progress or not self.reads.has_report(client)),
-            monotonic_ms=int(1000 * time.monotonic()),
+            monotonic_ms=connection.read_clock_ms(),
+            transfer_duration_ms=int(1000 * connection.transfer_duration_s),
         )
 
 
@@ -148,6 +155,17 @@ class _ClientConnection(messages.LogConnection[messages.ClientMessage]):
     def __init__(self, server: LogServer) -> None:
         super().__init__(server.revocations)
         self._server = server
+        self.transfer_duration_s = 0.0
+
+    def read_clock_ms(self) -> int:
+        """This clock stops while a frame makes progress, so a slow link expires no write."""
+        return int(1000 * (time.monotonic() - self.transfer_duration_s))
+
+    def data_received(self, data: bytes) -> None:
+        gap_s = self._loop.time() - self.last_received_s
+        if self._partial_frame and gap_s <= _MAX_TRANSFER_GAP_S:
+            self.transfer_duration_s += gap_s
+        super().data_received(data)
 
     def handle_open(self) -> None:
         super().handle_open()

@@ -30,8 +30,6 @@ logger = logging.getLogger(__name__)
 # A round that a peer has held for this long is fetched instead of awaited.
 FETCH_DELAY_S: Final = 0.2
 _QUERY_TIMEOUT_S: Final = 5.0
-# A transfer that arrives at least this fast does not time out. All peers may share one slow link.
-_MIN_BYTES_PER_SECOND: Final = 4096
 # Each fetch costs about 20 ms of signature checks and several syncs, which these amortize.
 _FETCH_SIZE_BYTES: Final = 16 * 1024 * 1024
 _MAX_FETCH_ROUND_COUNT: Final = 4096
@@ -192,9 +190,7 @@ class CatchUp:
             and (start_s := self._loop.time()) <= end_s
         ):
             query = FetchRounds(numbers[0], numbers[-1])
-            transfer = await peer.send_query(
-                query, timeout_s=_QUERY_TIMEOUT_S, min_bytes_per_second=_MIN_BYTES_PER_SECOND
-            )
+            transfer = await peer.send_query(query, timeout_s=_QUERY_TIMEOUT_S)
             if not isinstance(transfer, EncodedTransfer) or not 0 < len(transfer.rounds) <= len(
                 numbers
             ):

@@ -1,7 +1,6 @@
 """Mutually authenticated connections to the other gateways and signers."""
 
 import asyncio
-import math
 import ssl
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -38,6 +37,8 @@ MAX_RESPONSES_PER_SECOND: Final = 1_000
 # The backlog that a paused replica reads on resuming fits this much of either rate.
 BURST_DURATION_S: Final = 2
 _MAX_UNSOLICITED_SIZE_BYTES: Final = 4096
+# A response that arrives at least this fast does not time out. All peers may share one slow link.
+_MIN_BYTES_PER_SECOND: Final = 4096
 
 
 class PeerBudget:
@@ -132,25 +133,21 @@ class OutboundPeer(MessageConnection[Response]):
         self._unanswered_duration_s = 0.0
         super().data_received(data)
 
-    async def send_query(
-        self, query: Query, *, timeout_s: float, min_bytes_per_second: float = math.inf
-    ) -> Response | None:
+    async def send_query(self, query: Query, *, timeout_s: float) -> Response | None:
         """Return the response, or None if the connection ends or `timeout_s` passes first.
 
-        Each `min_bytes_per_second` bytes of an incomplete response add a second to the timeout.
+        Each `_MIN_BYTES_PER_SECOND` bytes of an incomplete response add a second to the timeout.
         """
         async with self._query_lock:
-            return await self._exchange_query(query, timeout_s, min_bytes_per_second)
+            return await self._exchange_query(query, timeout_s)
 
-    async def _exchange_query(
-        self, query: Query, timeout_s: float, min_bytes_per_second: float
-    ) -> Response | None:
+    async def _exchange_query(self, query: Query, timeout_s: float) -> Response | None:
         timer: asyncio.TimerHandle
 
         def check_progress(credited_size_bytes: int) -> None:
             nonlocal timer
             size_bytes = len(self._partial_frame)
-            if (extension_s := (size_bytes - credited_size_bytes) / min_bytes_per_second) > 0:
+            if (extension_s := (size_bytes - credited_size_bytes) / _MIN_BYTES_PER_SECOND) > 0:
                 timer = self._loop.call_later(extension_s, check_progress, size_bytes)
             else:
                 self.abort()

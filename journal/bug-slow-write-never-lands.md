@@ -1,0 +1,19 @@
+# A large write, or a missing payload, never passed a slow link
+
+**Found by** a model, by reading, and then shown in tests. It has no script.
+
+**Symptom.** At 2 Mbit/s, an append of 1 MiB always failed. At 800 kbit/s, a replica never fetched the payloads
+that a peer had omitted, so its requests were not taken over.
+
+**Cause.** Both had fixed timeouts of 2 s. The log client also sent the write again after 0.5 s.
+
+**Fix.** A member measures for how long a connection's frames have been arriving, and reports that in its
+heartbeats. That time counts neither toward a write's expiry nor toward the client's timeouts. Every query of a
+replica now has catch-up's timeout, which grows with the response. So that a peer cannot hold a gap open by sending
+slowly, the next peer is asked after 2 s, and both transfers continue.
+
+**Tests.** `tests/log/test_slow_links.py`, and `test_payload_gap_is_filled_by_a_slow_transfer` in
+`tests/replica/test_slow_links.py`.
+
+**Cost.** One more field in `Heartbeat`. On a slow link, several peers may send the same payloads. Reads, and appends
+that no write has taken yet, still time out behind a slow write.

@@ -1,0 +1,84 @@
+"""Appends over a link on which one write takes longer than the operation's timeout."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from tests.log.harness import TIMEOUT_S, LogCluster, read_records
+from tests.support.ports import allocate_address
+from tests.support.waiting import wait_until_async
+from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogUnavailableError
+from venire.transport.dialing import parse_address
+
+CHUNK_SIZE_BYTES = 16 * 1024
+# A record of the maximum size takes at least 4 s.
+CHUNK_INTERVAL_S = 1 / 16
+RECORD = bytes(MAX_RECORD_SIZE_BYTES)
+
+
+class SlowUplink:
+    """A TCP proxy that limits the rate toward the member."""
+
+    def __init__(self, member_address):
+        self.address = allocate_address()
+        self.size_bytes = 0
+        self.open_event = asyncio.Event()
+        self.open_event.set()
+        self._member_address = member_address
+
+    async def forward_connection(self, reader, writer):
+        member_reader, member_writer = await asyncio.open_connection(
+            *parse_address(self._member_address)
+        )
+        with contextlib.closing(writer), contextlib.closing(member_writer):
+            await asyncio.gather(
+                self._copy_requests(reader, member_writer),
+                self._copy_replies(member_reader, writer),
+                return_exceptions=True,
+            )
+
+    async def _copy_requests(self, reader, writer):
+        while chunk := await reader.read(CHUNK_SIZE_BYTES):
+            await self.open_event.wait()
+            writer.write(chunk)
+            self.size_bytes += len(chunk)
+            await asyncio.sleep(CHUNK_INTERVAL_S * len(chunk) / CHUNK_SIZE_BYTES)
+
+    async def _copy_replies(self, reader, writer):
+        while chunk := await reader.read(CHUNK_SIZE_BYTES):
+            writer.write(chunk)
+
+
+@pytest.fixture
+async def network(tmp_path):
+    async with LogCluster(tmp_path, "embedded") as cluster:
+        link = SlowUplink(cluster.configs[0].listen_address)
+        server = await asyncio.start_server(link.forward_connection, *parse_address(link.address))
+        with contextlib.closing(server):
+            log = cluster.open_client(
+                addresses=(link.address,), operation_timeout_s=3, attempt_timeout_s=0.4
+            )
+            await wait_until_async(lambda: not any(log.find_member_errors().values()))
+            yield cluster, link, log
+
+
+async def test_write_that_makes_progress_is_sent_once_and_applied(network):
+    cluster, link, log = network
+    await log.append(RECORD)
+    await log.get_end_position()  # It follows any repetition of the write.
+    assert [record.data for record in await read_records(cluster.log)] == [RECORD]
+    assert link.size_bytes < 2 * len(RECORD)
+
+
+async def test_write_that_stalls_times_out_and_is_not_applied(network):
+    cluster, link, log = network
+    append = asyncio.create_task(log.append(RECORD))
+    await wait_until_async(lambda: link.size_bytes > len(RECORD) // 4)
+    link.open_event.clear()
+    with pytest.raises(LogUnavailableError):
+        await asyncio.wait_for(append, TIMEOUT_S)
+    await asyncio.sleep(1)
+    link.open_event.set()
+    await wait_until_async(lambda: link.size_bytes > len(RECORD) + CHUNK_SIZE_BYTES)
+    assert await cluster.log.get_end_position() == 0
