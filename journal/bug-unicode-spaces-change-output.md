@@ -1,16 +1,20 @@
-# Open: an en space changes the shipped model's answer
+# An en space changed the shipped model's answer
 
 **Found by** a model's independent test of review, the third check of `review/model_run_input_lines`.
 
 **Symptom.** A governing-law clause with en spaces between its words got no category, although the manual said
 that the style of white space makes no difference.
 
-**Cause.** The features treat only ASCII white space and two no-break spaces as separators.
+**Cause.** The features treated only ASCII white space and two no-break spaces as separators.
 
-**Why it is open.** The features are part of what a model ID certifies. If they changed, nodes of two releases
-would disagree, and stored answers could not be recomputed. A fix needs a new architecture version and model.
-The manual now lists the separators.
+**Fix.** The features are part of what a model ID certifies, so they cannot change under an ID: nodes of two releases would
+disagree, and stored answers could not be recomputed. Arithmetic version 2 separates words at all of Unicode's white space. The
+shipped file has the same weights under that version, and so a new ID. Nodes derive the earlier model from it and share the packed
+weights, so an existing network needs no download and no more memory.
 
-**Test.** `tests/model/test_white_space.py::test_en_space_separates_words`, expected to fail.
+**Tests.** `tests/model/test_white_space.py`. It compares the earlier model's outputs with a digest from release 0.3.0.
 
-**Cost.** None.
+**Script.** `review/model_run_input_lines`.
+
+**Cost.** An existing network keeps the earlier model, and the fault, until its operator adds the new one. Nodes of 0.3.0 cannot run
+that, nor any model that 0.4.0 trains.

@@ -8,6 +8,7 @@ from venire.model.architecture import LAYER_COUNT, MACS_PER_LAYER
 from venire.model.features import WORD_SEED, extract_buckets, hash_bytes
 from venire.model.known_answers import KNOWN_TEXTS
 from venire.model.reference import ReferenceEngine, embed_text, run_layer
+from venire.model.weights import derive_earlier_model
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.manifest import encode_logits
 
@@ -22,11 +23,15 @@ def test_shipped_model_classifies_sample_clauses(model):
     assert [model.manifest.select_label(logits) for logits in outputs] == list(CLAUSES)
 
 
-def test_outputs_of_model_id_never_change(model):
+@pytest.mark.parametrize(
+    ("is_earlier", "id_prefix"), [(True, "bcd9bdff900d0209"), (False, "1bcb9c2d2dfa04e0")]
+)
+def test_outputs_of_model_id_never_change(model, is_earlier, id_prefix):
     """A change to the arithmetic needs a new arithmetic version, and so a new model ID."""
+    model = derive_earlier_model(model) if is_earlier else model
     outputs = ReferenceEngine(model).run_model([*KNOWN_TEXTS, *CLAUSES.values()])
     digest = sha256(b"".join(map(encode_logits, outputs))).hexdigest()
-    assert (model.model_id.hex()[:16], digest[:16]) == ("bcd9bdff900d0209", "b1cf4876cee259c5")
+    assert (model.model_id.hex()[:16], digest[:16]) == (id_prefix, "b1cf4876cee259c5")
 
 
 def test_every_layer_changes_activation_of_every_request(model):

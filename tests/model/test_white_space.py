@@ -1,10 +1,52 @@
+import sys
+import unicodedata
+from hashlib import sha256
+
 import pytest
 
+from venire.model.engine import Engine
 from venire.model.features import extract_buckets
+from venire.model.reference import ReferenceEngine
+from venire.model.weights import load_model, save_model
+from venire.node.engines import EngineSet
 
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the certified features split only at ASCII spaces"
+# The model that releases up to 0.3.0 shipped.
+EARLIER_SHIPPED_MODEL_ID = bytes.fromhex(
+    "bcd9bdff900d02098f4afb6964c1b1774a7fb8754eaa7589676b82b60ff12284"
 )
+LAW = "This Agreement is governed by the laws of Oregon."
+SPACES = [
+    character
+    for character in map(chr, range(0x80, sys.maxunicode + 1))
+    if character.isspace() or unicodedata.category(character) == "Zs"
+]
+TEXTS = [LAW.replace(" ", space).encode() for space in SPACES]
+
+
+@pytest.fixture(scope="module")
+def engine_set(tmp_path_factory):
+    # One mixer's fixed memory fits this limit, and that of two does not.
+    return EngineSet(tmp_path_factory.mktemp("models"), memory_limit_bytes=30_000_000)
+
+
 def test_en_space_separates_words():
     assert extract_buckets("Ohio\u2002law".encode()) == extract_buckets(b"Ohio law")
+
+
+@pytest.mark.parametrize("engine_type", [ReferenceEngine, Engine])
+def test_style_of_white_space_does_not_change_the_output(model, engine_type):
+    assert len(set(engine_type(model).run_model([LAW.encode(), *TEXTS]))) == 1
+
+
+def test_node_keeps_the_outputs_of_the_earlier_shipped_model(model, engine_set):
+    engine = engine_set.engines[EARLIER_SHIPPED_MODEL_ID]
+    assert engine_set.engines.keys() >= {model.model_id, engine.model.model_id}
+    outputs = engine.run_model(TEXTS)
+    assert outputs == ReferenceEngine(engine.model).run_model(TEXTS)
+    # Release 0.3.0 gives this digest.
+    assert sha256(repr(outputs).encode()).hexdigest()[:16] == "2f21031e4af09782"
+
+
+def test_file_of_arithmetic_version_1_keeps_its_id(engine_set, tmp_path):
+    save_model(engine_set.engines[EARLIER_SHIPPED_MODEL_ID].model, tmp_path / "a.model")
+    assert load_model(tmp_path / "a.model").model_id == EARLIER_SHIPPED_MODEL_ID

@@ -8,7 +8,9 @@ from typing import Final
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.output import TARGET_LOGIT as TARGET_LOGIT
 
-ARITHMETIC_VERSION: Final = 1
+ARITHMETIC_VERSION: Final = 2
+# Differs only in `venire.model.features`. Networks list models of this version.
+EARLIER_ARITHMETIC_VERSION: Final = 1
 
 LAYERS_PER_SEGMENT: Final = 8
 LAYER_COUNT: Final = SEGMENT_COUNT * LAYERS_PER_SEGMENT

@@ -1,9 +1,11 @@
 """The tuned engine that nodes run. It matches `ReferenceEngine` bit for bit."""
 
 from collections.abc import Sequence
+from copy import copy
 from pathlib import Path
+from typing import Self
 
-from venire.model.architecture import ACTIVATION_SIZE_BYTES
+from venire.model.architecture import ACTIVATION_SIZE_BYTES, EARLIER_ARITHMETIC_VERSION
 from venire.model.features import replace_typography
 from venire.model.interface import BaseEngine, split_buffer
 from venire.model.kernels.backends import Backend, list_supported_backends
@@ -18,7 +20,7 @@ from venire.model.kernels.layout import (
 )
 from venire.model.segments import Footprint, SegmentCache
 from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
-from venire.model.weights import Model, Outline, Weights
+from venire.model.weights import Model, Outline, Weights, derive_earlier_model
 from venire.protocol.limits import SEGMENT_COUNT
 
 
@@ -50,7 +52,19 @@ class Engine(BaseEngine):
             else TunedEncoder(model, self.backend, cache or SegmentCache(), temporary_directory)
         )
 
+    def list_variants(self) -> Sequence[Self]:
+        """Return this engine, and a mixer's for the earlier arithmetic, which shares its memory."""
+        manifest = self.model.manifest
+        if manifest.profile or manifest.arithmetic_version == EARLIER_ARITHMETIC_VERSION:
+            return [self]
+        variant = copy(self)
+        variant.model, variant.footprint = derive_earlier_model(self.model), Footprint()
+        return [self, variant]
+
     def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+        if segment_index == 0 and isinstance(self._network, TunedMixer):
+            version = self.model.manifest.arithmetic_version
+            inputs = [replace_typography(text, version) for text in inputs]
         return self._network.run_segment(segment_index, inputs)
 
 
@@ -77,7 +91,7 @@ class TunedMixer:
         if segment_index == 0:
             activations = bytearray(len(inputs) * ACTIVATION_SIZE_BYTES)
             for index, text in enumerate(inputs):
-                self._embed_text(self._embeddings, replace_typography(text), activations, index)
+                self._embed_text(self._embeddings, text, activations, index)
         else:
             activations = bytearray().join(inputs)
         self._run_layers(self._segments[segment_index], activations)

@@ -7,7 +7,7 @@ ASCII whitespace. Only `bytes` operations are used, so no Unicode table is invol
 import re
 from typing import Final
 
-from venire.model.architecture import BUCKET_BITS
+from venire.model.architecture import ARITHMETIC_VERSION, BUCKET_BITS, EARLIER_ARITHMETIC_VERSION
 
 # The no-break spaces and curly quotation marks that word processors insert.
 ASCII_REPLACEMENTS: Final = {
@@ -18,6 +18,11 @@ ASCII_REPLACEMENTS: Final = {
     "\u201c".encode(): b'"',
     "\u201d".encode(): b'"',
 }
+# Unicode's other white space in UTF-8: U+0085, U+1680, U+2000 to U+200A, U+2028, U+2029, U+205F
+# and U+3000. Arithmetic version 1 reads it as letters.
+SPACE_PATTERN: Final = re.compile(
+    rb"\xc2\x85|\xe1\x9a\x80|\xe2\x80[\x80-\x8a\xa8\xa9]|\xe2\x81\x9f|\xe3\x80\x80"
+)
 WORD_PATTERN: Final = re.compile(rb"[A-Za-z0-9\x80-\xff]+|[^ \t\n\v\f\r]")
 # Byte translation tables. A word is in ASCII lowercase; in a stem every digit is also "0".
 WORD_TRANSLATION: Final = bytes(range(256)).lower()
@@ -34,10 +39,12 @@ MIX_MULTIPLIER: Final = 0x9E3779B1
 BUCKET_SHIFT: Final = 32 - BUCKET_BITS
 
 
-def replace_typography(text: bytes) -> bytes:
+def replace_typography(text: bytes, arithmetic_version: int) -> bytes:
     if not text.isascii():
         for sequence, replacement in ASCII_REPLACEMENTS.items():
             text = text.replace(sequence, replacement)
+        if arithmetic_version != EARLIER_ARITHMETIC_VERSION:
+            text = SPACE_PATTERN.sub(b" ", text)
     return text
 
 
@@ -47,11 +54,11 @@ def hash_bytes(data: bytes, seed: int) -> int:
     return seed
 
 
-def extract_buckets(text: bytes) -> list[int]:
+def extract_buckets(text: bytes, arithmetic_version: int = ARITHMETIC_VERSION) -> list[int]:
     """Return the distinct buckets of all words, stems and stem bigrams, by first occurrence."""
     hashes = []
     previous_stem_hash = STEM_SEED
-    for word in WORD_PATTERN.findall(replace_typography(text)):
+    for word in WORD_PATTERN.findall(replace_typography(text, arithmetic_version)):
         word_hash = hash_bytes(word.translate(WORD_TRANSLATION), WORD_SEED)
         stem_hash = hash_bytes(word[:STEM_SIZE_BYTES].translate(STEM_TRANSLATION), STEM_SEED)
         hashes += [word_hash, stem_hash, previous_stem_hash * MIX_MULTIPLIER + stem_hash]

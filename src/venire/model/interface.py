@@ -3,6 +3,7 @@
 import struct
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from typing import Self
 
 from venire.errors import VenireError
 from venire.model.segments import Footprint
@@ -43,6 +44,10 @@ class BaseEngine(ABC):
                     )
                 self._valid_sizes.add(size)
         return self._run_segment(segment_index, inputs) if inputs else []
+
+    def list_variants(self) -> Sequence[Self]:
+        """Return this engine, and those that run its weights under earlier arithmetic versions."""
+        return [self]
 
     def compute_outputs(self, texts: Sequence[str]) -> list[Output]:
         """Return the output that a network certifies for each text."""

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from venire.model.architecture import (
+    ARITHMETIC_VERSION,
     CHANNEL_COUNT,
     EXPAND_SHIFT,
     LAYERS_PER_SEGMENT,
@@ -43,9 +44,11 @@ def compute_pooling_scale(feature_count: int) -> int:
     return math.isqrt(POOLING_NUMERATOR // max(feature_count, 1))
 
 
-def embed_text(embeddings: Tensor, text: bytes) -> Tensor:
+def embed_text(
+    embeddings: Tensor, text: bytes, arithmetic_version: int = ARITHMETIC_VERSION
+) -> Tensor:
     """Return the state [token, channel]. Each token sums one sixteenth of the features."""
-    buckets = extract_buckets(text)
+    buckets = extract_buckets(text, arithmetic_version)
     totals = np.zeros((TOKEN_COUNT, CHANNEL_COUNT), np.int32)
     for feature_index, bucket in enumerate(buckets):
         totals[feature_index * TOKEN_COUNT // len(buckets)] += embeddings[bucket]
@@ -88,13 +91,17 @@ def decode_state(activations: bytes | bytearray) -> Tensor:
 
 
 class ReferenceMixer:
-    def __init__(self, weights: Weights) -> None:
+    def __init__(self, weights: Weights, arithmetic_version: int) -> None:
         self._weights = weights
+        self._arithmetic_version = arithmetic_version
 
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
         weights = self._weights
         if segment_index == 0:
-            inputs = [encode_state(embed_text(weights.embeddings, text)) for text in inputs]
+            inputs = [
+                encode_state(embed_text(weights.embeddings, text, self._arithmetic_version))
+                for text in inputs
+            ]
         state = decode_state(b"".join(inputs))
         for offset in range(LAYERS_PER_SEGMENT):
             state = run_layer(weights, segment_index * LAYERS_PER_SEGMENT + offset, state)
@@ -110,7 +117,7 @@ class ReferenceEngine(BaseEngine):
     def __init__(self, model: Model) -> None:
         super().__init__(model)
         self._network = (
-            ReferenceMixer(model.weights)
+            ReferenceMixer(model.weights, model.manifest.arithmetic_version)
             if isinstance(model.weights, Weights)
             else ReferenceEncoder(model.manifest, model.weights)
         )

@@ -28,6 +28,7 @@ from venire.model.architecture import (
     ARITHMETIC_VERSION,
     BUCKET_COUNT,
     CHANNEL_COUNT,
+    EARLIER_ARITHMETIC_VERSION,
     HIDDEN_CHANNEL_COUNT,
     LAYER_COUNT,
     MAX_BIAS_MAGNITUDE,
@@ -64,6 +65,10 @@ FILE_HEADER: Final = struct.Struct(">8sII")
 MAX_OUTLINE_SIZE_BYTES: Final = (
     FILE_HEADER.size + MAX_MANIFEST_SIZE_BYTES + LENGTH_SIZE_BYTES + MAX_DESCRIPTION_SIZE_BYTES
 )
+_MIXER_ARITHMETICS: Final = [
+    (ARITHMETIC_VERSION, ARCHITECTURE),
+    (EARLIER_ARITHMETIC_VERSION, ARCHITECTURE),
+]
 _ENCODER_ARITHMETIC: Final = (
     encoder_architecture.ARITHMETIC_VERSION,
     encoder_architecture.ARCHITECTURE,
@@ -130,6 +135,13 @@ def build_model(weights: Weights, labels: Sequence[str]) -> Model:
     """Return the model of `weights` and `labels`, validated exactly as a file would be."""
     manifest = ModelManifest(ARITHMETIC_VERSION, ARCHITECTURE, _PLACEHOLDER_HASH, tuple(labels))
     return _build_model(manifest, b"", describe_tensors(len(labels)), weights._asdict().items())
+
+
+def derive_earlier_model(model: Model) -> Model:
+    """Return the mixer with the weights of `model` and EARLIER_ARITHMETIC_VERSION."""
+    manifest = replace(model.manifest, arithmetic_version=EARLIER_ARITHMETIC_VERSION)
+    outline = model.outline._replace(manifest=manifest)
+    return Model(manifest, manifest.compute_model_id(), model.weights, outline)
 
 
 def build_encoder_model(
@@ -277,10 +289,9 @@ def _read_manifest(file: BinaryIO) -> ModelManifest:
         manifest = msgspec.json.decode(data, type=ModelManifest)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidModelError(f"invalid model manifest: {error}") from error
-    version, architecture = (
-        _ENCODER_ARITHMETIC if manifest.profile else (ARITHMETIC_VERSION, ARCHITECTURE)
-    )
-    if (manifest.arithmetic_version, manifest.architecture) != (version, architecture):
+    supported = [_ENCODER_ARITHMETIC] if manifest.profile else _MIXER_ARITHMETICS
+    if (manifest.arithmetic_version, manifest.architecture) not in supported:
+        version, architecture = supported[0]
         raise InvalidModelError(
             f"model has arithmetic_version={manifest.arithmetic_version} and "
             f"architecture={manifest.architecture!r:.80}, "

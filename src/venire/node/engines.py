@@ -65,7 +65,8 @@ class EngineSet:
     def __init__(self, cache_directory: Path, *, memory_limit_bytes: int) -> None:
         self._cache_directory = cache_directory
         self._memory_limit_bytes = memory_limit_bytes
-        self.engines = _PRELOADED_ENGINES | dict([load_shipped_engine()])
+        variants = load_shipped_engine()[1].list_variants()
+        self.engines = _PRELOADED_ENGINES | {item.model.model_id: item for item in variants}
         self._permanent_ids = set(self.engines)
         _SEGMENT_CACHE.capacity_bytes = self._compute_capacity(Footprint())
 

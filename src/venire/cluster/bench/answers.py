@@ -25,7 +25,8 @@ class AnswerFindings:
 def load_engines(model_paths: Iterable[Path]) -> dict[bytes, BaseEngine]:
     from venire.model.engine import Engine
 
-    return {model.model_id: Engine(model) for model in map(load_model, model_paths)}
+    engines = (Engine(load_model(path)) for path in model_paths)
+    return {item.model.model_id: item for engine in engines for item in engine.list_variants()}
 
 
 class AnswerChecker:
