@@ -4,11 +4,15 @@
 
 **Cause.** Cells are marked per page, so those that ended on the previous page counted as empty. It is a regression since 0.3.0.
 
-**Fix.** No marker precedes a page's first word if that is lowercase.
+A vertically merged cell in Word read "[empty]" too (also found by `t5/word_merged_cell_reads_empty`).
 
-**Test.** `tests/review/test_pdf_layout.py::test_row_that_continues_on_a_page_has_no_empty_cells`.
+**Fix.** A first fix only spared a page's first word if it was lowercase, which missed capitals and pages with a header. Now a
+page's first row continues the previous page's last if a cell of that row breaks off: its next word is lowercase or would not have
+fitted, or it ends with a comma, a colon or a function word. A repeated header above such a row is read once. Word's merged cell
+reads "[as above]".
 
-**Cost.** A page's first value loses its column if it is lowercase.
+**Tests.** `tests/review/test_pdf_layout.py::test_row_that_continues_on_a_page_has_no_empty_cells`,
+`tests/review/test_pdf_tables.py` and `tests/review/test_word_display.py::test_vertically_merged_cell_is_not_empty`. The first
+one's font now has WinAnsiEncoding: in the standard encoding its apostrophe is a right quotation mark, so it could not pass.
 
-**Open.** A continuation that starts with a capital (the test's second case, expected to fail) or follows a header still gets the
-markers. So does a vertically merged cell in Word.
+**Cost.** A row that crosses a page between two sentences has placeholders before the second.

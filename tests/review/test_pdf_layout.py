@@ -158,13 +158,7 @@ def test_wrong_mapping_does_not_change_text(font):
             b"".join(b"%d %d 100 14 re S " % (x, y) for x in (68, 168, 268) for y in (683, 697)),
             id="ruled",
         ),
-        pytest.param(
-            b"",
-            id="unruled",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only rules mark a PDF's cells"
-            ),
-        ),
+        pytest.param(b"", id="unruled"),
     ],
 )
 def test_table_value_keeps_its_column(rules):
@@ -243,19 +237,9 @@ def test_numbered_line_in_the_margin_follows_the_body(y):
     ]
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        "be liable.",
-        pytest.param(
-            "Buyer's costs.",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="each page's cells are marked separately"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("text", ["be liable.", "Buyer's costs."])
 def test_row_that_continues_on_a_page_has_no_empty_cells(text):
     rules = b"".join(b"%d 697 100 14 re S " % x for x in (68, 168, 268))
-    clauses = list_clauses(build_pdf(build_stream(rules + draw_text(272, 700, text))))
+    font = HELVETICA + b"/Encoding/WinAnsiEncoding"
+    clauses = list_clauses(build_pdf(build_stream(rules + draw_text(272, 700, text)), font=font))
     assert " ".join(clauses) == f"{FIRST_PAGE_TEXT} {text}"

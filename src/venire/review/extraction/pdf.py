@@ -14,6 +14,7 @@ from venire.review.extraction.pdf_streams import (
     has_irregular_page_tree,
     save_uniform_copy,
 )
+from venire.review.extraction.pdf_tables import Tables
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count, check_page_count
@@ -109,10 +110,10 @@ def _check_document(document: pypdfium2.PdfDocument) -> None:
 
 def _read_pages(document: pypdfium2.PdfDocument) -> list[PageContent]:
     document.init_forms()
-    contents = []
+    contents, tables = [], Tables()
     character_count = 0
     for page_index in range(len(document)):
-        contents.append(read_page(document, page_index))
+        contents.append(read_page(document, page_index, tables))
         character_count += len(contents[-1].text)
         check_character_count(character_count)
     return contents

@@ -53,13 +53,17 @@ class _Extent(NamedTuple):
     size: float
 
 
-def arrange_text(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) -> str:
-    """Return the lines of a page, with a blank line wherever they are unusually far apart."""
+def arrange_lines(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) -> list[Line]:
     lines = _join_superscripts(_join_drop_caps([list(line) for line in lines if _list_inked(line)]))
     _move_stray_fragments(lines)
     lines = [line for line in lines if _list_inked(line)]
     for field, value in values:
         _insert_value(lines, field, value)
+    return lines
+
+
+def format_text(lines: Sequence[Line]) -> str:
+    """Return the text of a page, with a blank line wherever its lines are unusually far apart."""
     gaps = [upper.baseline - lower.baseline for upper, lower in pairwise(map(_measure, lines))]
     line_spacing = median_low([gap for gap in gaps if gap > 0] or [0])
     parts = []
@@ -144,14 +148,16 @@ def _join_drop_caps(lines: list[Line]) -> list[Line]:
 
 
 def _join_superscripts(lines: list[Line]) -> list[Line]:
-    """PDFium can start a line at a superscript, and another after it."""
+    """PDFium can start a line at a superscript and another after it, or where the font changes."""
     joined: list[Line] = []
     for line in lines:
         if joined:
             last, first = _list_inked(joined[-1])[-1], _list_inked(line)[0]
             size = max(last.size, first.size)
             if _is_adjacent(last, first, size) and (
-                _is_superscript(first, last) or _is_superscript(last, first)
+                _is_superscript(first, last)
+                or _is_superscript(last, first)
+                or (first.angle, round(first.baseline)) == (last.angle, round(last.baseline))
             ):
                 while joined[-1][-1] is SPACE:
                     joined[-1].pop()

@@ -12,9 +12,15 @@ from venire.review.errors import DocumentError
 from venire.review.extraction.pdf_fields import read_annotation_bounds, read_field, separate_values
 from venire.review.extraction.pdf_glyphs import read_lines
 from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
-from venire.review.extraction.pdf_layout import Field, arrange_text, format_line, is_in_margin
+from venire.review.extraction.pdf_layout import (
+    Field,
+    arrange_lines,
+    format_line,
+    format_text,
+    is_in_margin,
+)
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
-from venire.review.extraction.pdf_tables import mark_empty_cells
+from venire.review.extraction.pdf_tables import Tables
 from venire.review.extraction.pdf_visibility import VisibleText
 
 # With fewer characters of OCR text, a scan may be only partly transcribed.
@@ -45,7 +51,7 @@ class _Annotations(NamedTuple):
     fields: list[Field]
 
 
-def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
+def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) -> PageContent:
     # Flattening moves form values and typed annotations into the text layer of the reloaded page.
     # `PdfPage.flatten` refuses a document without a form.
     with closing(document[page_index]) as page:
@@ -60,22 +66,26 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int) -> PageContent:
         lines = read_lines(visible_text.text_page, omitted_indices)
         paths = visible_text.objects[raw.FPDF_PAGEOBJ_PATH]
         subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
-        lines = mark_empty_cells(lines, subpaths, annotations.fields)
+        page_bounds = page.get_bbox()
+        lines = tables.mark_empty_cells(lines, subpaths, annotations.fields, page_bounds)
         addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
 
         def is_annotation(index: int) -> bool:
             return bytes(raw.FPDFText_GetTextObject(visible_text.text_page.raw, index)) in addresses
 
-        text = arrange_text(*separate_values(lines, annotations.fields, is_annotation))
-        margin_lines = [format_line(line) for line in lines if is_in_margin(line, page.get_bbox())]
+        arranged_lines = arrange_lines(*separate_values(lines, annotations.fields, is_annotation))
     omissions = sorted(annotations.omissions)
     if visible_text.hidden_indices:
         omissions.append("hidden text")
     if any(item.is_unmapped and not item.is_omitted for line in lines for item in line):
         omissions.append("text in an unreadable font")
+    if tables.has_unplaced_value:
+        omissions.append("the columns of a table")
     return PageContent(
-        text,
-        margin_lines,
+        format_text(arranged_lines),
+        margin_lines=[
+            format_line(line) for line in arranged_lines if is_in_margin(line, page_bounds)
+        ],
         has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
         graphics=graphics,

@@ -1,12 +1,16 @@
-"""The empty cells of a PDF's ruled tables, which tell the column of a value."""
+"""The empty cells of a PDF's tables, which tell the column of a value."""
 
+import math
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import pairwise
 from statistics import median_low
-from typing import Final
+from typing import Final, TypeAlias
 
+from venire.review.extraction.pdf_cells import Row, Span, join_spans, list_rows, list_words
+from venire.review.extraction.pdf_columns import Columns, count_empty_cells, find_tables
 from venire.review.extraction.pdf_glyphs import SPACE
 from venire.review.extraction.pdf_layout import Field, Line
 from venire.review.extraction.pdf_objects import (
@@ -18,51 +22,122 @@ from venire.review.extraction.pdf_objects import (
     rotate_point,
 )
 from venire.review.extraction.symbols import EMPTY_CELL
+from venire.review.structure import FUNCTION_WORD
+
+# The text of each cell that has some, by the cell's bounds.
+_RuledRow: TypeAlias = dict[Bounds, Span]
 
 _MAX_RULE_THICKNESS_POINTS: Final = 3
 # A narrower area lies between the borders of two cells.
 _MIN_CELL_SIZE_POINTS: Final = 8
+_MAX_COORDINATE: Final = 1e9
+# A cell with fewer words holds a value, which does not continue on the next page.
+_MIN_PROSE_WORD_COUNT: Final = 3
 
 
-def mark_empty_cells(
-    lines: Sequence[Line], subpaths: Sequence[Subpath], fields: Sequence[Field]
-) -> list[Line]:
-    """Return `lines` with EMPTY_CELL before a cell's text for each empty cell that precedes it."""
-    glyphs = [item for line in lines for item in line if item is not SPACE]
-    angle = median_low([item.angle for item in glyphs] or [0])
-    grid = _Grid(subpaths, angle)
-    if not grid.has_columns:
-        return list(lines)
-    centers = [item.center for item in glyphs if not item.is_omitted]
-    centers += [
-        ((left + right) / 2, (bottom + top) / 2) for (left, bottom, right, top), _ in fields
-    ]
-    centers = [rotate_point(center, -angle) for center in centers]
-    seen_cells: set[Bounds] = set()
+class Tables:
+    """Reads the pages of one file in their order, because a row can continue on the next."""
 
-    def count_empty_cells(point: Point) -> int:
-        cell, count = grid.find_cell(point), 0
-        for other in grid.list_preceding_cells(cell, point[1]) if cell else ():
-            if other in seen_cells:
-                break
-            seen_cells.add(other)
-            if any(contains_center(other, center * 2) for center in centers):
-                break
-            count += 1
-        return count
+    def __init__(self) -> None:
+        # Whether a value of the last page stands under no column's header.
+        self.has_unplaced_value = False
+        self._columns: Columns = []
+        self._last_row: _RuledRow = {}
+        self._header_texts: set[tuple[str, ...]] = set()
 
-    marked_lines = []
-    for line in lines:
-        marked_lines.append(marked_line := Line())
-        for previous, item in pairwise([SPACE, *line]):
-            if previous is SPACE and item is not SPACE and not item.is_omitted:
-                marker = item._replace(text=EMPTY_CELL, right=item.left, character_index=-1)
-                empty_count = count_empty_cells(rotate_point(item.center, -angle))
-                # A page that starts inside a sentence continues a row of the previous page.
-                if not (item is glyphs[0] and item.text.islower()):
-                    marked_line += [marker, SPACE] * empty_count
-            marked_line.append(item)
-    return marked_lines
+    def mark_empty_cells(
+        self,
+        lines: Sequence[Line],
+        subpaths: Sequence[Subpath],
+        fields: Sequence[Field],
+        page_bounds: Bounds,
+    ) -> list[Line]:
+        """Return `lines` with EMPTY_CELL before a cell's text for each empty cell before it."""
+        angle = median_low(
+            [item.angle for line in lines for item in line if item is not SPACE] or [0]
+        )
+        words, grid = list_words(lines, angle), _Grid(subpaths, angle)
+        visible_words = [
+            word for word in words if not all(item.is_omitted for item in word.words[0])
+        ]
+        centers = [word.first.center for word in visible_words]
+        centers += [
+            ((left + right) / 2, (bottom + top) / 2) for (left, bottom, right, top), _ in fields
+        ]
+        centers = [rotate_point(center, -angle) for center in centers]
+        tables, self._columns = find_tables(list(list_rows(words)), self._columns, page_bounds)
+        counts: dict[int, int] = {}
+        self.has_unplaced_value = False
+        for columns, row in ((table.columns, row) for table in tables for row in table.rows):
+            # A single cell can be a wrapped line.
+            if len(row) > 1 and not grid.separates_cells(row):
+                row_counts = count_empty_cells(row, columns, centers)
+                self.has_unplaced_value |= row_counts is None
+                # The continuation of a sentence starts in lowercase.
+                counts |= {
+                    cell.first.character_index: count
+                    for cell, count in zip(row, row_counts or (), strict=False)
+                    if not (cell.first.text.islower() and len(cell.words) >= _MIN_PROSE_WORD_COUNT)
+                }
+        ruled_rows = grid.list_rows(visible_words)
+        continued_rows = self._find_continued_rows(ruled_rows)
+        # A repeated header would stand inside the sentence that continues under it.
+        omitted_indices = {
+            item.character_index
+            for row in continued_rows[:-1]
+            for cell in row.values()
+            for word in cell.words
+            for item in word
+        }
+        counts |= grid.count_empty_cells(ruled_rows[len(continued_rows) :], centers)
+        marked_lines = []
+        for line in lines:
+            marked_lines.append(marked_line := Line())
+            for item in line:
+                if count := counts.get(item.character_index):
+                    marker = item._replace(text=EMPTY_CELL, right=item.left, character_index=-1)
+                    marked_line += [marker, SPACE] * count
+                is_omitted = item.character_index in omitted_indices
+                marked_line.append(item._replace(is_omitted=True) if is_omitted else item)
+        return marked_lines
+
+    def _find_continued_rows(self, rows: list[_RuledRow]) -> list[_RuledRow]:
+        """Return the row that continues the previous page's last, after any repeated header."""
+        previous_row, self._last_row = self._last_row, rows[-1] if rows else {}
+        texts = [tuple(cell.text for cell in row.values()) for row in rows]
+        header_count = int(len(rows) > 1 and texts[0] in self._header_texts)
+        bottom = math.inf
+        for row, row_texts in zip(rows, texts, strict=True):
+            if len(row) > 1 and bottom - max(cell[3] for cell in row) > _MIN_CELL_SIZE_POINTS:
+                self._header_texts.add(row_texts)
+            bottom = min(cell[1] for cell in row)
+        # A row that is a table by itself has no columns that an empty cell could tell apart.
+        if len(rows) == 1 and not previous_row:
+            return rows
+        is_continued = rows and any(
+            abs(bounds[0] - previous_bounds[0]) <= _MAX_RULE_THICKNESS_POINTS
+            and _continues_text(cell, previous_cell, previous_bounds)
+            for bounds, cell in rows[header_count].items()
+            for previous_bounds, previous_cell in previous_row.items()
+        )
+        return rows[: header_count + 1] if is_continued else []
+
+
+def _continues_text(cell: Span, previous_cell: Span, previous_bounds: Bounds) -> bool:
+    """Return whether `previous_cell` breaks off inside a sentence that `cell` can continue."""
+    if len(previous_cell.words) < _MIN_PROSE_WORD_COUNT:
+        return False
+    last_word, next_word = Span(previous_cell.words[-1:]), Span(cell.words[:1])
+    if last_word.text.endswith((".", "!", "?")):
+        return cell.first.text.islower()
+    padding = previous_cell.left - previous_bounds[0]
+    free_width = previous_bounds[2] - padding - last_word.right
+    return bool(
+        cell.first.text.islower()
+        or last_word.text.endswith((",", ";", ":"))
+        or FUNCTION_WORD.fullmatch(last_word.text)
+        or free_width < next_word.right - next_word.left + cell.size / 2
+    )
 
 
 class _Grid:
@@ -77,13 +152,56 @@ class _Grid:
                     (low, high), (start, end) = bounds[axis::2], bounds[1 - axis :: 2]
                     if high - low <= _MAX_RULE_THICKNESS_POINTS < end - start:
                         self._rules[axis].append(((low + high) / 2, start, end))
-        self.has_columns = len(self._rules[0]) > 2
+        self._has_columns = len(self._rules[0]) > 2
+        self._angle = angle
         self._list_edges = cache(self._compute_edges)
+
+    def separates_cells(self, row: Row) -> bool:
+        cells = (
+            {self.find_cell(self._locate_span(item)) for item in row} if self._has_columns else ()
+        )
+        return len(cells) > 1
+
+    def list_rows(self, words: Sequence[Span]) -> list[_RuledRow]:
+        """Return from top to bottom the rows that have text and more than one cell."""
+        words_by_cell = defaultdict(list)
+        for word in words if self._has_columns else ():
+            point = self._locate_span(word)
+            if len(self._list_edges(0, round(point[1]))) > 2 and (cell := self.find_cell(point)):
+                words_by_cell[cell].append(word)
+        rows: list[_RuledRow] = []
+        top = math.inf
+        for cell in sorted(words_by_cell, key=lambda cell: -cell[3]):
+            if not rows or top - cell[3] > _MAX_RULE_THICKNESS_POINTS:
+                rows.append({})
+                top = cell[3]
+            rows[-1][cell] = join_spans(words_by_cell[cell])
+        return rows
+
+    def count_empty_cells(self, rows: list[_RuledRow], centers: Sequence[Point]) -> dict[int, int]:
+        """Return the number of empty cells before a cell, by the index of its first character."""
+        counts: defaultdict[int, int] = defaultdict(int)
+        for cell, span in (item for row in rows for item in row.items()):
+            # A cell without a top border started on the previous page.
+            if cell[3] == _MAX_COORDINATE:
+                continue
+            first = next(item for item in span.words[0] if not item.is_omitted)
+            for other in self.list_preceding_cells(cell, self._locate_span(span)[1]):
+                if any(contains_center(other, center * 2) for center in centers):
+                    break
+                counts[first.character_index] += 1
+        return counts
+
+    def _locate_span(self, span: Span) -> Point:
+        return rotate_point(span.first.center, -self._angle)
 
     def find_cell(self, point: Point) -> Bounds | None:
         ranges = []
         for axis in (0, 1):
             edges = self._list_edges(axis, round(point[1 - axis]))
+            # A row that crosses a page can lack its border there.
+            if axis == 1:
+                edges = [-_MAX_COORDINATE, *edges, _MAX_COORDINATE]
             if not 0 < (index := bisect_left(edges, point[axis])) < len(edges):
                 return None
             ranges.append(edges[index - 1 : index + 1])

@@ -1,0 +1,111 @@
+"""The columns of a PDF's tables, with and without rules, and across pages."""
+
+from io import BytesIO
+from random import Random
+
+import pytest
+from reportlab.lib.styles import ParagraphStyle
+from reportlab.pdfgen.canvas import Canvas
+from reportlab.platypus import BalancedColumns, Paragraph, SimpleDocTemplate, Table
+
+from tests.review.documents import PARAGRAPHS
+from tests.review.test_pdf_layout import list_clauses
+
+HEADER = ["Duty", "Seller", "Buyer"]
+
+
+def read_rows(*pages, is_ruled=False):
+    """Return the text of pages of rows. A cell is a text, or the position and a text."""
+    canvas = Canvas(None)
+    for rows in pages:
+        for index, row in enumerate(rows):
+            y = 700 - 16 * index
+            for column, cell in enumerate(row):
+                x, text = cell if isinstance(cell, tuple) else (72 + 130 * column, cell)
+                canvas.drawString(x, y, text)
+                canvas.rect(x - 4, y - 4, 130, 16, stroke=is_ruled)
+        canvas.showPage()
+    return " ".join(list_clauses(canvas.getpdfdata()))
+
+
+def read_flowables(flowables):
+    SimpleDocTemplate(buffer := BytesIO()).build(flowables)
+    return " ".join(list_clauses(buffer.getvalue()))
+
+
+@pytest.mark.parametrize("headers", [[], [HEADER]], ids=["one header", "repeated header"])
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [("It is paid at the", "Buyer's cost."), ("The Seller pays Annual", "Fees.")],
+)
+def test_sentence_in_a_cell_continues_on_the_next_page(start, end, headers):
+    pages = [HEADER, ["Tax", "No", start]], [*headers, ["", "", end], ["Freight", "", "Yes"]]
+    expected = f"Duty Seller Buyer Tax No {start} {end} Freight [empty] Yes"
+    assert read_rows(*pages, is_ruled=True) == expected
+
+
+@pytest.mark.parametrize("is_ruled", [False, True])
+def test_first_row_of_a_page_keeps_its_columns(is_ruled):
+    pages = [HEADER, ["Tax", "yes", "no"]], [["", "no", "yes"], ["Freight", "", "yes"]]
+    expected = "Duty Seller Buyer Tax yes no [empty] no yes Freight [empty] yes"
+    assert read_rows(*pages, is_ruled=is_ruled) == expected
+
+
+def test_column_of_labels_needs_no_header():
+    rows = [["", "Seller", "Buyer"], ["Tax", "Yes", ""], ["Freight", "", "Yes"]]
+    assert read_rows(rows) == "Seller Buyer Tax Yes Freight [empty] Yes"
+
+
+def test_value_between_two_columns_has_notice():
+    assert read_rows([HEADER, ["Tax", (270, "Yes")]]) == (
+        "Duty Seller Buyer Tax Yes [Not reviewed: the columns of a table on page 1.]"
+    )
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [["1.1", "(a)", "Fees"], ["", "(b)", "Taxes"]],
+        [["To:", "Acme", "Copy to:", "Beta"], ["", "Dover", "", "London"]],
+        [["SELLER", "BUYER"], ["", "Director"]],
+        [HEADER, ["Tax", "Paid", "No"], ["", "monthly"]],
+    ],
+    ids=["list", "addresses", "signatures", "wrapped line"],
+)
+def test_aligned_text_has_no_empty_cells(rows):
+    assert read_rows(rows) == " ".join(text for row in rows for text in row if text)
+
+
+@pytest.mark.parametrize("column_count", [2, 3, 4])
+def test_justified_columns_have_no_empty_cells(column_count):
+    paragraphs = [Paragraph(text, ParagraphStyle("body", alignment=4)) for text in PARAGRAPHS * 3]
+    text = read_flowables([BalancedColumns(paragraphs, nCols=column_count)])
+    assert "[" not in text
+
+
+def test_each_value_of_a_generated_table_keeps_its_column():
+    for seed in range(40):
+        random = Random(seed)
+        header = ["Duty", "Seller", "Buyer", "Agent", "Bank"][: random.randint(3, 5)]
+        rows = [
+            [
+                f"Lot{index}",
+                *(random.choice(["", f"${index}{column}0"]) for column in range(2, len(header))),
+                "Yes",
+            ]
+            for index in range(random.randint(1, 60))
+        ]
+        style = [("ALIGN", (1, 0), (-1, -1), random.choice(["LEFT", "CENTER", "RIGHT"]))]
+        rule = random.choice(["GRID", "BOX", "LINEBELOW", None])
+        style += [(rule, (0, 0), (-1, -1), 0.5, "black")] * bool(rule)
+        table = Table([header, *rows], colWidths=random.randint(55, 85), style=style)
+        expected = " ".join(cell or "[empty]" for row in [header, *rows] for cell in row)
+        assert read_flowables([Paragraph("Fees apply."), table]) == f"Fees apply. {expected}", (
+            f"{seed=}"
+        )
+
+
+def test_next_table_has_its_own_columns():
+    rows = [[*HEADER, "Bank"], ["Tax", "", "", "Yes"], ["Fees:"]]
+    rows += [["Item", (290, "Net"), (470, "Gross")], ["Pump", (470, "$9")]]
+    assert read_rows(rows).endswith("Yes Fees: Item Net Gross Pump [empty] $9")
