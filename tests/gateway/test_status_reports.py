@@ -8,6 +8,7 @@ from unittest.mock import MagicMock
 import pytest
 
 from tests.gateway.test_diagnosis import FakeGateway
+from venire.gateway.health import Health
 from venire.gateway.monitoring import status
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service
 from venire.gateway.monitoring.links import derive_dashboard_urls
@@ -121,7 +122,6 @@ def test_local_rates_after_a_restart_cover_only_the_uptime(gateway):
     assert traffic.outcome_duration_ms == 55_000  # The restart takes one of the 13 snapshots.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job reveals a hung verifier")
 async def test_idle_verifier_that_hangs_is_unresponsive(monkeypatch):
     parent_socket, child_socket = socket.socketpair()
     monkeypatch.setattr(processes, "fork_child", lambda *_, **__: parent_socket)
@@ -139,7 +139,51 @@ async def test_idle_verifier_that_hangs_is_unresponsive(monkeypatch):
     assert not is_responsive
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any hung child counts as an outage")
+@pytest.mark.parametrize(
+    ("hung_relay_count", "is_pool_stalled", "serving_peers", "has_quorum", "can_certify"),
+    [
+        (0, False, [], True, True),
+        (1, False, [], True, True),
+        (1, False, [], False, False),
+        (2, False, [], True, False),
+        (0, True, [], True, False),
+        (0, False, ["other"], True, False),
+    ],
+)
+def test_gateway_with_a_hung_child_certifies_only_with_a_spare_and_no_serving_peer(
+    parts, hung_relay_count, is_pool_stalled, serving_peers, has_quorum, can_certify
+):
+    parts.store.list_serving_peers.return_value = serving_peers
+    parts.driver.is_stalled.return_value = False
+    parts.driver.can_serve.return_value = has_quorum
+    pool = SimpleNamespace(
+        is_responsive=lambda: hung_relay_count > 0, is_stalled=lambda: is_pool_stalled
+    )
+    relays = [
+        MagicMock(**{"is_responsive.return_value": index >= hung_relay_count}) for index in range(2)
+    ]
+    parts.reporter._health = health = Health(parts.store, parts.driver)
+    health.update(beacon_pools=[], pools=[pool], relays=relays, frontends=[])
+    diagnosis = parts.reporter.build_overview(None).diagnosis
+    assert not parts.store.is_serving
+    assert (health.find_model_error(b"model") is None) == can_certify
+    assert diagnosis.severity == ("warning" if can_certify else "critical")
+    assert "child process" in diagnosis.causes[0]
+
+
+@pytest.mark.parametrize("is_current", [False, True])
+def test_hung_beacon_verifier_is_an_outage_only_without_rounds(parts, is_current):
+    parts.store.list_serving_peers.return_value = []
+    parts.store.is_current.return_value = is_current
+    parts.driver.is_stalled.return_value = False
+    pool = SimpleNamespace(is_responsive=lambda: False, is_stalled=lambda: True)
+    parts.reporter._health = health = Health(parts.store, parts.driver)
+    health.update(beacon_pools=[pool], pools=[], relays=[], frontends=[])
+    diagnosis = parts.reporter.build_overview(None).diagnosis
+    assert diagnosis.severity == ("warning" if is_current else "critical")
+    assert "child process" in diagnosis.causes[0]
+
+
 def test_hung_child_is_no_outage_while_requests_are_certified(gateway):
     gateway.record_samples(3)
     gateway.outcome_counts = OutcomeCounts(100, 0)

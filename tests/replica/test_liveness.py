@@ -28,10 +28,35 @@ async def check_pool():
 pool = ProcessPool(1)
 asyncio.run(check_pool())
 """
+PAUSED_CHILD_SCRIPT = """
+import asyncio, os, signal
+from venire.replica.processes import ProcessPool
+
+async def check_pool():
+    task = asyncio.create_task(pool.run())
+    paused_pid, other_pid = await asyncio.gather(pool.submit(os.getpid), pool.submit(os.getpid))
+    assert paused_pid != other_pid
+    os.kill(paused_pid, signal.SIGSTOP)
+    try:
+        assert await asyncio.wait_for(pool.submit(os.getpid), 30) == other_pid
+        assert not pool.is_responsive() and not pool.is_stalled()
+    finally:
+        os.kill(paused_pid, signal.SIGCONT)
+    while not pool.is_responsive():
+        await asyncio.sleep(0.01)
+    assert await asyncio.gather(pool.submit(abs, -1), pool.submit(abs, -2)) == [1, 2]
+
+pool = ProcessPool(2)
+asyncio.run(check_pool())
+"""
 
 
 def test_pool_is_unresponsive_only_if_the_child_stalls():
     subprocess.run([sys.executable, "-c", POOL_SCRIPT], check=True, timeout=60)
+
+
+def test_job_of_a_paused_child_completes_in_another():
+    subprocess.run([sys.executable, "-c", PAUSED_CHILD_SCRIPT], check=True, timeout=60)
 
 
 async def test_peer_is_silent_only_for_the_time_in_which_it_was_polled():

@@ -50,6 +50,9 @@ class _Pool:
     def is_responsive(self):
         return True
 
+    def is_stalled(self):
+        return False
+
     def submit(self, function, *arguments):
         def run_job():
             if not future.done():

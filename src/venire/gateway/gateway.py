@@ -233,7 +233,9 @@ class Gateway(ABC):
     async def _monitor_health(self) -> None:
         while True:
             self._health.update(
-                relays_and_verifiers=[self._pools.beacon, self._pools.general, *self._relays],
+                beacon_pools=[self._pools.beacon],
+                pools=[self._pools.general],
+                relays=self._relays,
                 frontends=self._frontends,
             )
             self._requests.release_waiting_requests()

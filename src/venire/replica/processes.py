@@ -76,22 +76,22 @@ class _Child(FrameConnection):
             max_buffer_size_bytes=MAX_CHILD_BUFFER_SIZE_BYTES,
         )
         self._handle_idle = handle_idle
-        self.future: asyncio.Future[Any] | None = None
+        self.job: _Job | None = None
         self.own_jobs: deque[_Job] = deque(maxlen=_MAX_BROADCAST_COUNT)
         self.job_tick_count = 0
 
     def start_job(self, job: _Job) -> None:
-        parts, self.future = job
+        parts, _ = self.job = job
         self.job_tick_count = 0
         if self.is_open:
             self.transport.writelines([sum(map(len, parts)).to_bytes(4), *parts])
 
     def is_responsive(self) -> bool:
-        return self.future is None or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
+        return self.job is None or self.job_tick_count <= CHILD_TIMEOUT_TICK_COUNT
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
-        future, self.future = self.future, None
-        if future is not None and not future.done():
+        job, self.job = self.job, None
+        if job is not None and not (future := job[1]).done():
             future.set_result(pickle.loads(payload))
         self._handle_idle()
 
@@ -115,11 +115,16 @@ class ProcessPool:
         while all(child.is_open for child in self._children):
             await asyncio.sleep(CHILD_TICK_INTERVAL_S)
             for child in self._children:
-                child.job_tick_count += 1
+                self._check_child(child)
+            self._dispatch_jobs()
         raise ChildExitedError("a signature verification process exited")
 
     def is_responsive(self) -> bool:
         return all(child.is_responsive() for child in self._children)
+
+    def is_stalled(self) -> bool:
+        """Return whether every process hangs, so that no job completes."""
+        return sum(not child.is_responsive() for child in self._children) == len(self._sockets)
 
     def submit(self, function: Callable[..., Result], *arguments: Any) -> asyncio.Future[Result]:
         return self._enqueue_job(self._jobs, function, arguments)
@@ -128,6 +133,14 @@ class ProcessPool:
         """Run an optional `function` in every process, whenever that has nothing else to do."""
         for child in self._children:
             self._enqueue_job(child.own_jobs, function, arguments)
+
+    def _check_child(self, child: _Child) -> None:
+        """Ping an idle child, and queue the job of a hung one again for the other children."""
+        child.job_tick_count += 1
+        if child.job is None and child.job_tick_count > CHILD_TIMEOUT_TICK_COUNT:
+            self._enqueue_job(child.own_jobs, int, ())
+        elif child.job and child.job_tick_count == CHILD_TIMEOUT_TICK_COUNT + 1:
+            self._jobs.appendleft(child.job)
 
     def _enqueue_job(
         self, jobs: deque[_Job], function: Callable[..., Result], arguments: tuple[Any, ...]
@@ -142,5 +155,7 @@ class ProcessPool:
 
     def _dispatch_jobs(self) -> None:
         for child in self._children:
-            if child.future is None and (jobs := self._jobs or child.own_jobs):
-                child.start_job(jobs.popleft())
+            while child.job is None and (jobs := self._jobs or child.own_jobs):
+                _, future = job = jobs.popleft()
+                if not future.done():
+                    child.start_job(job)

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
 
+from venire.gateway.health import HUNG_CHILD_ERROR
 from venire.gateway.monitoring.overview import Traffic
 from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.api import Diagnosis, RoleName, RoleStatus
@@ -44,6 +45,9 @@ def diagnose_service(
         if is_current:
             causes += (_describe_count(role, roles[role]) for role in list_low_margin_roles(roles))
     if all(gateway_errors.values()):
+        # A gateway with a hung child reports that it is not serving, even if it still certifies.
+        if gateway_errors[name] == HUNG_CHILD_ERROR and recent.certified and not recent.refused:
+            return Diagnosis("warning", "Answers may stop", causes)
         return Diagnosis("critical", "Clients get no answers", causes)
     if gateway_errors[name]:
         return Diagnosis("warning", "Clients get answers only from other gateways", causes)

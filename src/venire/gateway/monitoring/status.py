@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
-from venire.gateway.health import Health
+from venire.gateway.health import HUNG_CHILD_ERROR, Health
 from venire.gateway.monitoring.diagnosis import (
     UNKNOWN_STATE,
     count_members,
@@ -171,9 +171,11 @@ class StatusReporter:
         return self._driver.executor.detector.count_reported_nodes(model_id)
 
     def _find_own_error(self, model_id: bytes) -> str | None:
-        if error := self._health.find_model_error(model_id):
+        health = self._health
+        if error := health.find_model_error(model_id):
             return error
-        return None if model_id in self._health.served_model_ids else "batches are not settling"
+        is_settling = model_id in health.served_model_ids or model_id in health.degraded_model_ids
+        return None if is_settling else "batches are not settling"
 
     def _diagnose_service(self, roles: Mapping[RoleName, RoleStatus]) -> Diagnosis:
         health, policy = self._health, self._store.get_epoch().policy
@@ -185,6 +187,8 @@ class StatusReporter:
         ]
         if (error := health.find_readiness_error()) and not health.find_model_error(default_id):
             errors.append(error)
+        if default_id in health.degraded_model_ids:
+            errors.append(f"{self._config.name}: {HUNG_CHILD_ERROR}")
         return diagnose_service(
             roles,
             self.history.compute_recent_traffic(_FAILURE_WINDOW_S),
