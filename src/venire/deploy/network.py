@@ -15,13 +15,12 @@ from typing import Any, Final, TypeVar
 import msgspec
 
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import GatewayError, UnavailableError
+from venire.client.errors import ConflictError, GatewayError, UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
 from venire.deploy.errors import DeploymentError
 from venire.gateway.store.lease import LEASE_WAIT_S
-from venire.protocol import bls
 from venire.protocol.api import (
     AppliedEntry,
     GatewayProgress,
@@ -30,15 +29,10 @@ from venire.protocol.api import (
     Policies,
     StoredTenants,
 )
-from venire.protocol.entries import (
-    ChangeTenants,
-    OperatorEntry,
-    PublicEntry,
-    PublicRound,
-    redact_entry,
-)
+from venire.protocol.entries import ChangeTenants, OperatorEntry, PublicRound
 from venire.protocol.errors import VerificationError
 from venire.protocol.header import Header
+from venire.protocol.inclusion import has_valid_entry, is_signed_round
 from venire.protocol.policy import Genesis, Policy
 from venire.runtime import run_together
 from venire.transport.revocation import REVOCATIONS_PATH, RevocationSet
@@ -199,6 +193,15 @@ class RemoteNetwork:
         if 2 * len(refusals := list(filter(None, results))) >= len(results):
             raise refusals[0]
 
+    def is_applied_entry(self, entry: OperatorEntry) -> bool:
+        """Return whether any gateway has the effect of `entry`, which the ledger must reject."""
+        body = msgspec.json.encode(entry)
+        try:
+            self._collect_results(lambda item: item.fetch_value(_ENTRIES_PATH, dict, body))
+        except ConflictError:
+            return False
+        return True
+
     def submit_revocations(self, crl_pem: str) -> set[str]:
         """Send CRLs to every gateway, and return the names of those that stored them."""
         path, body = "/v1/operator/revocations", msgspec.json.encode({"pem": crl_pem})
@@ -283,13 +286,8 @@ class RemoteNetwork:
         self, endpoint: Endpoint, entry: ChangeTenants, round_number: int
     ) -> None:
         previous = await self._fetch_header(endpoint, round_number - 1)
-        signed, log_hash = await self._fetch_round(endpoint, round_number), previous.log_hash
-        for logged in signed.entries:
-            log_hash = logged.extend_log_hash(log_hash, previous.rules_version)
-        expected = redact_entry(PublicEntry(0, entry, True)).entry
-        if log_hash != signed.header.log_hash or not any(
-            logged.is_valid and logged.entry == expected for logged in signed.entries
-        ):
+        signed = await self._fetch_round(endpoint, round_number)
+        if not has_valid_entry(signed, entry, previous=previous):
             raise VerificationError(f"{endpoint.url} named round {round_number} for other tenants")
 
     async def _fetch_header(self, endpoint: Endpoint, round_number: int) -> Header:
@@ -298,9 +296,6 @@ class RemoteNetwork:
     async def _fetch_round(self, endpoint: Endpoint, round_number: int) -> PublicRound:
         path = f"/v1/log/rounds?first={round_number}&count=1"
         signed = await endpoint.fetch_value(path, PublicRound)
-        header = signed.header
-        if (header.network_id, header.round) != (self.network_id, round_number) or not (
-            bls.verify_signature(self.genesis.beacon_key, header.compute_hash(), signed.signature)
-        ):
+        if not is_signed_round(signed, round_number, self.genesis):
             raise VerificationError(f"{endpoint.url} sent an invalid round {round_number}")
         return signed

@@ -59,7 +59,12 @@ class LightGateway(Gateway):
         return median_low(rounds) if rounds else None
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
-        return [self._calls.run(), self._peers.run(), self._maintain_requests()]
+        return [
+            self._calls.run(),
+            self._peers.run(),
+            self._maintain_requests(),
+            self.tenant_directory.prove_entries(self._calls),
+        ]
 
     def _handle_store_round(self, update: RoundUpdate) -> None:
         # An `Accept` whose append seemed to fail has bound requests whose texts are gone from here.

@@ -1,14 +1,17 @@
 """The network's tenants, which only entries with the operator's signature change."""
 
+import asyncio
 import logging
 from pathlib import Path
+from typing import Final
 
 import msgspec
 from msgspec.structs import replace
 
 from venire.errors import VenireError
 from venire.gateway.keyring import Keyring
-from venire.gateway.store.interface import Store
+from venire.gateway.messages import ReadLog
+from venire.gateway.store.interface import Operations, Store
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.tenancy.migration import (
     FileTenant,
@@ -21,11 +24,14 @@ from venire.gateway.tenants import Tenant, decrypt_tenants
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.api import StoredTenants
 from venire.protocol.authorization import verify_entry_signatures
-from venire.protocol.entries import ChangeTenants
+from venire.protocol.entries import ChangeTenants, PublicRound
 from venire.protocol.errors import VerificationError
+from venire.protocol.inclusion import has_valid_entry, is_signed_round
 from venire.protocol.policy import Genesis
 
 logger = logging.getLogger(__name__)
+
+_PROOF_INTERVAL_S: Final = 0.2
 
 
 class TenantDirectory:
@@ -59,6 +65,9 @@ class TenantDirectory:
         self._rate_limits: dict[bytes, int | None] = {}
         self._source: object = None
         self._unreadable_row: SharedRecord | None = None
+        # The latest row that lacks the present operator key's signature, and one that the log has.
+        self._unproven_row: SharedRecord | None = None
+        self._proven_row: SharedRecord | None = None
 
     def get_rate_limit(self, tenant_id: bytes) -> int | None:
         return self._rate_limits.get(tenant_id)
@@ -72,7 +81,9 @@ class TenantDirectory:
         if isinstance(source, SharedRecord):
             try:
                 entry = msgspec.msgpack.decode(source.value, type=ChangeTenants)
-                self._verify_entry(entry)
+                if not (source == self._proven_row or self._is_authorized(entry)):
+                    self._unproven_row = source
+                    return False
                 self._entry_round, self._entry = source.version, entry
                 self.tenants = decrypt_tenants(entry.value, self._keyring)
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
@@ -102,16 +113,42 @@ class TenantDirectory:
             self._store.name, self._entry_round, self._entry, file_record, fingerprints
         )
 
-    def _verify_entry(self, entry: ChangeTenants) -> None:
-        """A ledger has checked the entry itself, but a light gateway has it from its source.
+    async def prove_entries(self, operations: Operations) -> None:
+        """Accept an entry of an earlier operator key once a signed round shows that it was valid.
 
-        After a rotation, any earlier operator key may have signed it, and no policy lists those.
+        That key's signature would not do: no policy lists the key, and it may have leaked.
         """
-        if self._has_ledger or self._store.get_epoch().policy.operator_key:
-            return
-        genesis = self._genesis
-        if not verify_entry_signatures(entry, genesis.compute_network_id(), genesis.operator_key):
+        while True:
+            await asyncio.sleep(_PROOF_INTERVAL_S)
+            row, self._unproven_row = self._unproven_row, None
+            try:
+                if row:
+                    await self._verify_inclusion(row, operations)
+                    self._proven_row = row
+            except (VenireError, msgspec.DecodeError, UnicodeError) as error:
+                if row != self._unreadable_row:
+                    logger.error("cannot verify the tenants", extra={"error": error})
+                self._unreadable_row = row
+
+    async def _verify_inclusion(self, row: SharedRecord, operations: Operations) -> None:
+        async def fetch_round(round_number: int) -> PublicRound:
+            query = ReadLog("rounds", round_number, round_number + 1, is_redacted=True)
+            line = await operations.perform_operation(query, is_authenticated=True)
+            signed = msgspec.json.decode(line, type=PublicRound)
+            if not is_signed_round(signed, round_number, self._genesis):
+                raise VerificationError(f"the source sent an invalid round {round_number}")
+            return signed
+
+        entry = msgspec.msgpack.decode(row.value, type=ChangeTenants)
+        previous = await fetch_round(max(row.version - 1, 0))
+        if not has_valid_entry(await fetch_round(row.version), entry, previous=previous.header):
             raise VerificationError("the source sent tenants without the operator's signature")
+
+    def _is_authorized(self, entry: ChangeTenants) -> bool:
+        """A ledger has checked the entry itself, but a light gateway has it from its source."""
+        operator_key = self._store.get_epoch().policy.operator_key or self._genesis.operator_key
+        network_id = self._genesis.compute_network_id()
+        return self._has_ledger or verify_entry_signatures(entry, network_id, operator_key)
 
     def _list_published_files(self) -> list[tuple[TenantsRecord, bool]]:
         """Return each record, and whether the policy lists the gateway that wrote it."""
