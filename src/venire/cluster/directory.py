@@ -238,8 +238,10 @@ class ClusterDirectory:
         write_json(self.layout.settings_path, settings)
 
     def _reserve_ports(self) -> int:
-        for port in ports.iterate_blocks():
+        """The block of a stopped cluster is taken only if no other is free."""
+        for port in sorted(ports.iterate_blocks(), key=ports.is_block_reserved):
             if send_request(self.layout, HoldPort(port)) is None and ports.is_block_unused(port):
+                ports.reserve_block(port, self.directory)
                 return port
         raise ClusterError("no block of loopback ports outside the ephemeral range is free")
 

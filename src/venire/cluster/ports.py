@@ -1,17 +1,22 @@
 """A cluster's block of loopback ports.
 
 Its fork server holds the first port, which keeps other clusters out of the whole block. Blocks lie
-below the ephemeral range, so no outgoing connection takes the port of a stopped process.
+below the ephemeral range, so no outgoing connection takes the port of a stopped process. A link in
+the user's state directory reserves the block of a stopped cluster, while its directory exists.
 """
 
+import os
 import random
 import socket
 from collections.abc import Iterator
+from contextlib import suppress
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Final
 
-from venire.cluster.layout import ClusterError
+from venire.cluster.layout import ClusterError, Layout
+from venire.cluster.settings import ClusterSettings
+from venire.files import InvalidFileError, read_json
 
 HOST: Final = "127.0.0.1"
 BLOCK_SIZE: Final = 128
@@ -62,6 +67,30 @@ def iterate_blocks() -> Iterator[int]:
     blocks = [port for port in starts if port + BLOCK_SIZE <= low][-_BLOCK_COUNT:]
     blocks = blocks or [port for port in starts if port > high]
     yield from random.SystemRandom().sample(blocks, len(blocks))
+
+
+def reserve_block(first_port: int, cluster_directory: Path) -> None:
+    """Without a writable state directory, only the running fork server reserves the block."""
+    with suppress(OSError, RuntimeError):
+        path = _get_reservation_path(first_port)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.unlink(missing_ok=True)
+        path.symlink_to(cluster_directory.absolute())
+
+
+def is_block_reserved(first_port: int) -> bool:
+    """Return whether the cluster that reserved the block still exists, and still has it."""
+    with suppress(OSError, RuntimeError, InvalidFileError):
+        settings_path = Layout(_get_reservation_path(first_port)).settings_path
+        network = read_json(settings_path, ClusterSettings).network
+        return network is not None and network.first_port == first_port
+    return False
+
+
+def _get_reservation_path(first_port: int) -> Path:
+    """Raise RuntimeError if the user has no home directory."""
+    directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
+    return directory / "venire/port-blocks" / str(first_port)
 
 
 def is_block_unused(first_port: int) -> bool:
