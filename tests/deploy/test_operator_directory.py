@@ -1,5 +1,6 @@
+from contextlib import nullcontext
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import MagicMock, patch
 
 import pytest
 from cryptography import x509
@@ -38,12 +39,23 @@ def test_new_secret_is_sealed_to_each_unrevoked_key(tmp_path, monkeypatch):
     assert [len(unseal_secrets(sealed, path)) for path in key_paths] == [0, 2, 2]
 
 
-@pytest.mark.xfail(
+RELEASED_PATH_LENGTH = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Go counts a self-issued certificate; OpenSSL not"
 )
-def test_chain_of_a_new_authority_fits_the_path_length_of_the_previous_one(tmp_path):
+
+
+@pytest.mark.parametrize("is_released_ca", [False, pytest.param(True, marks=RELEASED_PATH_LENGTH)])
+def test_chain_of_a_new_authority_fits_the_path_length_of_the_previous_one(
+    tmp_path, is_released_ca
+):
     operator = OperatorDirectory(tmp_path)
-    operator.create_keys()
+    constraints = x509.BasicConstraints(ca=True, path_length=0)
+    with (
+        patch.object(x509, "BasicConstraints", lambda **_: constraints)
+        if is_released_ca
+        else nullcontext()
+    ):
+        operator.create_keys()
     previous = x509.load_pem_x509_certificate(operator.ca_path.read_bytes())
     operator.replace_authority()
     chain_pem = operator.issue_chain(generate_key_and_request()[1], role="gateway", name="first")

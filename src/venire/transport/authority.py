@@ -53,7 +53,10 @@ def create_authority() -> Authority:
 
 
 def create_successor(previous: Authority) -> Authority:
-    """The subject stays the same, so the cross-certificate is exempt from `path_length` 0."""
+    """The subject stays the same, because a CA of release 0.3.0 or earlier has `path_length` 0.
+
+    OpenSSL exempts such a self-issued cross-certificate from that limit.
+    """
     authority = create_authority()
     (certificate, key), (_, issuer_key) = _load_authority(authority), _load_authority(previous)
     cross_certificate = (
@@ -192,7 +195,8 @@ def _create_builder(
     is_authority: bool,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
-    constraints = x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None)
+    # Each successor of a CA adds a cross-certificate, which Go counts toward a path length.
+    constraints = x509.BasicConstraints(ca=is_authority, path_length=None)
     key_usage = x509.KeyUsage(
         digital_signature=not is_authority,
         key_cert_sign=is_authority,
