@@ -1,11 +1,12 @@
-# After `rotate ca`, an `apply` that omits two lost gateways fails once (open)
+# After `rotate ca`, an `apply` that omitted two lost gateways failed once
 
 **Found by** an independent tester, a model, with `v3/new_ca_with_two_lost_gateways`.
 
-**Cause.** Each retirement rotates the gateway secret, which needs a certificate of the new CA for the other, still listed
-gateway.
+**Cause.** Each retirement rotated the gateway secret, which needs a certificate of the new CA for the other, still listed
+gateway. Without a new CA, that gateway was sent a secret just before its own retirement.
 
-**Open.** No fix was tried. A repeated `apply` succeeds.
+**Fix.** `apply` unlists all retired gateways in one policy, revokes their certificates, and rotates once.
 
-**Test.** `tests/deploy/test_authority_change.py::test_secret_is_rotated_only_after_every_lost_gateway_is_unlisted`, expected to
-fail.
+**Test.** `tests/deploy/test_authority_change.py::test_secret_is_rotated_only_after_every_lost_gateway_is_unlisted`.
+
+**Cost.** None.

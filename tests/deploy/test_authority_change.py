@@ -50,9 +50,6 @@ def test_later_command_reshares_for_a_signer_without_keys(tmp_path, monkeypatch)
     assert rollout.Rollout(inventory, plan._operator, print)._has_ceremony
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Each retirement rotates before the next unlists"
-)
 def test_secret_is_rotated_only_after_every_lost_gateway_is_unlisted(tmp_path, monkeypatch):
     def change_policy(_, *, gateways):
         policy.gateways = gateways
@@ -82,9 +79,6 @@ def test_secret_is_rotated_only_after_every_lost_gateway_is_unlisted(tmp_path, m
     assert set(recipient_counts) == {1}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the inventory's shared settings are consulted"
-)
 def test_public_https_in_the_settings_of_each_machine_is_trusted(tmp_path, monkeypatch):
     inventory = build_inventory()
     settings = {"gateway": {"https": {"certificate_path": "public.pem", "key_path": "key.pem"}}}
@@ -95,3 +89,5 @@ def test_public_https_in_the_settings_of_each_machine_is_trusted(tmp_path, monke
     inventory = replace(inventory, machines=machines)
     plan = plan_rollout(tmp_path, monkeypatch, inventory, inventory)
     assert plan._get_https_ca_path() is None
+    machines["gateway-0"] = replace(machines["gateway-0"], settings={})
+    assert not replace(inventory, machines=machines).has_public_https()

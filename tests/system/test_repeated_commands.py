@@ -5,12 +5,17 @@ from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.waiting import wait_until
 from tests.system.helpers import run_command
+from venire.deploy.changes import Administrator
+from venire.deploy.errors import DeploymentError
+from venire.deploy.invites import issue_invites
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.protocol import ed25519
+from venire.protocol.invitation import decode_invitation, encode_invitation
 
 
 class InterruptionError(Exception):
@@ -94,9 +99,39 @@ def test_repeated_commands_withdraw_the_old_keys(operator):
     assert network.fetch_policy().operator_key == ed25519.derive_public_key(secret)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no gateway reports whether a key is an invite's"
-)
+def test_revoked_invite_of_an_interrupted_command_is_not_printed(operator, monkeypatch):
+    def submit_and_interrupt(network, entry):
+        submit_entry(network, entry)
+        raise InterruptionError
+
+    submit_entry = RemoteNetwork.submit_entry
+    with monkeypatch.context() as patch, suppress(InterruptionError):
+        patch.setattr(RemoteNetwork, "submit_entry", submit_and_interrupt)
+        operator.run_admin("invite issue --count 2")
+    [path] = operator.directory.pending_invites_directory.iterdir()
+    revoked_invite, valid_invite = path.read_text().split()
+    key = base64.b64encode(decode_invitation(revoked_invite).invite.invite_key).decode()
+    for _ in range(2):
+        operator.run_admin(f"invite revoke {key}")
+    administrator = Administrator(operator.directory, operator.network)
+    with (
+        pytest.raises(DeploymentError, match="1 of the interrupted command's 2 invites"),
+        administrator.issue_invites(2, validity_s=7 * 86_400) as invites,
+    ):
+        printed_invites = list(invites)
+    assert printed_invites == [valid_invite]
+    assert len(set(operator.run_admin("invite issue --count 2").split()) - {valid_invite}) == 2
+
+
+def test_revoking_an_altered_invite_fails(shared_cluster, monkeypatch):
+    operator = Operator(shared_cluster, monkeypatch)
+    policy = operator.network.genesis.policy
+    [invite] = issue_invites(operator.directory, policy, count=1, validity_s=60)
+    invitation = decode_invitation(invite)
+    altered = replace(invitation, invite=replace(invitation.invite, invite_key=bytes(32)))
+    operator.run_admin(f"invite revoke {encode_invitation(altered)}", expected_error="altered")
+
+
 def test_revoking_a_key_of_no_invite_fails(shared_cluster, monkeypatch):
     key = base64.b64encode(bytes(range(32))).decode()
     Operator(shared_cluster, monkeypatch).run_admin(f"invite revoke {key}", expected_error="invite")

@@ -4,9 +4,11 @@ A signature cannot be withdrawn, so each change is checked before it is signed.
 """
 
 import time
+from base64 import b64encode
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from hashlib import sha256
+from pathlib import Path
 from typing import Any, Final
 
 import msgspec
@@ -23,7 +25,7 @@ from venire.deploy.tenants import TenantAdministrator
 from venire.files import sync_directory, write_file_atomically
 from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
-from venire.protocol.authorization import sign_issue, sign_policy, sign_revocation
+from venire.protocol.authorization import sign_invite, sign_issue, sign_policy, sign_revocation
 from venire.protocol.entries import MAX_ISSUED_INVITE_COUNT
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.limits import RULES_VERSION
@@ -57,7 +59,8 @@ class Administrator:
     ) -> Iterator[Iterator[str]]:
         """Provide each invite once the log has given it an index.
 
-        Until the block completes, the invites are on disk, and an equal call provides the same.
+        Until the block completes, the invites are on disk, and an equal call provides the same,
+        except those that have been revoked since.
         """
         policy = self.network.fetch_policy()
         replaced_keys = list(map(self._decode_invite_key, replaced_invites))
@@ -70,6 +73,7 @@ class Administrator:
         # An invite that was stored before a rotation of the operator key may have leaked with it.
         arguments = msgspec.msgpack.encode([count, validity_s, replaced_keys, policy.operator_key])
         path = self.operator.pending_invites_directory / f"{sha256(arguments).hexdigest()}.txt"
+        self._mark_ended_invites(replaced_keys, excluded_path=path)
         invites = path.read_text().split() if path.exists() else []
         if not invites or decode_invitation(invites[0]).invite.expiry_ms < time.time() * 1000:
             invites = issue_invites(
@@ -80,13 +84,33 @@ class Administrator:
                 replaced_keys=replaced_keys,
             )
             write_file_atomically(path, "\n".join(invites).encode())
+        ended_keys = {bytes.fromhex(item.stem) for item in path.parent.glob("*.ended")}
+        ended_invites = {
+            invite
+            for invite in (invites if ended_keys else ())
+            if decode_invitation(invite).invite.invite_key in ended_keys
+        }
+        logged_invites = self._log_invites(invites) if policy.rules_version > 1 else invites
         try:
-            yield self._log_invites(invites) if policy.rules_version > 1 else iter(invites)
+            yield (invite for invite in logged_invites if invite not in ended_invites)
         except ConflictError:
             path.unlink()
             raise
         path.unlink()
         sync_directory(path.parent)  # Otherwise a later call could provide delivered invites.
+        if ended_invites:
+            raise DeploymentError(
+                f"{len(ended_invites)} of the interrupted command's {len(invites)} invites have "
+                "been revoked or reissued since, and are omitted; issue others in their place"
+            )
+
+    def _mark_ended_invites(
+        self, invite_keys: Sequence[bytes], *, excluded_path: Path | None = None
+    ) -> None:
+        """An interrupted command may have stored these invites. Marking them needs no lock."""
+        directory = self.operator.pending_invites_directory
+        for key in invite_keys if set(directory.glob("*.txt")) - {excluded_path} else ():
+            write_file_atomically(directory / f"{key.hex()}.ended", b"")
 
     def _log_invites(self, invites: Sequence[str]) -> Iterator[str]:
         for chunk in split_chunks(invites, MAX_ISSUED_INVITE_COUNT):
@@ -101,11 +125,28 @@ class Administrator:
     def _decode_invite_key(self, invite: str) -> bytes:
         """`invite` may also be its key as the public log writes it."""
         with suppress(msgspec.ValidationError):
-            return msgspec.convert(invite, ed25519.Key)
+            return self._require_logged_key(msgspec.convert(invite, ed25519.Key))
         invitation = decode_invitation(invite)
         if invitation.network_id != self.network.network_id:
             raise DeploymentError("the invite is for another network")
+        if ed25519.derive_public_key(invitation.invite_secret) != invitation.invite.invite_key:
+            raise DeploymentError("the invite is altered: its key is not that of its secret")
         return invitation.invite.invite_key
+
+    def _require_logged_key(self, invite_key: bytes) -> bytes:
+        """The ledger ends any key, even a mistyped one, because an invite may not be logged yet.
+
+        Gateways confirm an `Issue` of a known key without an append, and reject an expired one.
+        """
+        network_id, secret = self.network.network_id, self._operator_secret
+        invite = sign_invite(invite_key, expiry_ms=0, network_id=network_id, operator_secret=secret)
+        entry = sign_issue([invite], network_id=network_id, operator_secret=secret)
+        if not self.network.is_applied_entry(entry):
+            raise DeploymentError(
+                f"the log has no invite with the key {b64encode(invite_key).decode()}; check the "
+                "key, or pass the whole invite"
+            )
+        return invite_key
 
     def upgrade_rules(self, *, issued_invite_count: int | None = None) -> Policy:
         """Start the latest rules, if every signer and gateway is running and supports them."""
@@ -154,10 +195,10 @@ class Administrator:
         return self.change_policy(policy, model_settings=tuple(settings.values()))
 
     def revoke_invite(self, invite: str) -> None:
+        invite_key = self._decode_invite_key(invite)
+        self._mark_ended_invites([invite_key])
         entry = sign_revocation(
-            self._decode_invite_key(invite),
-            network_id=self.network.network_id,
-            operator_secret=self._operator_secret,
+            invite_key, network_id=self.network.network_id, operator_secret=self._operator_secret
         )
         self.network.submit_entry(entry)
 
@@ -194,13 +235,18 @@ class Administrator:
         gateways = {gateway.name: gateway for gateway in (*policy.gateways, spec)}
         return self.change_policy(policy, gateways=tuple(gateways.values()))
 
-    def retire_gateway(self, name: str) -> Policy:
-        """If an interrupted call has unlisted the gateway, complete the other steps."""
+    def retire_gateway(self, *names: str) -> Policy:
+        """If an interrupted call has unlisted a gateway, complete the other steps.
+
+        All are unlisted before the secret is rotated, so none of them receives the new one.
+        """
         policy = self.network.fetch_policy()
         gateways = {gateway.name: gateway for gateway in policy.gateways}
-        is_listed = gateways.pop(name, None) is not None
-        if not (is_listed or self.operator.is_known_process(role="gateway", name=name)):
-            raise DeploymentError(f"{name=} is not one of the gateways: {', '.join(gateways)}")
+        for name in names:
+            if not (name in gateways or self.operator.is_known_process(role="gateway", name=name)):
+                raise DeploymentError(f"{name=} is not one of the gateways: {', '.join(gateways)}")
+        is_listed = not gateways.keys().isdisjoint(names)
+        gateways = {name: spec for name, spec in gateways.items() if name not in names}
         statuses = self.network.fetch_statuses()
         if is_listed and not any(
             status.name in gateways
@@ -208,11 +254,14 @@ class Administrator:
             and 2 * status.serving_node_count >= status.roster_size
             for status in statuses
         ):
-            raise DeploymentError(f"no gateway other than {name} is ready with half of the nodes")
+            raise DeploymentError(
+                f"no gateway other than {', '.join(names)} is ready with half of the nodes"
+            )
         if is_listed and policy.rules_version > 1:
             check_secret_rotation(self, replace(policy, gateways=tuple(gateways.values())))
         policy = self.change_policy(policy, gateways=tuple(gateways.values()))
-        self.revoke_removed_process(role="gateway", name=name)
+        for name in names:
+            self.revoke_removed_process(role="gateway", name=name)
         return rotate_gateway_secret(self) if policy.rules_version > 1 else policy
 
     def replace_signers(self, ceremony: Ceremony, *, is_forced: bool = False) -> Policy:

@@ -118,10 +118,7 @@ class Inventory(Struct, frozen=True, kw_only=True):
                 name,
                 machine.get_address("gateway"),
                 machine.get_address("node"),
-                has_ledger=(
-                    self.settings.get("gateway", {}) | machine.settings.get("gateway", {})
-                ).get("has_ledger")
-                is not False,
+                has_ledger=self._merge_gateway_settings(machine).get("has_ledger") is not False,
             )
             for _, name, _, machine in self.iterate_processes("gateway")
         ]
@@ -131,8 +128,12 @@ class Inventory(Struct, frozen=True, kw_only=True):
         return [f"https://{gateway.machine.get_address('https')}" for gateway in gateways]
 
     def has_public_https(self) -> bool:
-        """Return whether gateways serve HTTPS with certificates of another authority."""
-        return "https" in self.settings.get("gateway", {})
+        """Return whether every gateway serves HTTPS with a certificate of another authority."""
+        machines = [process.machine for process in self.iterate_processes("gateway")]
+        return all("https" in self._merge_gateway_settings(machine) for machine in machines)
+
+    def _merge_gateway_settings(self, machine: Machine) -> dict[str, Any]:
+        return _merge_tables(self.settings.get("gateway", {}), machine.settings.get("gateway", {}))
 
     def build_config(self, process: Process) -> str:
         """Return the process's configuration file, whose paths are relative to its directory."""

@@ -415,9 +415,9 @@ class Rollout:
         if self._policy and self._has_ceremony:
             # Every new signer has reported that it is ready.
             administrator.replace_signers(ceremony, is_forced=True)
-        for spec in administrator.network.fetch_policy().gateways:
-            if spec.name not in specs:
-                administrator.retire_gateway(spec.name)
+        listed_specs = administrator.network.fetch_policy().gateways
+        if retired_names := [spec.name for spec in listed_specs if spec.name not in specs]:
+            administrator.retire_gateway(*retired_names)
         self._complete_removals(administrator, listed_policy)
         sizes = {item.planned_size for item in self._list_previous_inventories()}
         if not self._applied or sizes != {inventory.planned_size}:
