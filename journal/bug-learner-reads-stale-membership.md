@@ -1,4 +1,4 @@
-# A rejoining log member exited while it reached an isolated one (partly open)
+# A rejoining log member exited while it reached an isolated one
 
 **Found by** a model's independent test of storage, `learner_reads_stale_membership`.
 
@@ -8,11 +8,11 @@ under its removed ID, and exited.
 **Cause.** A new etcd takes its ID from the first member that replies, in the order of the peer URLs, and that
 member need not be current.
 
-**Fix.** The launcher asks the same members in the same order, and starts etcd only once the first reply lists
-the new ID. The member keeps running, logs whom it waits for, and rejoins when the partition ends or the isolated
-member stops.
+**Fix.** The launcher asks the same members in the same order. If the first reply does not list the new ID within
+2 s, it writes the WAL that etcd would create for that ID, and etcd then asks nobody. A first fix only waited for the
+partition to end. etcd must be given every member's exact URL, and has no option for the member to ask. Removing the
+isolated member would have left three voters.
 
-**Still open.** It does not rejoin during the partition, which the script requires. etcd must be given every
-member's exact URL, and has no option for the member to ask.
+**Tests.** `tests/log/test_stale_member_list.py`.
 
-**Tests.** `tests/log/test_stale_member_list.py`. `test_member_rejoins_during_the_partition` is expected to fail.
+**Cost.** The launcher knows three records of etcd's WAL format. It was run with 3.4.23 only.

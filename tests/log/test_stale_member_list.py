@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from tests.log.harness import LogCluster
+from tests.log.harness import LogCluster, read_records
 from tests.support.waiting import wait_until_async
 from venire.log.etcd.command import get_peer_url
 from venire.log.etcd.rejoin import fetch_member_list
@@ -39,13 +39,7 @@ async def rejoin(tmp_path):
         server = await asyncio.start_server(send_member_list, *address, ssl=context)
         with contextlib.closing(server):
             cluster.start_members(index)
-            await wait_until_async(
-                lambda: (
-                    cluster.is_etcd_running(index)
-                    or "outdated member list" in cluster.read_output(index)
-                ),
-                timeout_s=90,
-            )
+            await wait_until_async(lambda: cluster.is_etcd_running(index), timeout_s=90)
             yield cluster, index, server
 
 
@@ -55,9 +49,11 @@ async def test_member_keeps_running_and_rejoins_after_the_partition(rejoin):
     await cluster.wait_for_voters(index)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="etcd takes its ID from the first member's list"
-)
 async def test_member_rejoins_during_the_partition(rejoin):
     cluster, index, _ = rejoin
     assert cluster.is_etcd_running(index)
+    assert "does not list this learner" in cluster.read_output(index)
+    await cluster.log.append(b"record")
+    await cluster.wait_for_voters(index)
+    log = cluster.open_client(addresses=(cluster.configs[index].listen_address,))
+    assert [record.data for record in await read_records(log)] == [b"record"]

@@ -14,6 +14,7 @@ from venire.log.config import LOG_IDENTITY, LogMemberConfig, LogPeer
 from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
 from venire.log.etcd.child import run_child_etcd
 from venire.log.etcd.command import build_command, get_peer_url
+from venire.log.etcd.empty_wal import write_empty_wal
 from venire.log.etcd.install import Etcd, parse_version, select_member_etcd
 from venire.log.etcd.layout import RECORD_KEY
 from venire.log.etcd.raft_log import EMPTY_LOG_END, announce_log_end
@@ -30,6 +31,8 @@ _MAX_LEARNER_START_COUNT: Final = 5
 _LEARNER_TIMEOUT_FACTOR: Final = 75
 # In election timeouts. A learner without a quorum stops, because a restarted member waits for that.
 _QUORUM_TIMEOUT_FACTOR: Final = 25
+# In election timeouts. A member that is connected to the quorum lists a new learner sooner.
+_LISTING_TIMEOUT_FACTOR: Final = 10
 
 
 class _LearnerSlot:
@@ -74,13 +77,14 @@ async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
     slot, exit_count = _LearnerSlot(config), 0
     while exit_count < _MAX_LEARNER_START_COUNT:
         async with announce_log_end(config, EMPTY_LOG_END):
-            member_id, peer_urls = await _register_learner(config, slot)
+            cluster_id, member_id, peer_urls = await _register_learner(config, slot)
             version = parse_version(await _read_cluster_version(config))
-            if not await _wait_until_listed(config, member_id):
-                continue
+            is_listed = await _wait_until_listed(config, member_id)
         etcd = select_member_etcd(config, version)
         if (member_directory := config.data_directory / "member").exists():
             shutil.rmtree(member_directory)
+        if not is_listed:
+            write_empty_wal(member_directory, cluster_id=cluster_id, member_id=member_id)
         command = build_command(etcd.path, config, existing_urls=peer_urls)
         try:
             async with run_child_etcd(command) as learner:
@@ -99,12 +103,12 @@ async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
 
 
 async def _wait_until_listed(config: LogMemberConfig, member_id: int) -> bool:
-    """Return whether etcd would find `member_id`, before others consider that learner overdue.
+    """Return whether etcd would find `member_id` by itself.
 
     A new etcd takes its ID from the first member that replies, in the order of the peer URLs. One
     that is cut off from the quorum still lists the removed ID.
     """
-    deadline_s = time.monotonic() + _LEARNER_TIMEOUT_FACTOR * config.election_timeout_ms / 1000
+    deadline_s = time.monotonic() + _LISTING_TIMEOUT_FACTOR * config.election_timeout_ms / 1000
     while time.monotonic() < deadline_s:
         for peer in sorted(config.get_other_peers(), key=get_peer_url):
             with contextlib.suppress(OSError, msgspec.DecodeError):
@@ -113,7 +117,7 @@ async def _wait_until_listed(config: LogMemberConfig, member_id: int) -> bool:
                     return True
                 break
         await asyncio.sleep(_POLL_INTERVAL_S)
-    logger.warning("waiting for a member with an outdated member list", extra={"peer": peer.name})
+    logger.warning("a member does not list this learner", extra={"peer": peer.name})
     return False
 
 
@@ -147,8 +151,8 @@ def _is_own_member(config: LogMemberConfig, member: Any, peer_url: str) -> bool:
 
 async def _register_learner(
     config: LogMemberConfig, slot: _LearnerSlot
-) -> tuple[int, dict[str, str]]:
-    """Return the new member ID, and the peer URL of every member by name."""
+) -> tuple[int, int, dict[str, str]]:
+    """Return the cluster's ID, the new member ID, and the peer URL of every member by name."""
     peer_url = get_peer_url(config.get_own_peer())
     while True:
         try:
@@ -172,7 +176,7 @@ async def _register_learner(
             for member in response.members
             if member.ID != response.member.ID
         }
-        return response.member.ID, {**peer_urls, config.name: peer_url}
+        return response.header.cluster_id, response.member.ID, {**peer_urls, config.name: peer_url}
 
 
 async def _try_promotion(config: LogMemberConfig, member_id: int) -> bool:
