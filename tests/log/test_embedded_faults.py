@@ -56,7 +56,6 @@ async def test_restore_of_only_the_database_is_refused(cluster):
     assert "is older than the member's last run" in cluster.read_output(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored records have no checksum")
 def test_record_with_a_flipped_bit_is_not_served(tmp_path):
     path, records = tmp_path / "log.sqlite", []
     with contextlib.closing(LogStore(path, quota_size_bytes=1 << 20)) as store:

@@ -1,7 +1,9 @@
 """Durable storage of the embedded log."""
 
 import contextlib
+import logging
 import sqlite3
+import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Final, TypeAlias
@@ -9,20 +11,29 @@ from typing import Final, TypeAlias
 from msgspec.structs import astuple
 
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
-from venire.log.interface import LogError, LogRecord
+from venire.log.interface import LogError, LogRecord, LogTrimmedError
 from venire.log.messages import BATCH_SIZE_BYTES, EXPIRING_WRITER_PREFIX, WriteId
+
+logger = logging.getLogger(__name__)
 
 Write: TypeAlias = tuple[WriteId | None, list[bytes]]
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 
-_SCHEMA: Final = f"""
+_VERSION_1_SCHEMA: Final = """
 BEGIN;
 CREATE TABLE records (position INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE writers (id BLOB PRIMARY KEY, sequence_number INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE trimmed (position INTEGER NOT NULL);
 INSERT INTO trimmed VALUES (0);
-PRAGMA user_version = {FORMAT_VERSION};
+PRAGMA user_version = 1;
+COMMIT;
+"""
+# The records of version 1 keep a checksum of NULL, and are not checked.
+_VERSION_2_MIGRATION: Final = """
+BEGIN;
+ALTER TABLE records ADD COLUMN checksum INTEGER;
+PRAGMA user_version = 2;
 COMMIT;
 """
 _SETTINGS: Final = """
@@ -44,6 +55,10 @@ class LogStoreError(LogError):
     """The database cannot be opened or written."""
 
 
+def _compute_checksum(position: int, data: bytes) -> int:
+    return zlib.crc32(data, zlib.crc32(position.to_bytes(8)))
+
+
 class LogStore:
     def __init__(self, path: Path, *, quota_size_bytes: int) -> None:
         self._quota_size_bytes = quota_size_bytes
@@ -52,10 +67,10 @@ class LogStore:
             self._database = sqlite3.connect(path)
             self._database.executescript(_SETTINGS)
             version = self._query_integer("PRAGMA user_version")
-            if version == 0:
-                self._database.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
-                raise LogStoreError(f"{path} has format {version=}, expected {FORMAT_VERSION}")
+            if not 0 <= version <= FORMAT_VERSION:
+                raise LogStoreError(f"{path} has format {version=}, expected 1 to {FORMAT_VERSION}")
+            for script in (_VERSION_1_SCHEMA, _VERSION_2_MIGRATION)[version:]:
+                self._database.executescript(script)
             self._page_size_bytes = self._query_integer("PRAGMA page_size")
             self.trimmed_position = self._query_integer("SELECT position FROM trimmed")
             last_position = self._query_integer("SELECT coalesce(max(position), 0) FROM records")
@@ -75,17 +90,27 @@ class LogStore:
                 )
             for write_id, records in writes:
                 if write_id is None or self._advance_writer(write_id):
-                    rows = enumerate(records, start=position + 1)
-                    self._database.executemany("INSERT INTO records VALUES (?, ?)", rows)
+                    rows = [
+                        (index, data, _compute_checksum(index, data))
+                        for index, data in enumerate(records, start=position + 1)
+                    ]
+                    self._database.executemany("INSERT INTO records VALUES (?, ?, ?)", rows)
                     position += len(records)
         self.end_position = position
 
     def read_batch(self, after_position: int) -> list[LogRecord]:
-        query = "SELECT position, data FROM records WHERE position > ? ORDER BY position"
-        records = []
+        """A damaged record counts as trimmed, so that a replica fetches it from its peers."""
+        query = "SELECT position, data, checksum FROM records WHERE position > ? ORDER BY position"
+        records: list[LogRecord] = []
         size_bytes = 0
         with contextlib.closing(self._database.execute(query, (after_position,))) as rows:
-            for position, data in rows:
+            for position, data, checksum in rows:
+                if checksum is not None and checksum != _compute_checksum(position, data):
+                    if records:
+                        break
+                    position = after_position + 1
+                    logger.error("a record fails its checksum", extra={"position": position})
+                    raise LogTrimmedError(after_position=after_position, trimmed_position=position)
                 records.append(LogRecord(position, data))
                 size_bytes += len(data) + RECORD_OVERHEAD_BYTES
                 if size_bytes >= BATCH_SIZE_BYTES:

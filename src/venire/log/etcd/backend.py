@@ -11,12 +11,14 @@ from venire.log.buffer import RecordBuffer
 from venire.log.config import LogMemberConfig
 from venire.log.etcd.channel import messages
 from venire.log.etcd.layout import (
+    CHECKSUM_KEY,
     FENCE_KEY,
     MAX_BATCH_RECORD_COUNT,
     RECORD_KEY,
     REVISION_OFFSET,
     WRITER_KEY_PREFIX,
     build_raft_transaction,
+    compute_checksum,
     encode_batch,
 )
 from venire.log.etcd.local import LocalEtcd, RevisionRangeError
@@ -51,8 +53,10 @@ class EtcdBackend(Backend):
                 request.success.add().request_delete_range.key = writer_key
         if ChangeTenants in map(decode_entry_type, records):
             request.success.add().request_put.key = FENCE_KEY
-        put = request.success.add().request_put
-        put.key, put.value = RECORD_KEY, encode_batch(records)
+        batch = encode_batch(records)
+        for key, value in ((CHECKSUM_KEY, compute_checksum(batch)), (RECORD_KEY, batch)):
+            put = request.success.add().request_put
+            put.key, put.value = key, value
         if write_id is None:
             response = await self._etcd.send_request(request)
         else:

@@ -5,6 +5,7 @@ last record of a batch has the position `version * MAX_BATCH_RECORD_COUNT`. The 
 the format version.
 """
 
+import zlib
 from typing import Annotated, Any, Final
 
 import msgspec
@@ -13,6 +14,10 @@ from venire.log.etcd.channel import messages
 from venire.log.messages import MAX_WRITE_RECORD_COUNT
 
 RECORD_KEY: Final = b"venire/1/record"
+# Written before each batch, in its revision. Members up to 0.3.0 ignore it, and write none.
+CHECKSUM_KEY: Final = b"venire/1/checksum"
+# The arguments of a read or a watch of exactly these two keys, in this order.
+BATCH_KEY_RANGE: Final = {"key": CHECKSUM_KEY, "range_end": RECORD_KEY + b"\0"}
 # Followed by a writer ID. The version of such a key is the writer's next sequence number.
 WRITER_KEY_PREFIX: Final = b"venire/1/writer/"
 # Its version counts the batches that change the tenants. A write is conditional on that version.
@@ -38,6 +43,10 @@ def build_raft_transaction(*reads: Any, padding_size_bytes: int = 0) -> Any:
 
 def encode_batch(records: list[bytes]) -> bytes:
     return msgspec.msgpack.encode(records)
+
+
+def compute_checksum(value: bytes) -> bytes:
+    return zlib.crc32(value).to_bytes(4)
 
 
 def decode_batch(value: bytes) -> list[bytes]:

@@ -18,6 +18,8 @@ from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, messages
 from venire.log.interface import LogError
 
 _MAX_BACKOFF_S: Final = 0.25
+# Longer than a subscription takes to read a damaged batch again.
+_DAMAGE_SILENCE_S: Final = 3.0
 
 
 class RevisionRangeError(LogError):
@@ -37,11 +39,16 @@ class LocalEtcd:
         self._loop = asyncio.get_running_loop()
         self._calls: set[asyncio.Task[Any]] = set()
         self._probe_start_s = math.inf
+        self._silence_end_s = -math.inf
         # Completes, and is replaced, when a leader of a new term is known.
         self._leader_change: asyncio.Future[None] = self._loop.create_future()
 
     def is_responsive(self) -> bool:
-        return self._loop.time() < self._probe_start_s + self.poll_interval_s
+        return self._silence_end_s < self._loop.time() < self._probe_start_s + self.poll_interval_s
+
+    def report_damage(self) -> None:
+        """Make clients select another member. The next trims remove the damaged batch."""
+        self._silence_end_s = self._loop.time() + _DAMAGE_SILENCE_S
 
     async def watch_leader(self) -> None:
         """etcd drops a proposal silently when its leader fails, so a new leader repeats calls.

@@ -15,9 +15,17 @@ from grpclib.const import Cardinality
 
 from venire.log.buffer import LogContinuityError, RecordBuffer
 from venire.log.etcd.channel import CALL_ERRORS, messages, start_call
-from venire.log.etcd.layout import MAX_BATCH_RECORD_COUNT, RECORD_KEY, REVISION_OFFSET, decode_batch
+from venire.log.etcd.layout import (
+    BATCH_KEY_RANGE,
+    CHECKSUM_KEY,
+    MAX_BATCH_RECORD_COUNT,
+    RECORD_KEY,
+    REVISION_OFFSET,
+    compute_checksum,
+    decode_batch,
+)
 from venire.log.etcd.local import LocalEtcd, QuotaExceededError, RevisionRangeError
-from venire.log.interface import LogRecord, LogTrimmedError
+from venire.log.interface import LogError, LogRecord, LogTrimmedError
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +33,11 @@ logger = logging.getLogger(__name__)
 _MAX_WATCH_LAG_REVISIONS: Final = 512
 # A page holds at most this many times MAX_RECORD_SIZE_BYTES.
 _PAGE_REVISION_COUNT: Final = 64
+_DAMAGE_RETRY_INTERVAL_S: Final = 1.0
+
+
+class _DamagedBatchError(LogError):
+    """A stored batch does not match its checksum."""
 
 
 class Subscription:
@@ -32,6 +45,7 @@ class Subscription:
         self._etcd = etcd
         self._buffer = buffer
         self._next_revision = buffer.end_position // MAX_BATCH_RECORD_COUNT + 1 + REVISION_OFFSET
+        self._latest_checksum = (0, b"")  # With its revision.
 
     async def fill_buffer(self) -> None:
         """Run until cancelled, or raise LogTrimmedError."""
@@ -44,6 +58,10 @@ class Subscription:
                 if isinstance(error, LogContinuityError):
                     logger.warning("restarting the watch", extra={"error": error})
                 await asyncio.sleep(self._etcd.poll_interval_s)
+            except _DamagedBatchError as error:
+                logger.error("sending clients to other members", extra={"error": error})
+                self._etcd.report_damage()
+                await asyncio.sleep(_DAMAGE_RETRY_INTERVAL_S)
             finally:
                 reader.cancel()
 
@@ -59,7 +77,7 @@ class Subscription:
                 if response.canceled:
                     break
                 for event in response.events:
-                    self._add_batch(event.kv)
+                    self._handle_key(event.kv)
                 if self._is_lagging(response.header.revision) or self._buffer.is_full:
                     await stream.cancel()
                     return
@@ -80,13 +98,13 @@ class Subscription:
                 raise
             for response in responses:
                 for key_value in response.kvs:
-                    self._add_batch(key_value)
+                    self._handle_key(key_value)
             self._next_revision = revisions.start + len(responses)
 
     async def _read_revisions(self, revisions: range) -> list[Any]:
         """Return the responses for a non-empty prefix of `revisions`."""
         reads = [
-            messages.RangeRequest(key=RECORD_KEY, revision=revision, serializable=True)
+            messages.RangeRequest(**BATCH_KEY_RANGE, revision=revision, serializable=True)
             for revision in revisions
         ]
         request = messages.TxnRequest(success=[{"request_range": read} for read in reads])
@@ -115,7 +133,7 @@ class Subscription:
         """Yield the stream once the member has registered the watch."""
         request = messages.WatchRequest(
             create_request=messages.WatchCreateRequest(
-                key=RECORD_KEY, start_revision=start_revision, fragment=True
+                **BATCH_KEY_RANGE, start_revision=start_revision, fragment=True
             )
         )
         async with self._etcd.channel.open_stream(request, Cardinality.STREAM_STREAM) as stream:
@@ -125,6 +143,15 @@ class Subscription:
 
     def _is_lagging(self, current_revision: int) -> bool:
         return current_revision - self._next_revision > _MAX_WATCH_LAG_REVISIONS
+
+    def _handle_key(self, key_value: Any) -> None:
+        if key_value.key == CHECKSUM_KEY:
+            self._latest_checksum = (key_value.mod_revision, key_value.value)
+        elif key_value.key == RECORD_KEY:
+            revision, checksum = self._latest_checksum
+            if revision == key_value.mod_revision and checksum != compute_checksum(key_value.value):
+                raise _DamagedBatchError(f"the batch of {revision=} fails its checksum")
+            self._add_batch(key_value)
 
     def _add_batch(self, key_value: Any) -> None:
         last_position = key_value.version * MAX_BATCH_RECORD_COUNT
