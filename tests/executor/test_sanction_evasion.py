@@ -98,9 +98,29 @@ def test_only_a_requested_result_cancels_a_timeout(create_network, kind):
     assert (measure_penalty(network, send_reply) == 0) == (kind == "vote")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an announcement of models cancels a pending timeout"
-)
 def test_announcement_does_not_cancel_a_timeout(create_network):
     network = create_network(100)
     assert measure_penalty(network, lambda node, task: network.connect_node(node)) > 0
+
+
+def test_reconnection_does_not_cancel_a_timeout(create_network):
+    def reconnect_node(node, task):
+        network.executor.detector.remove_connection(node.public_key)
+        network.connect_node(node)
+
+    network = create_network(100)
+    assert measure_penalty(network, reconnect_node) > 0
+
+
+@pytest.mark.parametrize("sends_vote", [False, True])
+def test_result_of_another_task_only_extends_the_time_for_a_vote(create_network, sends_vote):
+    def answer_other_task(node, task):
+        detector = network.executor.detector
+        record = detector.get_record(node.public_key)
+        detector.record_message(record, network.now_ms, is_ping_reply=False)
+        network.run_for(600)  # The grace time ends.
+        if sends_vote:
+            network.send_reply(node.public_key, network.compute_reply(node, task)[0])
+
+    network = create_network(100)
+    assert measure_penalty(network, answer_other_task) == (0 if sends_vote else 1)

@@ -17,9 +17,6 @@ def test_generated_scenario_violates_nothing(seed):
     assert result.counts["certified"] > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A rejected commit discards the batch's progress"
-)
 def test_forging_worker_stops_no_gateway_with_two_commits_per_second():
     assert run_scenario(generate_scenario(143)).violations == {}
 

@@ -1,7 +1,8 @@
 """One batch from execution to settlement: execute, commit, draw, check, settle.
 
 A disputed or contradicted claim, or an invalid worker signature, returns the batch to execution,
-after which it commits again. After any other failure, the executor queues its requests anew.
+after which it commits again, and repeats that commit if the ledger rejects it. After any other
+failure, the executor queues its requests anew.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -121,6 +122,7 @@ class Batch:
         )
         self._commit: _Commit | None = None
         self._commit_count = 0
+        self._next_commit_time_ms = plan.start_time_ms
         # By task ID. Those of abandoned commits stay, because their votes can prove a forgery.
         self._checks: dict[int, Check] = {}
         # A closed batch sends nothing, but still observes late replies.
@@ -143,6 +145,14 @@ class Batch:
 
     def is_drawn(self) -> bool:
         return bool(self._commit and self._commit.checks)
+
+    def has_replaced_commit(self) -> bool:
+        return self._commit_count > 1
+
+    def postpone_commit(self, time_ms: float) -> None:
+        """Discard the undrawn commit but keep the claims, and commit again at `time_ms`."""
+        self._commit = None
+        self._next_commit_time_ms = self._progress_time_ms = time_ms
 
     def is_awaiting_replies(self) -> bool:
         return self._pipeline.is_awaiting_replies() or any(
@@ -178,9 +188,9 @@ class Batch:
         if claims is None:
             self._commit = None
             return [effect for task in tasks for effect in _send_to_workers(task, epoch)]
-        return (
-            [] if commit and commit.claims == claims else self._start_commit(claims, epoch, now_ms)
-        )
+        if now_ms < self._next_commit_time_ms or (commit and commit.claims == claims):
+            return []
+        return self._start_commit(claims, epoch, now_ms)
 
     def handle_timer(self, epoch: Epoch, *, cutoff_ms: float, now_ms: float) -> list[Effect]:
         """Every reply that arrived before `cutoff_ms` has been passed to `handle_reply`."""

@@ -200,13 +200,15 @@ class Check:
             self._needs_members = True
             self._detector.record_missing_votes(self._vote_times.median_ms is not None)
             grace_ms = self._load_ms + self._fallback_times_ms.get(node, 0.0)
-            self.grace_end_ms = max(self.grace_end_ms, now_ms + grace_ms)
+            has_penalty = missing_share <= _MAX_INDIVIDUAL_FAILURE_SHARE
             self._detector.record_timeout(
-                node,
-                now_ms,
-                grace_ms=grace_ms,
-                timeout_ms=timeout_ms if missing_share <= _MAX_INDIVIDUAL_FAILURE_SHARE else None,
+                node, now_ms, grace_ms=grace_ms, timeout_ms=timeout_ms if has_penalty else None
             )
+            if has_penalty:
+                # A node that sends other messages may run this task after another that is as slow.
+                grace_ms = 2 * grace_ms + timeout_ms + 3 * self._detector.get_round_trip_ms(node)
+                self._detector.set_vote_deadline(node, self.task.task_id, now_ms + grace_ms)
+            self.grace_end_ms = max(self.grace_end_ms, now_ms + grace_ms)
 
     def examine_vote(self, vote: Vote, now_ms: float) -> list[Effect]:
         """Look for a quorum that agrees with the recorded `vote`."""

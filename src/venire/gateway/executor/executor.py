@@ -81,7 +81,7 @@ class Executor:
         node = self.detector.get_record(public_key)
         batch = self._batches.get(reply.task_id >> _BATCH_ID_SHIFT)
         if batch and batch.is_requested_reply(node, reply, now_ms):
-            self.detector.record_message(node, now_ms, is_ping_reply=False)
+            self.detector.record_requested_reply(node, reply.task_id, now_ms)
         else:
             self.detector.record_unrequested_reply(node, now_ms)
         return batch.handle_reply(node, reply, self._epoch, now_ms) if batch else []
@@ -227,6 +227,10 @@ class Executor:
             self._abandon_batch(batch, now_ms)
         elif logged.is_valid and batch.get_commitment() in summary.commitments:
             return batch.handle_draw(summary.signed_header, summary.epoch, now_ms)
+        elif not batch.is_drawn() and batch.has_replaced_commit():
+            # A new batch would follow the same forged claims, and need as many commits again.
+            self._postpone_batches(now_ms)
+            batch.postpone_commit(self._retry_time_ms)
         elif isinstance(logged.entry, Settle) or not batch.is_drawn():
             # The rejection of a copy of a drawn commit, which any signer can append, is ignored.
             self._abandon_batch(batch, now_ms)
@@ -251,13 +255,16 @@ class Executor:
                 self._abandon_batch(batch, now_ms)
 
     def _abandon_batch(self, batch: Batch, now_ms: float) -> None:
+        self._postpone_batches(now_ms)
+        self._close_batch(batch, now_ms)
+
+    def _postpone_batches(self, now_ms: float) -> None:
         # Without the pause, a spent draw budget would make rejected commits spin.
         if now_ms >= self._retry_time_ms:
             self._retry_time_ms = now_ms + self._retry_delay_ms
             self._retry_delay_ms = min(
                 2 * self._retry_delay_ms, MAX_SLOWDOWN * MAINTENANCE_INTERVAL_MS
             )
-        self._close_batch(batch, now_ms)
 
     def _close_batch(self, batch: Batch, now_ms: float) -> None:
         batch.close(now_ms)

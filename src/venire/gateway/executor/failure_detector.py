@@ -124,6 +124,9 @@ class FailureDetector:
         self._roster = epoch.indices.keys()
         # Those whose grace time has not ended.
         self._pending_timeouts: dict[NodeRecord, _Timeout] = {}
+        # By node and task ID: the deadline of each late vote that has not yet earned a penalty.
+        # Any message can end a suspicion, but only the reply to that task removes its deadline.
+        self._vote_deadlines_ms: dict[NodeRecord, dict[int, float]] = {}
         self._readmission_credit = self._readmission_time_ms = 0.0
         # The recent share of checkers that were eligible, and yet sent no timely, valid vote.
         self.failure_rate = 0.0
@@ -253,6 +256,11 @@ class FailureDetector:
         if record.timeout:
             self._end_timeout(record, now_ms, weight=1 + is_ping_reply)
 
+    def record_requested_reply(self, record: NodeRecord, task_id: int, now_ms: float) -> None:
+        if deadlines_ms := self._vote_deadlines_ms.get(record):
+            deadlines_ms.pop(task_id, None)
+        self.record_message(record, now_ms, is_ping_reply=False)
+
     def record_unrequested_reply(self, record: NodeRecord, now_ms: float) -> None:
         """A node can send this without any work, so it cancels no timeout that has a penalty."""
         timeout = self._pending_timeouts.get(record) or record.timeout
@@ -295,8 +303,12 @@ class FailureDetector:
         elif pending is None or timeout.penalty_time_ms < pending.penalty_time_ms:
             self._pending_timeouts[record] = timeout
 
+    def set_vote_deadline(self, record: NodeRecord, task_id: int, deadline_ms: float) -> None:
+        """Penalize the node at `deadline_ms` unless it replies, or its timeout has a penalty."""
+        self._vote_deadlines_ms.setdefault(record, {})[task_id] = deadline_ms
+
     def record_decline(self, record: NodeRecord, now_ms: float) -> None:
-        """The node declined a task, or sent an unusable reply."""
+        """The node declined or skipped a task, or sent an unusable reply."""
         if not record.release_time_ms:
             self._raise_penalty(record, 1.0, now_ms)
             self._update_state(record)
@@ -312,6 +324,14 @@ class FailureDetector:
         for record, timeout in list(self._pending_timeouts.items()):
             if timeout.suspicion_time_ms <= cutoff_ms:
                 self._suspect_node(record, timeout)
+        for record, deadlines_ms in list(self._vote_deadlines_ms.items()):
+            if min(deadlines_ms.values(), default=cutoff_ms) <= cutoff_ms:
+                del self._vote_deadlines_ms[record]
+                # A node that is still silent gets its penalty at the end of the suspicion.
+                if deadlines_ms and not (
+                    record.timeout and record.timeout.penalty_time_ms <= cutoff_ms
+                ):
+                    self.record_decline(record, cutoff_ms)
 
     def readmit_nodes(self, now_ms: float) -> None:
         """End back-offs at the permitted rate, and at once where too few members would remain.
@@ -391,6 +411,7 @@ class FailureDetector:
             lateness = (now_ms - timeout.penalty_time_ms) / timeout.timeout_ms
             increase = weight * min((1 + lateness) / 2, 1.0)
             self._raise_penalty(record, increase, timeout.penalty_time_ms)
+            self._vote_deadlines_ms.pop(record, None)
         self._update_state(record)
 
     def _raise_penalty(self, record: NodeRecord, increase: float, failure_time_ms: float) -> None:
