@@ -78,9 +78,6 @@ async def test_reconnecting_node_holds_one_slot(server):
     assert await count_served_links(links, poll_count=20) == len(links)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Each chunk waits 2 s for the cache again."
-)
 async def test_saturated_cache_does_not_delay_every_later_chunk(server):
     await test_chunks_go_directly_if_the_caches_are_too_slow(server, 300_000, 250)
     server._send_times_s.clear()
@@ -90,3 +87,13 @@ async def test_saturated_cache_does_not_delay_every_later_chunk(server):
     for link in links:
         server.handle_query(link, FetchModel(MODEL_ID, 0, True))
     assert await count_served_links(links, poll_count=20) == len(links)
+
+
+async def test_chunks_wait_for_a_cache_again_after_its_saturation(server):
+    await test_chunks_go_directly_if_the_caches_are_too_slow(server, 300_000, 250)
+    for link in list(server._latest_queries):
+        server.remove_link(link)
+    server._publisher.pool._caches[0].idle_time_s = 60
+    models.time.monotonic = lambda: 1.0 + models._MAX_CACHE_DELAY_S
+    server.handle_query(link := create_link(6), FetchModel(MODEL_ID, 0, True))
+    assert await count_served_links([link], poll_count=5) == 0

@@ -51,6 +51,7 @@ class Cache:
     bytes_per_s: float = 0.0  # The part of its upload rate that this gateway uses.
     round_trip_ms: float = 0.0
     idle_time_s: float = 0.0  # When it will have served every reference to it.
+    saturated_until_s: float = 0.0  # Until then, no model chunk waits for it.
     backoff_s: float = 0.0
     excluded_until_s: float = 0.0
 

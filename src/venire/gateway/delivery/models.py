@@ -22,6 +22,7 @@ _CHUNK_TTL_S: Final = 600.0
 _MAX_CHUNKS_IN_FLIGHT: Final = 4
 _CHUNK_TIMEOUT_S: Final = 1.0
 # A chunk that waits this long for a cache, or would take as long on each, needs no direct budget.
+# Nor do later chunks of those caches, until none has found them busy for as long.
 _MAX_CACHE_DELAY_S: Final = 2.0
 
 
@@ -95,7 +96,11 @@ class ModelServer:
                 deliver_message(ModelChunk(b"", reference), [link])
                 return True
             delay_s = (self._poll_count - self._queues[query][link]) * _POLL_INTERVAL_S
-            needs_budget = bool(caches) and delay_s < _MAX_CACHE_DELAY_S
+            needs_budget = delay_s < _MAX_CACHE_DELAY_S and any(
+                cache.saturated_until_s <= now_s for cache in caches
+            )
+            for cache in () if needs_budget else caches:
+                cache.saturated_until_s = now_s + _MAX_CACHE_DELAY_S
         self._send_times_s = {
             item: time_s
             for item, time_s in self._send_times_s.items()
