@@ -4,11 +4,8 @@
 
 **Cause.** A paused cache read every request and answered it with 503. The bytes of requests were not counted.
 
-**Fix.** After a 503, a connection is not read until the pause ends. This is partial: the bytes of requests [are still not counted](bug-uploads-extend-pause.md), and a paused cache still accepts new connections and answers each once, so a client that reconnects is unbounded. `test_reconnecting_client_gets_a_bounded_number_of_responses` is expected to fail for that. Closing the port during a pause was not tried.
+**Fix.** After a 503, a connection is not read until the pause ends. An independent test of that, which a model ran (`v4/cache_reconnects_ignore_limits`), showed that a client that reconnects was still unbounded, and that the node kept up to 8,192 of its closed sockets. The first connection in a pause now closes the port, and the node opens it again afterwards. Reading the code showed two more faults: a method other than GET got 501 without a limit during a pause, and `BlobClient` reused a connection after a 503, on which its next request stalled. Both are fixed.
 
-**Cost.** A refused connection's next request waits until up to 1 s after the pause.
+**Cost.** The port and refused connections return up to 1 s after the pause. If another program takes the port meanwhile, the node logs that and retries each second. The bytes of requests [are not counted](bug-uploads-extend-pause.md).
 
 **Test.** `tests/transport/test_paused_cache.py`.
-
-A refused connection is not read, so its close goes unnoticed: a paused cache can hold up to 8,192 such descriptors until the pause
-ends (`v4/cache_reconnects_ignore_limits`). That is part of the open bug, and no fix was tried.

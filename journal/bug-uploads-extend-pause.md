@@ -8,6 +8,6 @@ of debt.
 **Fix.** That charge is undone, with its test. Ending it once the node refuses work was tried first, and the script still failed:
 494 MB were charged before that.
 
-**Test.** None in the suite, because the charging code is gone. The script above shows it.
+**Test.** `test_uploads_to_a_cache_port_do_not_pause_its_node` in `tests/delivery/test_cache_abuse.py`.
 
 **Cost.** As in 0.3.0, those bytes are missing from the node's traffic.

@@ -1,15 +1,20 @@
 """What dishonest caches and checkers must not achieve against honest ones."""
 
 import asyncio
+from contextlib import suppress
+from http import HTTPStatus
 
 import pytest
+from msgspec.structs import replace
 
 from tests.delivery.harness import count_open_streams, get_cache_url, list_keys, wait_until
 from tests.delivery.test_tasks import FAULTS
 from tests.support.ports import allocate_address
+from venire.clock import read_clock_ms
 from venire.protocol import messages
 from venire.transport import blobs
-from venire.transport.blob_server import BlobServer
+from venire.transport.blob_server import BlobServer, encode_response
+from venire.transport.dialing import parse_address
 
 
 @pytest.mark.parametrize(("majority_version", "minority_version"), [(3, 2), (2, 3)])
@@ -28,7 +33,6 @@ async def test_minority_with_its_own_link_version_excludes_no_cache(
     assert network.sender.get_failed_addresses() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node reopens every closed stream")
 async def test_node_does_not_reopen_a_stream_that_sent_unrequested_stripes(network):
     network.start_gateway()
     [node], [cache] = await network.add_nodes(1), await network.add_caches(1)
@@ -40,6 +44,49 @@ async def test_node_does_not_reopen_a_stream_that_sent_unrequested_stripes(netwo
     network.sender._subscriptions.connect_nodes(network.links.values())
     await network.run_task([node])  # The node handles its gateway's messages in order.
     assert [stream for stream in session.streams.values() if stream not in streams] == []
+
+
+async def test_node_reopens_a_stream_that_sent_the_stripes_of_expired_tasks(network):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(5), await network.add_caches(1)
+    await network.open_streams(nodes)
+    for _ in range(5):
+        task = network.build_task(text_size=15_000, sent_ms=read_clock_ms() - 120_000)
+        replies = network.replies[task.task_id] = []
+        assert network.sender.send_task(task, list_keys(nodes)).cached_keys
+        await wait_until(lambda replies=replies: len(replies) == len(nodes))
+    await wait_until(lambda: not any(map(count_open_streams, nodes)))
+    await network.open_streams(nodes)
+
+
+async def test_node_does_not_redial_a_cache_that_sent_oversized_descriptions(network):
+    network.start_gateway()
+    [node], [cache] = await network.add_nodes(1), await network.add_caches(1)
+    network.links[cache.identity.join.public_key].version = 2  # It gets no streams.
+    cache._cache._description = encode_response(HTTPStatus.OK, bytes(200_000))
+    quota = node._blob_client.get_quota(blobs.parse_cache_url(get_cache_url(cache)))
+    async with asyncio.timeout(60):
+        while not quota.is_exceeded():
+            network.sender._subscriptions.connect_nodes([network.links[list_keys([node])[0]]])
+            await asyncio.sleep(0.05)
+    dialed_urls = []
+    node._blob_client.open_connection = dialed_urls.append
+    network.sender._subscriptions.connect_nodes(network.links.values())
+    await network.run_task([node])  # The node handles its gateway's messages in order.
+    assert dialed_urls == []
+
+
+async def test_uploads_to_a_cache_port_do_not_pause_its_node(network):
+    network.start_gateway()
+    config = replace(network.create_node_config(is_cache=True), bandwidth_limit_mbit_s=1)
+    await network.wait_for_model([node := network.start_node(config)], network.keys.model_id)
+    for _ in range(200):
+        reader, writer = await asyncio.open_connection(*parse_address(config.cache_listen_address))
+        writer.write(b"POST / HTTP/1.1\r\nContent-Length: 200000\r\n\r\n" + bytes(200_000))
+        with suppress(ConnectionError):
+            assert await reader.read() == b""
+        writer.transport.abort()
+    assert node.meter.find_pause_reason() == ""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reports stop the use of caches")

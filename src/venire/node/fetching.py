@@ -31,10 +31,24 @@ def _resolve_urls(session: Session, cache_indices: Sequence[int]) -> list[str]:
     return [session.cache_urls[index] for index in cache_indices]
 
 
+def allow_stripes(client: BlobClient, session: Session, reference: BlobReference) -> None:
+    """Raise the quotas of the caches of `reference`, whether or not its blob is fetched."""
+    size_bytes = reference.size_bytes // reference.data_stripe_count
+    for url in _resolve_urls(session, reference.cache_indices):
+        client.get_quota(parse_cache_url(url)).allow_stripe(size_bytes)
+
+
 def connect_caches(client: BlobClient, session: Session, message: ConnectCaches) -> None:
-    """Replace the session's streams, and open a connection to each other cache."""
+    """Replace the session's streams, and open a connection to each other cache.
+
+    A cache beyond its quota gets neither, and is dialed only for a stripe.
+    """
+
+    def is_within_quota(url: str) -> bool:
+        return not client.get_quota(parse_cache_url(url)).is_exceeded()
+
     previous, session.streams = session.streams, {}
-    for url in set(_resolve_urls(session, message.stream_indices)):
+    for url in filter(is_within_quota, set(_resolve_urls(session, message.stream_indices))):
         if url in previous and previous[url].is_open:
             session.streams[url] = previous.pop(url)
         else:
@@ -43,7 +57,7 @@ def connect_caches(client: BlobClient, session: Session, message: ConnectCaches)
     for stream in previous.values():
         stream.abort()
     for url in _resolve_urls(session, message.cache_indices):
-        if url not in session.streams:
+        if url not in session.streams and is_within_quota(url):
             client.open_connection(parse_cache_url(url))
 
 
@@ -62,6 +76,7 @@ class BlobFetch:
         reference: BlobReference,
         handle_plaintext: BodyHandler,
     ) -> None:
+        allow_stripes(client, session, reference)
         urls = _resolve_urls(session, reference.cache_indices)
         self._session = session
         self._reference = reference

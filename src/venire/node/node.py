@@ -17,7 +17,7 @@ from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
 from venire.node.execution import TaskResult, sign_result
-from venire.node.fetching import BlobFetch, connect_caches
+from venire.node.fetching import BlobFetch, allow_stripes, connect_caches
 from venire.node.limits import UsageMeter
 from venire.node.reports import MembershipReports, find_majority
 from venire.node.runner import TaskRunner
@@ -229,6 +229,7 @@ class Node:
 
         session.record_send_time(message.sent_ms)
         if session.compute_remaining_ms(message) < 0:
+            allow_stripes(self._blob_client, session, message.reference)
             self._decline_task(session, message)
         else:
             BlobFetch(self._blob_client, session, message.reference, handle_plaintext)

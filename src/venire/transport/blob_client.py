@@ -8,13 +8,16 @@ import ipaddress
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cache
+from functools import cache, lru_cache
+from http import HTTPStatus
 from typing import Final, TypeAlias, cast
 
 import httptools
 
+from venire.protocol.limits import MAX_CACHE_COUNT
 from venire.protocol.messages import MAX_CACHE_CONNECTION_COUNT
 from venire.transport.blobs import DESCRIPTION_PATH, CacheUrl
+from venire.transport.cache_quota import CacheQuota
 from venire.transport.resolver import resolve_host
 from venire.transport.tcp import connect_tcp
 from venire.transport.tls_stream import connect_tls
@@ -87,7 +90,7 @@ class CacheConnection(asyncio.Protocol):
             handle_body(None)
 
     def data_received(self, data: bytes) -> None:
-        self._client.count_received_bytes(len(data))
+        self._client.charge_received_bytes(self._url, len(data))
         self._remaining_size_bytes -= len(data)
         if (handle_body := self._handle_body) is None or self._remaining_size_bytes < 0:
             self.connection_lost(None)
@@ -98,9 +101,13 @@ class CacheConnection(asyncio.Protocol):
             self.connection_lost(None)
             return
         if self._is_complete:
-            body = b"".join(self._chunks) if self._parser.get_status_code() // 100 == 2 else None
+            status = self._parser.get_status_code()
+            body = b"".join(self._chunks) if status // 100 == 2 else None
             self._handle_body, self._chunks, self._is_complete = None, [], False
-            self._client.add_idle_connection(self._url, self)
+            if status == HTTPStatus.SERVICE_UNAVAILABLE:
+                self.abort()  # A paused cache reads no further request.
+            else:
+                self._client.add_idle_connection(self._url, self)
             handle_body(body)
 
     def on_body(self, body: bytes) -> None:
@@ -118,7 +125,10 @@ class BlobClient:
         count_received_bytes: Callable[[int], None] = lambda size_bytes: None,
     ) -> None:
         self.allows_private_addresses = allows_private_addresses
-        self.count_received_bytes = count_received_bytes
+        self._count_received_bytes = count_received_bytes
+        self.get_quota: Callable[[CacheUrl], CacheQuota] = lru_cache(MAX_CACHE_COUNT)(
+            lambda url: CacheQuota()
+        )
         self.idle_connections: dict[CacheUrl, CacheConnection] = {}
 
     def start_request(
@@ -138,6 +148,10 @@ class BlobClient:
         connection = connection or CacheConnection(self, url)
         connection.start_request(encode_request(url, path, headers), max_size_bytes, handle_body)
         return connection
+
+    def charge_received_bytes(self, url: CacheUrl, size_bytes: int) -> None:
+        self._count_received_bytes(size_bytes)
+        self.get_quota(url).charge_bytes(size_bytes)
 
     async def connect_cache(self, protocol: asyncio.Protocol, url: CacheUrl) -> None:
         """A failure ends in `protocol.connection_lost`."""

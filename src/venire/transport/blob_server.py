@@ -1,8 +1,8 @@
 """An HTTP server of blobs in memory: a volunteer's cache, or a gateway's origin."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterable
-from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Final, cast
@@ -14,6 +14,8 @@ from venire.protocol.messages import MAX_FORWARDED_SIZE_BYTES
 from venire.transport.accepting import BACKLOG_SIZE, open_server_sockets
 from venire.transport.blob_client import MAX_IDLE_TIME_S
 from venire.transport.blobs import DESCRIPTION_PATH, STREAM_PATH, CacheDescription
+
+logger = logging.getLogger(__name__)
 
 # Beyond these, the oldest blob or the least recently used connection is dropped.
 MAX_STORED_SIZE_BYTES: Final = 256 * 1024 * 1024
@@ -55,7 +57,7 @@ class BlobConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._server.mark_active(self)
+        self._server.handle_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.activity_times_s.pop(self, None)
@@ -83,10 +85,8 @@ class BlobConnection(asyncio.Protocol):
             self.transport.abort()
             return
         self._is_awaiting_response, self._is_persistent = True, self._parser.should_keep_alive()
-        if self._parser.get_method() == b"GET":
-            self._server.handle_request(self, path.decode("latin-1"))
-        else:
-            self.send_response(encode_response(HTTPStatus.NOT_IMPLEMENTED))
+        is_get = self._parser.get_method() == b"GET"
+        self._server.handle_request(self, path.decode("latin-1") if is_get else None)
 
     def send_response(self, response: bytes) -> None:
         if not self.transport.is_closing():
@@ -111,6 +111,7 @@ class BlobServer:
         self.sent_bytes = 0
         self.charge_sent_bytes = charge_sent_bytes
         self._is_paused = is_paused
+        self._listeners: list[asyncio.Server] = []  # Empty during a pause.
         # Those that got a 503. They are not read until the pause ends, so they cost nothing.
         self.refused_connections: set[BlobConnection] = set()
         self._send_blob = send_blob
@@ -121,22 +122,25 @@ class BlobServer:
         self.streams: dict[str, BlobConnection] = {}  # By path.
 
     async def serve_address(self, address: str) -> None:
-        loop = asyncio.get_running_loop()
-        async with AsyncExitStack() as stack:
-            stack.callback(self._close_connections, idle_before_s=float("inf"))
-            for server_socket in open_server_sockets(address, is_unpaced=True):
-                server = await loop.create_server(
-                    lambda: BlobConnection(self), sock=server_socket, backlog=BACKLOG_SIZE
-                )
-                stack.callback(server.close)
+        try:
+            await self._open_port(address)
             while True:
                 await asyncio.sleep(_SWEEP_INTERVAL_S)
-                while self.refused_connections and not self._is_paused():
-                    self.refused_connections.pop().transport.resume_reading()
-                now_s = loop.time()
+                if not self._is_paused():
+                    await self._end_pause(address)
+                now_s = asyncio.get_running_loop().time()
                 self._close_connections(idle_before_s=now_s - 1.5 * MAX_IDLE_TIME_S)
                 for path in [path for path, blob in self._blobs.items() if blob.expiry_s < now_s]:
                     self._remove_blob(path)
+        finally:
+            self._close_port()
+            self._close_connections(idle_before_s=float("inf"))
+
+    def handle_connection(self, connection: BlobConnection) -> None:
+        """The first connection in a pause closes the port, so that the kernel refuses the rest."""
+        self.mark_active(connection)
+        if self._is_paused():
+            self._close_port()
 
     def store_blob(
         self, path: str, data: bytes, *, ttl_s: float, max_request_count: float = float("inf")
@@ -172,11 +176,14 @@ class BlobServer:
         if len(self.activity_times_s) > MAX_CONNECTION_COUNT:
             self._close_oldest_connection()
 
-    def handle_request(self, connection: BlobConnection, path: str) -> None:
+    def handle_request(self, connection: BlobConnection, path: str | None) -> None:
+        """`path` is None for any method but GET."""
         if self._is_paused():
             connection.send_response(encode_response(HTTPStatus.SERVICE_UNAVAILABLE))
             connection.transport.pause_reading()
             self.refused_connections.add(connection)
+        elif path is None:
+            connection.send_response(encode_response(HTTPStatus.NOT_IMPLEMENTED))
         elif blob := self._blobs.get(path):
             self.mark_active(connection)
             self._send_blob(connection, blob.response)
@@ -193,6 +200,27 @@ class BlobServer:
             self._waiters.setdefault(path, {})[connection] = asyncio.get_running_loop().call_later(
                 MISS_TIMEOUT_S, self._report_miss, connection, path
             )
+
+    async def _open_port(self, address: str) -> None:
+        for server_socket in open_server_sockets(address, is_unpaced=True):
+            listener = await asyncio.get_running_loop().create_server(
+                lambda: BlobConnection(self), sock=server_socket, backlog=BACKLOG_SIZE
+            )
+            self._listeners.append(listener)
+
+    def _close_port(self) -> None:
+        while self._listeners:
+            self._listeners.pop().close()
+
+    async def _end_pause(self, address: str) -> None:
+        while self.refused_connections:
+            self.refused_connections.pop().transport.resume_reading()
+        if not self._listeners:
+            try:
+                await self._open_port(address)
+            except OSError as error:
+                self._close_port()
+                logger.warning("cannot reopen the cache's port", extra={"error": error})
 
     def _report_miss(self, connection: BlobConnection, path: str) -> None:
         del self._waiters[path][connection]

@@ -19,6 +19,7 @@ class StripeStream(asyncio.Protocol):
 
     def __init__(self, client: BlobClient, url: CacheUrl, token: bytes) -> None:
         self._client = client
+        self._url = url
         self._request = encode_request(url, STREAM_PATH + token.hex())
         self._parser = httptools.HttpResponseParser(self)
         self._transport: asyncio.Transport | None = None
@@ -56,7 +57,7 @@ class StripeStream(asyncio.Protocol):
                 handle_body(None)
 
     def data_received(self, data: bytes) -> None:
-        self._client.count_received_bytes(len(data))
+        self._client.charge_received_bytes(self._url, len(data))
         self._size_bytes += len(data)
         self._stripes: list[bytes] = []
         try:
