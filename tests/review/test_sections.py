@@ -90,6 +90,28 @@ OUTLINES = {
         "Schedule 2": "Schedule 2",
         "2.1 The Supplier insures it.": "Schedule 2, § 2.1",
     },
+    "date above no numbers": {"1 March 2025": "", "The laws of England apply.": ""},
+    "date and address above bare numbers": {
+        "1 March 2025": "",
+        "1 Main Street": "",
+        "The parties agree.": "",
+        "1 Definitions": "§ 1",
+        "Goods means the products.": "§ 1",
+        "2 Assignment": "§ 2",
+    },
+    "date above a subsection": {"1 May 2025": "", "The parties agree.": "", "1.1 Term": "§ 1.1"},
+    "list with Roman numerals": {
+        "2. License": "§ 2",
+        "I. Hardware": "",
+        "II. The Licensee reports its sales.": "",
+        "The Licensor grants a license.": "",
+        "3. Notices": "§ 3",
+    },
+    "Roman numerals above numbers": {
+        "I. Term": "§ I",
+        "1. The term is one year.": "§ 1",
+        "II. Fees": "§ II",
+    },
     "quoted statute": {
         "2.1 The Employee waives this provision.": "§ 2.1",
         "§ 1542. A general release does not extend to unknown claims.": "",

@@ -26,6 +26,7 @@ const SIGNED_NUMBER = new RegExp(
 );
 const BARE_NUMBER = new RegExp(String.raw`^(\p{Nd}{1,3})${TITLE_START}`, "u");
 const LETTER_LABEL = new RegExp(String.raw`^([IVX]{2,7}|[A-Z])\.${TITLE_START}`, "u");
+const DATE = /^[0-9]+ (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[.,]? [0-9]{4}/i;
 const ROMAN_VALUES = { I: 1, V: 5, X: 10, L: 50 };
 const PRECEDING_NUMERALS = { V: "IV", X: "IX" };
 
@@ -70,6 +71,7 @@ class Outline {
   topLevelNumber = 0;
   listItemNumber = 0;
   hasMarkedNumbers = false;
+  hasRomanSections = false;
   lastLetter = "";
 
   constructor(attachment, lastNumeral, adjacentLabels = new Set()) {
@@ -114,16 +116,21 @@ class Outline {
     );
   }
 
-  addLabel(label, isHeading) {
+  addLabel(label, text, isHeading) {
     const numbers = parseNumbers(label);
     const isInteger = /^\p{Nd}+$/u.test(label);
+    const isRoman = /^§ [IVXL]+$/.test(label);
+    const isCapitalizedHeading = isHeading && !/[a-z]/.test(text);
     if (label[0] === "§" && this.topLevelNumber > 0 && this.topLevelNumber < numbers[0] - 1) {
+      this.section = "";
+    } else if (isRoman && this.numbers.length && !(this.hasRomanSections || isCapitalizedHeading)) {
       this.section = "";
     } else if (label === "§ I" && this.topLevelNumber > 0 && !isHeading) {
       this.section = "";
     } else if (!/^\p{Nd}/u.test(label)) {
       [this.section, this.numbers, this.topLevelNumber] = [label, numbers, 0];
       this.hasMarkedNumbers = !/^part/i.test(label);
+      this.hasRomanSections ||= isRoman;
     } else if (
       isInteger &&
       !isHeading &&
@@ -159,6 +166,20 @@ class Outline {
   }
 }
 
+/** Return each text's bare number, or "". A 1 counts only if the numbering continues it. */
+function findBareLabels(texts) {
+  const labels = [];
+  let isContinued = false;
+  for (const text of [...texts].reverse()) {
+    const label = DATE.test(text) ? "" : (text.match(BARE_NUMBER)?.[1] ?? "");
+    labels.push(label !== "1" || isContinued ? label : "");
+    if (label === "2" || text.match(SECTION_NUMBER)?.[1].startsWith("1.")) isContinued = true;
+    else if (label === "1" && isHeadingText(text) && !/[0-9]/.test(text.slice(1)))
+      isContinued = false;
+  }
+  return labels.reverse();
+}
+
 /**
  * Return `rows` with `isHeading`, and with the last section number at or before each as `section`,
  * which is empty if it is uncertain.
@@ -168,10 +189,11 @@ export function assignSections(rows) {
   let outline = new Outline("", "");
   let [previousOutline, attachmentIndex, hasBodyStarted] = [null, 0, false];
   let [titleIndex, maxAdjacentIndex] = [0, -1];
+  const bareLabels = findBareLabels(rows.map((row) => row.text));
   for (const row of rows) {
     const index = results.length;
     const label = outline.parseLabel(row.text);
-    const bareLabel = row.text.match(BARE_NUMBER)?.[1];
+    const bareLabel = bareLabels[index];
     const isHeading = isHeadingText(row.text);
     if (ATTACHMENT.test(label)) {
       if (!previousOutline && hasBodyStarted && !outline.attachment)
@@ -192,7 +214,7 @@ export function assignSections(rows) {
         }
         previousOutline = null;
       }
-      if (label) outline.addLabel(label, isHeading);
+      if (label) outline.addLabel(label, row.text, isHeading);
       else outline.addBareNumber(bareLabel, row.text, hasBodyStarted);
     }
     hasBodyStarted ||= outline.section !== "" && row.text.endsWith(".") && !isHeading;

@@ -4,7 +4,7 @@ web/src/sections.js has the same rules.
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Final
 
@@ -23,6 +23,12 @@ _SIGNED_NUMBER: Final = re.compile(
 _BARE_NUMBER: Final = re.compile(rf"(\d{{1,3}}){_TITLE_START}")
 _LETTER_LABEL: Final = re.compile(rf"([IVX]{{2,7}}|[A-Z])\.{_TITLE_START}")
 _ROMAN_NUMERAL: Final = re.compile("[IVXL]+")
+_LOWERCASE_LETTER: Final = re.compile("[a-z]")
+_DIGIT: Final = re.compile("[0-9]")
+_DATE: Final = re.compile(
+    r"[0-9]+ (?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[A-Za-z]{0,6}[.,]? [0-9]{4}",
+    re.ASCII,
+)
 _ROMAN_VALUES: Final = {"I": 1, "V": 5, "X": 10, "L": 50}
 # The label that must precede a letter for it to be a Roman numeral.
 _PRECEDING_NUMERALS: Final = {"V": "IV", "X": "IX"}
@@ -39,6 +45,7 @@ class _Outline:
     list_item_number: int = 0
     # Whether the last top-level number had a full stop, a keyword or a section sign.
     has_marked_numbers: bool = False
+    has_roman_sections: bool = False
     last_letter: str = ""
     last_numeral: str = ""
     # The attachments whose titles directly precede this one's, as in a list, and this one.
@@ -78,13 +85,18 @@ class _Outline:
 
     def add_label(self, label: str, clause: str) -> None:
         numbers = _parse_numbers(label)
+        is_roman = _ROMAN_NUMERAL.fullmatch(label.removeprefix("\xa7 ")) is not None
+        is_capitalized_heading = is_heading(clause) and not _LOWERCASE_LETTER.search(clause)
         if label[0] == "\xa7" and 0 < self.top_level_number < numbers[0] - 1:
             self.section = ""  # It can be the number of a quoted statute.
+        elif is_roman and self.numbers and not (self.has_roman_sections or is_capitalized_heading):
+            self.section = ""  # It can be a list's item, or a person's initial.
         elif label == "\xa7 I" and self.top_level_number > 0 and not is_heading(clause):
             self.section = ""  # It can be a person's initial.
         elif not label[0].isdigit():
             self.section, self.numbers, self.top_level_number = label, numbers, 0
             self.has_marked_numbers = not label.lower().startswith("part")
+            self.has_roman_sections |= is_roman
         elif (
             label.isdigit()
             and not is_heading(clause)
@@ -125,6 +137,21 @@ def _parse_numbers(label: str) -> tuple[int, ...]:
     return tuple(map(int, re.findall(r"\d+", label)))
 
 
+def _find_bare_labels(clauses: Sequence[str]) -> list[str]:
+    """Return each clause's bare number, or "". A 1 counts only if the numbering continues it."""
+    labels, is_continued = [], False
+    for clause in reversed(clauses):
+        match = None if _DATE.match(clause) else _BARE_NUMBER.match(clause)
+        label = match[1] if match else ""
+        labels.append(label if label != "1" or is_continued else "")
+        if label == "2" or (parse_section_number(clause) or "").startswith("1."):
+            is_continued = True
+        # A table's row has other numbers too.
+        elif label == "1" and is_heading(clause) and not _DIGIT.search(clause, 1):
+            is_continued = False
+    return labels[::-1]
+
+
 def assign_sections(clauses: Iterable[str]) -> list[str]:
     """Return for each clause the last section number at or before it, or "" if it is uncertain."""
     references: list[str] = []
@@ -135,9 +162,11 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
     has_body_started = False
     # In a list, at most a heading separates an attachment's label from the next one.
     title_index, max_adjacent_index = 0, -1
-    for index, clause in enumerate(clauses):
+    clauses = list(clauses)
+    for index, (clause, bare_label) in enumerate(
+        zip(clauses, _find_bare_labels(clauses), strict=True)
+    ):
         label = outline.parse_label(clause)
-        bare_label = match[1] if (match := _BARE_NUMBER.match(clause)) else ""
         if label.lower().startswith(ATTACHMENT_KINDS):
             if previous_outline is None and has_body_started and not outline.attachment:
                 previous_outline, attachment_index = outline, index
