@@ -10,9 +10,16 @@
 - **Fix:** Hidden drawings and disabled headers are removed. Paragraphs that an opaque drawing may
   cover are left out with a notice; refusing the file was rejected, because signatures and logos
   float too. Painted PDF text counts as OCR text only if the picture has 1.5 times more ink on its
-  words than between its lines. Open: a Word drawing that is positioned on the page, or is VML,
-  needs a real layout (`test_text_under_white_text_box_is_omitted[margin]`, expected to fail).
-- **Test:** `tests/review/test_word_display.py`,
+  words than between its lines.
+- **Second fix:** Drawings that are positioned on the page, and VML ones, were still ignored.
+  `word_layout.py` now estimates each paragraph's position from the page size, styles, spacing, tables,
+  and the page breaks that are explicit or that Word recorded. On the first page of a contract in three
+  fonts, the sampled paragraphs were within 23 pt of LibreOffice's.
+- **Open:** If no break is recorded within a page's length before the anchor, or the section has columns,
+  the top of its page is unknown. Errors add up over pages, so a guess would remove visible text and still
+  send the covered one. The text is read, with a notice
+  (`test_text_under_a_drawing_on_a_page_with_an_unknown_start_is_omitted`, expected to fail).
+- **Test:** `tests/review/test_word_display.py`, `test_word_layout.py`,
   `tests/review/test_pdf_files.py::test_large_picture_covers_painted_text`.
 - **Cost:** The estimate can omit a visible paragraph beside a picture, with a notice. Two tests
   that used stripes as a scan now use a rendered page.

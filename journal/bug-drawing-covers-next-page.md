@@ -10,6 +10,7 @@
 
 **Test.** `tests/review/test_word_display.py::test_drawing_covers_no_text_of_the_next_page`.
 
-**Cost.** None known.
+**Second fix.** Breaks from a style, those that Word recorded, paragraph spacing and tables count too
+(`tests/review/test_word_layout.py::test_drawing_does_not_cover_a_displaced_paragraph`).
 
-**Open.** Breaks from a style, paragraph spacing and tables are still ignored.
+**Cost.** None known.

@@ -56,6 +56,8 @@ def test_empty_cells_keep_columns():
         (build_run("6", '<w:vertAlign w:val="superscript"/>'), "⁶", None),
         (build_run("th", '<w:vertAlign w:val="superscript"/>'), "th", None),
         (build_run("k", '<w:vertAlign w:val="superscript"/>'), "^k", None),
+        (build_run("6", '<w:position w:val="8"/><w:sz w:val="19"/>'), "⁶", None),
+        (build_run("6", '<w:position w:val="1"/><w:sz w:val="19"/>'), "6", None),
         (build_field(r"EQ \f(1,2)"), " 1/2", None),
         (build_field(r'SYMBOL 163 \f "Symbol"'), "≤", None),
         (build_field('XE "Fees"'), "", None),
@@ -122,18 +124,7 @@ def test_hidden_text_box_is_omitted():
     assert read_word_clauses(build_paragraph("Fees apply.") + shape) == ["Fees apply."]
 
 
-@pytest.mark.parametrize(
-    "origin",
-    [
-        "paragraph",
-        pytest.param(
-            "margin",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a position on the page needs a layout"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("origin", ["paragraph", "margin"])
 def test_text_under_white_text_box_is_omitted(origin):
     position = (
         f'<wp:positionV relativeFrom="{origin}"><wp:posOffset>0</wp:posOffset></wp:positionV>'

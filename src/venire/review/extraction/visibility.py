@@ -14,8 +14,9 @@ from venire.review.extraction.colors import (
     has_contrast,
     read_shape_fill,
 )
-from venire.review.extraction.elements import Element, get_value, is_enabled, parse_integer
-from venire.review.extraction.styles import STYLE_REFERENCES, StyleSheet
+from venire.review.extraction.elements import Element, get_value, is_enabled, parse_length
+from venire.review.extraction.styles import POINTS_PER_SIZE_UNIT, STYLE_REFERENCES, StyleSheet
+from venire.review.extraction.word_layout import measure_drawing
 
 _PARAGRAPH, _RUN, _TABLE, _TEXT = map(qn, ("w:p", "w:r", "w:tbl", "w:t"))
 # A line through a run does not strike the drawing or the text box that the run anchors.
@@ -25,13 +26,15 @@ _STRIKABLE_TAGS: Final = (
 )
 # A narrower shape is a check box, and a lower one is a rule.
 _MIN_COVER_SIZE_POINTS: Final = (20, 6)
-EMUS_PER_POINT: Final = 12_700
+# In units of the font size.
+_MIN_SUPERSCRIPT_RISE: Final = 0.15
 
 
 class TextVisibility:
     def __init__(self, styles: StyleSheet) -> None:
         # The descriptions of the removed text that needs a notice.
         self.omissions: set[str] = set()
+        self._styles = styles
         self._resolve_chain = cache(styles.resolve_chain)
         self._colors = TextColors(styles)
         self._hidden = _RunProperty(styles, "w:vanish", is_toggle=True)
@@ -51,10 +54,26 @@ class TextVisibility:
                         run.remove(child)
                         self.omissions.add("struck text" if is_struck else "hidden text")
 
-    def is_superscript(self, run: Element) -> bool:
+    def is_superscript(self, run: Element, base_run: Element | None) -> bool:
+        """`base_run` is the last run before `run` that is no superscript."""
         styles = self._resolve_chain(get_value(run, "w:rPr/w:rStyle"), "character").values()
         values = (get_value(item, "w:rPr/w:vertAlign") for item in (run, *styles))
-        return next(filter(None, values), None) == "superscript"
+        if next(filter(None, values), None) == "superscript":
+            return True
+        # LibreOffice can save a superscript as a raised run in a smaller font.
+        if base_run is None or (rise := self._resolve_rise(run)) <= 0:
+            return False
+        size, base_size = map(self._styles.resolve_font_size, (run, base_run))
+        return (
+            next(run.iterancestors(_PARAGRAPH), None)
+            is next(base_run.iterancestors(_PARAGRAPH), None)
+            and size < base_size
+            and rise - self._resolve_rise(base_run) >= _MIN_SUPERSCRIPT_RISE * base_size
+        )
+
+    def _resolve_rise(self, run: Element) -> float:
+        value = self._styles.resolve_attribute(run, "w:rPr/w:position")
+        return parse_length(value, POINTS_PER_SIZE_UNIT)
 
     def has_hidden_mark(self, paragraph: Element) -> bool:
         return paragraph.tag == _PARAGRAPH and self._hidden.is_set(paragraph.get_or_add_pPr())
@@ -96,8 +115,7 @@ def _measure_foreground_shape(shape: Element) -> list[float]:
         is_behind = anchor.get("behindDoc") in ("1", "true")
         if is_line or is_behind or anchor.find(qn("wp:wrapNone")) is None:
             return [0, 0]
-        extent = anchor.find(qn("wp:extent"))
-        return [parse_integer(extent.get(name)) / EMUS_PER_POINT for name in ("cx", "cy")]
+        return list(measure_drawing(anchor))
     style = shape.get("style", "")
     if (
         "absolute" not in style

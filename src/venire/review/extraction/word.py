@@ -126,8 +126,7 @@ def _read_document(document: Document) -> Iterator[str]:
     all_references = _identify_notes(document.element.iter(*_NOTE_RELATIONSHIPS))
     _prepare_text(document.element, formatting)
     check_covering_shapes(document.element)
-    if remove_covered_text(document.element, document.part):
-        formatting.visibility.omissions.add("text that a picture or a text box may cover")
+    formatting.visibility.omissions |= remove_covered_text(document.element, document.part, styles)
     yield from _read_blocks(document.element, formatting)
     yield from _read_notes(document, all_references, formatting)
     yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
@@ -143,12 +142,14 @@ def _prepare_text(root: Element, formatting: _Formatting) -> None:
     formatting.computed_text.insert_field_results(root)
     formatting.visibility.remove_hidden_and_struck_text(root)
     formatting.computed_text.replace_symbols(root)
-    is_continuation = False
+    is_continuation, base_run = False, None
     for element in root.iter(_TEXT):
-        if is_superscript := formatting.visibility.is_superscript(element.getparent()):
+        if is_superscript := formatting.visibility.is_superscript(element.getparent(), base_run):
             text = format_superscript(element.text or "")
             # Word can split "th" into two runs.
             element.text = text.removeprefix("^") if is_continuation else text
+        else:
+            base_run = element.getparent()
         is_continuation = is_superscript
 
 

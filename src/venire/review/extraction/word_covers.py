@@ -1,31 +1,49 @@
-"""Word's drawings that are hidden, and the paragraphs that a picture or a text box may cover.
+"""Word's drawings that are hidden, and the paragraphs that a picture or a text box may cover."""
 
-A file records no layout, so the positions of the paragraphs after a drawing's anchor are estimated.
-"""
-
-import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from io import BytesIO
-from itertools import chain, islice, zip_longest
-from typing import Final
+from itertools import accumulate
+from typing import Final, NamedTuple
 
 from docx.opc.part import Part
 from docx.oxml.ns import qn
 from PIL import Image
 
 from venire.review.extraction.colors import SHAPE_TAGS, read_shape_fill
-from venire.review.extraction.elements import Element, parse_integer
-from venire.review.extraction.visibility import EMUS_PER_POINT, is_large_foreground_shape
+from venire.review.extraction.elements import (
+    POINTS_PER_EMU,
+    POINTS_PER_PIXEL,
+    VML,
+    Element,
+    parse_length,
+)
+from venire.review.extraction.styles import StyleSheet
+from venire.review.extraction.visibility import is_large_foreground_shape
+from venire.review.extraction.word_layout import (
+    Interval,
+    Layout,
+    Position,
+    TextBlock,
+    measure_drawing,
+    read_vml_style,
+)
 
-_PARAGRAPH, _TEXT, _ANCHOR, _PICTURE = map(qn, ("w:p", "w:t", "wp:anchor", "pic:pic"))
-_BREAK, _BREAK_BEFORE = map(qn, ("w:br", "w:pageBreakBefore"))
-# Of 11 pt text on a portrait page.
-_LINE_HEIGHT_POINTS: Final = 14
-_LINE_WIDTH_POINTS: Final = 468
-_CHARACTER_WIDTH_POINTS: Final = 5.5
-_PAGE_MARGIN_POINTS: Final = 72
-_MAX_PAGE_LINE_COUNT: Final = 60
-_ALIGNMENT_SHARES: Final = {"center": 0.5, "right": 1, "outside": 1}
+_PICTURE: Final = qn("pic:pic")
+_ALIGNMENT_SHARES: Final = {"center": 0.5, "right": 1, "bottom": 1, "outside": 1}
+# The share of its distance from the top of the page by which a paragraph's estimate can be off.
+_ESTIMATE_ERROR: Final = 0.15
+_COVERED_TEXT: Final = "text that a picture or a text box may cover"
+_UNKNOWN_COVER: Final = "whether a picture or a text box covers text"
+
+
+class _Placement(NamedTuple):
+    """The position of a drawing along one axis."""
+
+    # What it is relative to: "page", "margin", the name of one margin, or any part of the text.
+    frame: str
+    alignment: str | None
+    offset_points: float
 
 
 def remove_hidden_drawings(root: Element) -> None:
@@ -47,58 +65,76 @@ def _is_hidden(properties: Element) -> bool:
     return properties.get("hidden") in ("1", "true")
 
 
-def remove_covered_text(root: Element, part: Part) -> bool:
-    """Empty the paragraphs that an opaque drawing may cover, and return whether any had text."""
-    has_removed, anchors = False, list(root.iter(_ANCHOR))
-    page_indices = _count_page_breaks(root) if anchors else {}
-    for anchor in anchors:
-        if any(_is_opaque(item, part) for item in anchor.iter(_PICTURE, *SHAPE_TAGS)):
-            for element in list(_find_covered_texts(anchor)):
-                if page_indices[element] == page_indices[anchor]:
-                    has_removed |= bool((element.text or "").strip())
-                    element.text = ""
-    return has_removed
-
-
-def _count_page_breaks(root: Element) -> dict[Element, int]:
-    """Return the number of explicit page and section breaks before each text and anchor."""
-    counts, break_count, page_starts = {}, 0, set(_find_section_page_starts(root))
-    for element in root.iter(_PARAGRAPH, _TEXT, _ANCHOR, _BREAK, _BREAK_BEFORE):
-        if element.tag == _PARAGRAPH:
-            break_count += element in page_starts
-        elif element.tag == _BREAK:
-            break_count += element.get(qn("w:type")) == "page"
-        elif element.tag == _BREAK_BEFORE:
-            break_count += element.get(qn("w:val")) not in ("0", "false", "off")
-        else:
-            counts[element] = break_count
-    return counts
-
-
-def _find_section_page_starts(root: Element) -> Iterator[Element]:
-    """Yield the first top-level paragraph of each later section that starts on a new page."""
-    # A section's properties are in its last paragraph, and their type tells how it starts.
-    sections = [
-        item for item in root.iter(qn("w:sectPr")) if item.getparent().tag != qn("w:sectPrChange")
-    ]
-    for section, next_section in zip_longest(sections, sections[1:]):
-        paragraph = next(section.iterancestors(_PARAGRAPH), None)
-        if paragraph is None or paragraph.getparent().tag != qn("w:body"):
+def remove_covered_text(root: Element, part: Part, styles: StyleSheet) -> set[str]:
+    """Empty the paragraphs that an opaque drawing may cover, and describe each omission."""
+    covers = [item for item in root.iter(_PICTURE, *SHAPE_TAGS) if _is_opaque(item, part)]
+    if not covers:
+        return set()
+    layout, descriptions = Layout(root, styles), set()
+    indices = {count: _BlockIndex(blocks) for count, blocks in layout.blocks.items()}
+    for drawing in {item for cover in covers for item in (cover, *cover.iterancestors())}:
+        if (origin := layout.origins.get(drawing)) is None:
             continue
-        start_type = None if next_section is None else next_section.find(qn("w:type"))
-        if start_type is None or start_type.get(qn("w:val")) not in ("continuous", "nextColumn"):
-            yield from islice(paragraph.itersiblings(_PARAGRAPH), 1)
+        horizontal, vertical, is_on_page = _locate_drawing(drawing, origin)
+        index, page = indices[origin.break_count], origin.page
+        if is_on_page and not (
+            _overlaps(vertical, Interval(0, page.text_height))
+            and _overlaps(horizontal, Interval(0, page.text_width))
+        ):
+            continue
+        # Without a recorded break before the anchor, the top of its page is unknown.
+        if is_on_page and (page.has_columns or origin.y > page.text_height):
+            descriptions.add(_UNKNOWN_COVER)
+            continue
+        nearby = Interval(
+            vertical.start * (1 - _ESTIMATE_ERROR), vertical.end * (1 + _ESTIMATE_ERROR)
+        )
+        if is_on_page and list(index.find_texts(horizontal, nearby)):
+            descriptions.add(_UNKNOWN_COVER)
+        for element in index.find_texts(horizontal, vertical):
+            descriptions.add(_COVERED_TEXT)
+            element.text = ""
+    return {_COVERED_TEXT} if _COVERED_TEXT in descriptions else descriptions
+
+
+class _BlockIndex:
+    def __init__(self, blocks: list[TextBlock]) -> None:
+        self._blocks = sorted(blocks, key=lambda block: block.vertical_extent)
+        self._tops = [block.vertical_extent.start for block in self._blocks]
+        self._bottoms = list(accumulate((block.vertical_extent.end for block in self._blocks), max))
+
+    def find_texts(self, horizontal: Interval, vertical: Interval) -> Iterator[Element]:
+        """Yield the text elements of the blocks of which an area covers half a line's height."""
+        start, end = (
+            bisect_right(self._bottoms, vertical.start),
+            bisect_left(self._tops, vertical.end),
+        )
+        for block in self._blocks[start:end]:
+            min_height = min(vertical.end - vertical.start, block.line_height) / 2
+            if _overlaps(block.vertical_extent, vertical, min_height) and _overlaps(
+                block.horizontal_extent, horizontal
+            ):
+                yield from (item for item in block.texts if (item.text or "").strip())
+
+
+def _overlaps(first: Interval, second: Interval, min_length: float = 0) -> bool:
+    return min(first.end, second.end) - max(first.start, second.start) > min_length
 
 
 def _is_opaque(shape: Element, part: Part) -> bool:
-    if not is_large_foreground_shape(shape):
+    # The shapes of a VML group have the group's position.
+    if not is_large_foreground_shape([shape, *shape.iterancestors(f"{VML}group")][-1]):
         return False
-    if shape.tag != _PICTURE:
+    image_data = shape.find(f"{VML}imagedata")
+    if shape.tag != _PICTURE and image_data is None:
         return read_shape_fill(shape) is not None
     if any(next(shape.iter(qn(tag)), None) is not None for tag in ("a:clrChange", "a:alphaModFix")):
         return False
+    if image_data is not None and image_data.get("chromakey"):
+        return False
     try:
-        image_id = next(shape.iter(qn("a:blip"))).get(qn("r:embed"))
+        reference = next(shape.iter(qn("a:blip"), f"{VML}imagedata"))
+        image_id = reference.get(qn("r:embed")) or reference.get(qn("r:id"))
         with Image.open(
             BytesIO(part.related_parts[image_id].blob), formats=("PNG", "GIF")
         ) as image:
@@ -107,52 +143,52 @@ def _is_opaque(shape: Element, part: Part) -> bool:
         return True
 
 
-def _find_covered_texts(anchor: Element) -> Iterator[Element]:
-    paragraph, position = (
-        next(anchor.iterancestors(_PARAGRAPH), None),
-        anchor.find(qn("wp:positionV")),
+def _locate_drawing(drawing: Element, origin: Position) -> tuple[Interval, Interval, bool]:
+    """Return its horizontal and vertical extent, and whether it has a fixed height on the page."""
+    page, (width, height) = origin.page, measure_drawing(drawing)
+    horizontal, vertical = _read_placements(drawing)
+    horizontal_frame = _select_frame(horizontal.frame, page.horizontal_extent, page.text_width)
+    vertical_frame = _select_frame(vertical.frame, page.vertical_extent, page.text_height)
+    return (
+        _place_extent(horizontal, horizontal_frame or origin.column, width),
+        _place_extent(vertical, vertical_frame or Interval(origin.y, origin.y + height), height),
+        vertical_frame is not None,
     )
-    if (
-        paragraph is None
-        or position is None
-        or position.get("relativeFrom") not in ("paragraph", "line")
-    ):
-        return
-    extent = anchor.find(qn("wp:extent"))
-    width, height = (parse_integer(extent.get(name)) / EMUS_PER_POINT for name in ("cx", "cy"))
-    top, left = _read_offset(position, 0), _read_offset(anchor.find(qn("wp:positionH")), width)
-    following = chain([paragraph], paragraph.itersiblings(_PARAGRAPH))
-    for direction, paragraphs in (
-        (1, following),
-        (-1, paragraph.itersiblings(_PARAGRAPH, preceding=True)),
-    ):
-        edge = 0.0
-        for item in islice(paragraphs, _MAX_PAGE_LINE_COUNT):
-            texts = [
-                text for text in item.iter(_TEXT) if next(text.iterancestors(_PARAGRAPH)) is item
-            ]
-            length = _CHARACTER_WIDTH_POINTS * sum(len(text.text or "") for text in texts)
-            line_count = max(math.ceil(length / _LINE_WIDTH_POINTS), 1)
-            start, end = sorted((edge, edge := edge + direction * line_count * _LINE_HEIGHT_POINTS))
-            # Tabs and alignment move a short line to the right.
-            is_moved = any(
-                next(item.iter(qn(tag)), None) is not None for tag in ("w:tab", "w:jc", "w:ind")
+
+
+def _select_frame(name: str, page_extent: Interval, text_size: float) -> Interval | None:
+    """Return None for a frame that moves with the text."""
+    if name.startswith(("left", "top", "in")):
+        return Interval(page_extent.start, 0)
+    if name.startswith(("right", "bottom", "out")):
+        return Interval(text_size, page_extent.end)
+    return {"page": page_extent, "margin": Interval(0, text_size)}.get(name)
+
+
+def _place_extent(placement: _Placement, frame: Interval, size: float) -> Interval:
+    start = frame.start + placement.offset_points
+    if placement.alignment not in (None, "absolute"):
+        share = _ALIGNMENT_SHARES.get(placement.alignment or "", 0)
+        start = frame.start + share * (frame.end - frame.start - size)
+    return Interval(start, start + size)
+
+
+def _read_placements(drawing: Element) -> Iterator[_Placement]:
+    """Yield the horizontal placement, and then the vertical one."""
+    style = read_vml_style(drawing)
+    for tag, axis, side in (("positionH", "horizontal", "left"), ("positionV", "vertical", "top")):
+        # A position in percent has an equivalent in its fallback.
+        paths = (f"{{*}}{tag}", f"{{*}}AlternateContent/{{*}}Fallback/{{*}}{tag}")
+        if (
+            position := next((item for path in paths for item in drawing.iterfind(path)), None)
+        ) is None:
+            offset = sum(
+                parse_length(style.get(name), POINTS_PER_PIXEL) for name in (side, f"margin-{side}")
             )
-            right = _LINE_WIDTH_POINTS if is_moved else min(length, _LINE_WIDTH_POINTS)
-            overlap = min(end, top + height) - max(start, top)
-            if (
-                overlap >= min(height, _LINE_HEIGHT_POINTS) / 2
-                and left < right
-                and left + width > 0
-            ):
-                yield from texts
-
-
-def _read_offset(position: Element | None, width: float) -> float:
-    """Return the distance in points from the start of the text."""
-    if position is None:
-        return 0
-    if alignment := position.findtext(qn("wp:align")):
-        return _ALIGNMENT_SHARES.get(alignment, 0) * (_LINE_WIDTH_POINTS - width)
-    offset = parse_integer(position.findtext(qn("wp:posOffset"))) / EMUS_PER_POINT
-    return offset - _PAGE_MARGIN_POINTS if position.get("relativeFrom") == "page" else offset
+            name = f"mso-position-{axis}"
+            yield _Placement(style.get(f"{name}-relative", ""), style.get(name), offset)
+        else:
+            offset = parse_length(position.findtext(qn("wp:posOffset")), POINTS_PER_EMU)
+            yield _Placement(
+                position.get("relativeFrom", ""), position.findtext(qn("wp:align")), offset
+            )
