@@ -1,0 +1,49 @@
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+from venire.deploy.operator import OperatorDirectory
+from venire.deploy.tenants import TenantAdministrator
+from venire.gateway.keyring import Keyring
+from venire.gateway.secret_file import read_secrets
+from venire.gateway.tenants import Tenant, decrypt_tenants, encrypt_tenants
+from venire.protocol.entries import ChangeTenants
+
+
+def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_path, monkeypatch):
+    def submit_tenants(entry):
+        network.fetch_tenants.return_value = entry
+        header.round += 1
+        return header.round
+
+    def wait_out_leases(round_number):
+        """A gateway applies a change, and binds its waiting requests, until its lease ends."""
+        header.time_ms += 1_000
+        binding_times_ms.append(header.time_ms)
+
+    def fetch_progress():
+        """The sweeps advance by one round between two polls."""
+        swept_rounds.append(len(swept_rounds))
+        return [SimpleNamespace(erased_round=swept_rounds[-1])]
+
+    operator, network = OperatorDirectory(tmp_path), MagicMock(network_id=bytes(32))
+    operator.create_keys()
+    keyring = Keyring(read_secrets(operator.gateway_secret_path)[0])
+    header, binding_times_ms, swept_rounds = SimpleNamespace(round=0, time_ms=1_000), [], []
+    network.genesis.policy.rules_version = 3
+    network.fetch_latest_header.return_value = header
+    network.fetch_tenants.return_value = ChangeTenants(
+        previous_hash=bytes(32),
+        value=encrypt_tenants([Tenant("acme", b"\1" * 16, [])], keyring),
+        signature=bytes(64),
+    )
+    network.configure_mock(
+        submit_tenants=submit_tenants,
+        wait_out_leases=wait_out_leases,
+        fetch_progress=fetch_progress,
+    )
+    monkeypatch.setattr("venire.deploy.tenants.load_checked_keyring", lambda *_: keyring)
+    monkeypatch.setattr("venire.deploy.tenants._POLL_INTERVAL_S", 0)
+    TenantAdministrator(operator, network).erase_tenant("acme")
+    [tenant] = decrypt_tenants(network.fetch_tenants().value, keyring)
+    assert tenant.erased_before_ms > binding_times_ms[0]
+    assert swept_rounds[-1] == header.round
