@@ -7,8 +7,12 @@ than 60 s. No gateway serves them meanwhile.
 
 **Cause.** RocksDB removes a row only by rewriting its table file, which has up to 16 MiB.
 
-**Why it is open.** Smaller files only move the limit, and multiply the number of files, of which the
-store keeps 512 open. A bound needs payloads in files that can be overwritten in place, which is a new
-store format. It was not attempted.
+**Tried.** Files of 1 MiB would pass the test, but each compaction also costs time for every file of the store. With
+tiny files, a deletion took 14 ms of CPU time among 665 files and 34 ms among 11,338, in one run each. At 30,000
+requests a minute, files of 1 MiB would number about 12,000 after a day. By extrapolation, a deletion would take as
+long as today's 0.2 s after about eight days, and longer from then on.
 
-**Test.** `tests/ledger/test_purge_cost.py`, which is expected to fail.
+**Why it is open.** A bound needs payloads in files that can be overwritten in place. That is a new store format with
+its own crash recovery, and snapshots could no longer be hard links. It was not attempted.
+
+**Test.** `test_deletion_rewrites_at_most_a_mebibyte` in `tests/ledger/test_purge_cost.py`, which is expected to fail.

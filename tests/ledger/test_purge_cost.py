@@ -22,3 +22,16 @@ async def test_deletion_rewrites_at_most_a_mebibyte(tmp_path):
         await store.purge_in_thread()
         new_paths = set(tmp_path.glob("*.sst")) - old_paths
         assert sum(path.stat().st_size for path in new_paths) <= 2**20
+
+
+async def test_purges_leave_few_small_files(tmp_path):
+    keys = [b"y" + index.to_bytes(8) for index in range(128)]
+    with closing(RocksStore(tmp_path)) as store:
+        for kept_key, erased_key in zip(keys[::2], keys[1::2], strict=True):
+            store.write({kept_key: b"kept", erased_key: b"erased text"})
+            store.write({erased_key: None})
+            await store.purge_in_thread()
+        assert list(store.scan(b"y", b"z")) == [(key, b"kept") for key in keys[::2]]
+    contents = [path.read_bytes() for path in tmp_path.glob("*.sst")]
+    assert sum(b"kept" in content for content in contents) <= 16
+    assert not any(b"erased text" in content for content in contents)

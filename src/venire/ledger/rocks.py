@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import tempfile
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -21,8 +22,10 @@ from rocksdict import (
     AccessType,
     BlockBasedIndexType,
     BlockBasedOptions,
+    BottommostLevelCompaction,
     Cache,
     Checkpoint,
+    CompactOptions,
     DBCompressionType,
     DBRecoveryMode,
     IngestExternalFileOptions,
@@ -56,6 +59,9 @@ _DEFAULT_FAMILY_NAME: Final = "default"
 _MARKED_FAMILY_NAMES: Final = (_DEFAULT_FAMILY_NAME, _FAMILY_NAMES[OUTCOME_PREFIX])
 # Reading a row costs as much as reading this many bytes.
 _ROW_COST_BYTES: Final = 1024
+# A purge merges this many adjacent payload files, or more, if they fit this size together.
+_MIN_MERGED_FILE_COUNT: Final = 16
+_MAX_MERGED_SIZE_BYTES: Final = 16 * _MEBIBYTE
 
 
 class StoreError(VenireError):
@@ -362,6 +368,33 @@ class RocksStore:
             # the newest. Each pass moves files down, and splits them where the last level's end.
             for level in range(_LAST_LEVEL):
                 self._compact_payload_level(level)
+            self._merge_payload_files()
+
+    def _merge_payload_files(self) -> None:
+        """Each purge adds a small file to the last level, which RocksDB never compacts by itself.
+
+        One merge per purge removes more files than that, and bounds the purge's duration.
+        """
+        files = [
+            file
+            for file in self._database.live_files()
+            if file["level"] == _LAST_LEVEL and file["start_key"].startswith(PAYLOAD_PREFIX)
+        ]
+        adjacent_files: deque[dict[str, Any]] = deque()
+        longest_run: list[dict[str, Any]] = []
+        size_bytes = 0
+        for file in sorted(files, key=itemgetter("start_key")):
+            adjacent_files.append(file)
+            size_bytes += file["size"]
+            while size_bytes > _MAX_MERGED_SIZE_BYTES:
+                size_bytes -= adjacent_files.popleft()["size"]
+            if len(adjacent_files) > len(longest_run):
+                longest_run = list(adjacent_files)
+        if len(longest_run) >= _MIN_MERGED_FILE_COUNT:
+            options = CompactOptions()
+            options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())
+            start_key, end_key = longest_run[0]["start_key"], longest_run[-1]["end_key"]
+            self._get_family(start_key).compact_range(start_key, end_key, options)
 
     def _compact_payload_level(self, level: int) -> None:
         """An automatic compaction can replace files meanwhile, so they are listed again."""
