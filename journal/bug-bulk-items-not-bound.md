@@ -15,17 +15,17 @@ A waiting `POST` with a long deadline escaped an erasure in the same way. A gate
 when its cutoff advances, and `admin erase` then advances it again. A submission that no gateway has admitted by then
 counts as sent after the erasure.
 
-**Still open.** A busy gateway queues bulk items before their admission, and a disconnect drops those, with or without
-`respond-async`. None was acknowledged. On one core that the cluster shared with a test run, 336 of 1,000 items were
-still queued 0.5 s after the first line. The open call is what bounds that queue's memory, so keeping them needs a limit
-of its own. That was not tried. `test_bulk_items_that_await_their_admission_outlive_their_call` is expected to fail.
+A busy gateway queues bulk items before their admission, and a disconnect dropped those too: 336 of 1,000 on one shared core.
+They now stay in the queue, and are admitted as if sent with `respond-async`. The open call no longer bounds their memory, so
+they have a limit of their own, 256 MiB. Items behind a long backlog are [bound at the disconnect](bug-bulk-backlog-is-refused.md).
 
 **Tests.** In `tests/gateway/test_admission.py`: `test_waiting_bulk_items_are_bound_on_arrival_and_outlive_their_call`,
+`test_bulk_items_that_await_their_admission_outlive_their_call`, `test_queued_items_of_ended_calls_have_a_memory_limit`,
 `test_erasure_binds_the_tenants_waiting_requests` and `test_bulk_items_without_a_quorum_are_refused_rather_than_shed`.
 
 **Scripts.** `requests/bulk_items_are_not_bound`, `requests/missing_quorum_gives_429`,
 `tenants/erase_misses_queued_bulk_items`.
 
-**Cost.** A backlog that its caller abandons is still executed and billed. A call that is admitted
-with a deadline too short for its size ends in refusals, where it used to get some 429s. `admin erase` makes one more
+**Cost.** A backlog that its caller abandons is still executed and billed.
+`admin erase` makes one more
 change. The test that runs it beside a paused gateway took 53 s in one run on two busy cores.

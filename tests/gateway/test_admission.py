@@ -9,6 +9,7 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
+from venire.gateway import detached_calls
 from venire.gateway.errors import OverloadedError
 from venire.gateway.executor import scheduler
 from venire.gateway.light.calls import RemoteCalls
@@ -195,9 +196,6 @@ def test_erasure_binds_the_tenants_waiting_requests(network):
     assert count_bound_requests(cluster, ["id"]) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A disconnect removes the queued submissions"
-)
 def test_bulk_items_that_await_their_admission_outlive_their_call(network, monkeypatch):
     cluster, _ = network
     service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
@@ -212,9 +210,6 @@ def test_bulk_items_that_await_their_admission_outlive_their_call(network, monke
     assert count_bound_requests(cluster, range(20)) == 20
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A bulk item is bound on arrival, and never shed"
-)
 def test_bulk_items_beyond_the_capacity_get_429_instead_of_refusals():
     with SimulatedCluster(gateway_count=1, max_commits_per_second=1) as cluster:
         for _ in range(10):
@@ -223,3 +218,41 @@ def test_bulk_items_beyond_the_capacity_get_429_instead_of_refusals():
             raise TimeoutError("no service")
         counts = count_statuses(cluster, start_bulk_call(cluster, range(1_000), deadline_ms=1_500))
     assert counts["refused"] <= 50, counts
+
+
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+def test_disconnect_binds_the_bulk_items_behind_a_backlog(network, gateway):
+    cluster, _ = network
+    block_tasks(cluster)
+    call = start_bulk_call(cluster, range(1_000), gateway=gateway, deadline_ms=3_000)
+    cluster.loop.run_for(0.3)
+    assert 0 < count_bound_requests(cluster, range(1_000)) < 1_000
+    call.cancel()
+    cluster.loop.run_for(0.2)
+    assert count_bound_requests(cluster, range(1_000)) == 1_000
+
+
+def test_queued_items_of_ended_calls_have_a_memory_limit(network, monkeypatch):
+    cluster, _ = network
+    service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
+    monkeypatch.setattr(detached_calls, "_MAX_SIZE_BYTES", 20_000)
+    for request_ids in (range(20), range(20, 40)):
+        with monkeypatch.context() as patch:
+            patch.setattr(service._queue_event, "set", lambda: None)
+            call = start_bulk_call(cluster, request_ids)
+            cluster.loop.run_for(0.1)
+            call.cancel()
+            cluster.loop.run_for(0.1)
+        service._queue_event.set()
+        cluster.loop.run_for(1)
+        assert count_bound_requests(cluster, request_ids) == 10
+
+
+def test_tensor_call_that_binds_a_waiting_request_is_not_shed(network, monkeypatch):
+    cluster, _ = network
+    block_tasks(cluster)
+    monkeypatch.setattr(RequestService, "_is_overloaded", lambda *_: True)
+    start_call(cluster, ["shared"], deadline_ms=2_000)
+    cluster.loop.run_for(0.1)
+    call = start_call(cluster, ["shared", "new"], deadline_ms=1_000)
+    assert count_statuses(cluster, call) == {"refused": 2}

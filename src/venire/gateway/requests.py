@@ -1,8 +1,8 @@
 """Admits submissions, decides when they are bound or shed, and passes reads to the store.
 
 While its client waits for the outcome, a request stays unbound until its batch settles, so that
-overload costs a 429 instead of the ID. Every other request, and every bulk item, is bound on
-arrival.
+overload costs a 429 instead of the ID. Every other request is bound on arrival. So is a bulk item,
+unless it waits behind a backlog that may outlast its deadline: then a disconnect binds it.
 
 A call costs no task or future here: the frontends hold those.
 """
@@ -20,8 +20,9 @@ from venire.clock import read_clock_ms
 from venire.gateway import errors
 from venire.gateway.atomic_calls import AtomicCalls
 from venire.gateway.cpu_budget import CpuBudget
+from venire.gateway.detached_calls import DetachedCalls
 from venire.gateway.driver import Driver
-from venire.gateway.executor.fair_queue import FlowKey
+from venire.gateway.executor.fair_queue import FlowKey, get_flow_key
 from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.window import TARGET_DELAY_MS
 from venire.gateway.health import Health
@@ -38,7 +39,7 @@ from venire.runtime import BackgroundTasks, run_together
 _MAX_GROUP_COUNT: Final = 4096
 # Shedding this many requests blocks the loop for about 10 ms.
 _MAX_SHED_COUNT: Final = 2048
-# A bulk item cannot be shed once it is admitted, so it needs the rest of its time for its batch.
+# A bulk item cannot be shed once it is bound, so it needs the rest of its time for its batch.
 _BULK_QUEUE_TIME_SHARE: Final = 0.5
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
@@ -53,6 +54,7 @@ class _UnappendedRequest(NamedTuple):
     reads: dict[CallKey, Read]
     expiry_timer: asyncio.TimerHandle
     atomic_keys: Sequence[bytes]  # Of the requests that its atomic call has admitted.
+    outlives_call: bool
 
 
 class RequestService:
@@ -87,6 +89,7 @@ class RequestService:
         self._surplus_tenant_ids: set[bytes] = set()
         self._tenants: Sequence[Tenant] = ()
         self._atomic_calls = AtomicCalls()
+        self._detached_calls = DetachedCalls()
         self._tasks = BackgroundTasks()
 
     def handle_call(self, caller: Caller, call: Submit | Read | Cancel) -> None:
@@ -182,9 +185,10 @@ class RequestService:
                     continue
                 with suppress(errors.OverloadedError):  # The call is already admitted.
                     self._rate_limits.take_read_token(tenant_id)
-                # A 429 for an earlier call's request would come after this call has bound others.
-                self._binder.bind_requests([submit.read.request_key])
                 self._start_read(caller, submit.read)
+            # A 429 for an earlier call's request would come after this call has bound others.
+            if any(map(self._binder.unbound.__contains__, keys.keys() - new_keys)):
+                self._binder.bind_requests(keys)
         except Exception as error:
             failure = Failure.from_error(0, error)
             for submit in submits:
@@ -221,7 +225,7 @@ class RequestService:
         admission = self._group_admissions.get(group_key)
         if admission is None:
             is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
-            is_sheddable = read.is_waiting and not submit.is_bulk
+            is_sheddable = read.is_waiting and not (submit.is_bulk and submit.atomic_count)
             is_full = self._scheduler.is_queue_full(
                 FlowKey(read.tenant_id, submit.model_id, is_bulk),
                 binding_timeout_ms=None if is_sheddable else submit.timeout_ms,
@@ -255,10 +259,14 @@ class RequestService:
         timer = asyncio.get_running_loop().call_later(
             max(expiry_ms - read_clock_ms(), 0) / 1000, self._expire_request, request
         )
-        self._unappended[request.key] = _UnappendedRequest({}, timer, atomic_keys)
+        self._unappended[request.key] = _UnappendedRequest({}, timer, atomic_keys, submit.is_bulk)
         self._binder.unbound[request.key] = request
+        if submit.is_bulk and read.is_waiting and not atomic_keys:
+            request.is_behind_backlog = self._scheduler.has_long_backlog(
+                get_flow_key(request), submit.timeout_ms
+            )
         self._driver.add_request(request)
-        if submit.is_bulk:
+        if submit.is_bulk and not request.is_behind_backlog:
             self._binder.bind_requests([request.key])
         self._start_read(caller, read)
 
@@ -304,6 +312,7 @@ class RequestService:
             await self._rate_limits.lease_tokens(tenant_id, len(keys))
         except Exception as error:
             for caller, call_id in self._leases.pop(tenant_id):
+                self._detached_calls.release_memory((caller, call_id))
                 caller.send_result(Failure.from_error(call_id, error))
         else:
             for (caller, _), submit in self._leases.pop(tenant_id).items():
@@ -357,16 +366,23 @@ class RequestService:
 
     def _cancel_call(self, caller: Caller, cancel: Cancel) -> None:
         call_key = caller, cancel.call_id
-        for call_type in (Submit, Read):
-            if queue := self._queues.get((cancel.tenant_id, call_type)):
-                queue.pop(call_key, None)
+        for calls in (
+            self._queues.get((cancel.tenant_id, Submit)),
+            self._queues.get((cancel.tenant_id, Read)),
+            self._leases.get(cancel.tenant_id),
+        ):
+            call = calls.get(call_key) if calls else None
+            if isinstance(call, Submit) and self._detached_calls.reserve_memory(call_key, call):
+                self._update_submit(caller, replace(call.read, is_waiting=False))
+            elif calls:
+                calls.pop(call_key, None)
         if unappended := self._unappended.get(cancel.request_key):
-            unappended.reads.pop(call_key, None)
-            if not unappended.reads and cancel.request_key in self._binder.unbound:
+            if unappended.reads.pop(call_key, None) and unappended.outlives_call:
+                self._binder.bind_requests([cancel.request_key])
+            elif not unappended.reads and cancel.request_key in self._binder.unbound:
                 # Nothing was acknowledged, and nobody waits.
                 self._pop_reads(cancel.request_key)
                 self._driver.remove_requests([cancel.request_key])
-        self._leases.get(cancel.tenant_id, {}).pop(call_key, None)
         self._atomic_calls.discard_submit(call_key)
         self._reads.cancel_read(caller, cancel)
 
@@ -388,6 +404,7 @@ class RequestService:
         if queue:
             self._queues[queue_key] = queue
         if isinstance(call, Submit):
+            self._detached_calls.release_memory((caller, call_id))
             self._submit_request(caller, call)
             return
         try:

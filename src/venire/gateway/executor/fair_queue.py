@@ -19,11 +19,15 @@ def get_flow_key(request: Request) -> FlowKey:
     return FlowKey(request.tenant_id, request.model_id, request.is_bulk)
 
 
+def _get_sort_key(request: Request) -> tuple[int, bool, bytes]:
+    return request.deadline_ms, request.is_behind_backlog, request.key
+
+
 @dataclass(slots=True)
 class Flow:
     """Requests in order of deadline. Those of one call share a deadline, and so are adjacent."""
 
-    entries: list[tuple[int, bytes, Request]] = field(default_factory=list)
+    entries: list[tuple[int, bool, bytes, Request]] = field(default_factory=list)
     cost_ms: float = 0.0
     served_deadline_ms: int = 0
 
@@ -55,7 +59,7 @@ class FairQueue:
         excess: list[Request] = []
         for key, flow in self.flows.items():
             missed_timeout_ms, _ = self._overloads.get(key, (0.0, 0.0))
-            for deadline_ms, _, request in flow.entries:
+            for deadline_ms, _, _, request in flow.entries:
                 waited_ms = now_ms - request.arrival_time_ms
                 timeout_ms = waited_ms + deadline_ms - log_time_ms
                 if waited_ms > max(UNBOUND_TIME_SHARE * timeout_ms - duration_ms, timeout_ms / 2):
@@ -73,14 +77,14 @@ class FairQueue:
             flow = self.flows[key] = Flow()
             times_ms = self._virtual_times_ms
             times_ms.setdefault(key.tenant_id, min(times_ms.values(), default=0.0))
-        insort(flow.entries, (request.deadline_ms, request.key, request))
+        insort(flow.entries, (*_get_sort_key(request), request))
         flow.cost_ms += request.cost_ms
         self.cost_ms += request.cost_ms
 
     def discard_request(self, request: Request) -> None:
         if not self.flows or (flow := self.flows.get(key := get_flow_key(request))) is None:
             return
-        index = bisect_left(flow.entries, (request.deadline_ms, request.key))
+        index = bisect_left(flow.entries, _get_sort_key(request))
         if index < len(flow.entries) and flow.entries[index][-1] is request:
             del flow.entries[index]
             flow.cost_ms -= request.cost_ms
@@ -93,7 +97,7 @@ class FairQueue:
         self.cost_ms = self.cost_ms - flow.cost_ms if self.flows else 0.0
         if all(other.tenant_id != key.tenant_id for other in self.flows):
             del self._virtual_times_ms[key.tenant_id]
-        return [request for _, _, request in flow.entries]
+        return [request for _, _, _, request in flow.entries]
 
     def take_requests(
         self, cost_limit_ms: float, model_ids: Container[bytes], *, min_count: int = 1

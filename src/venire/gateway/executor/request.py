@@ -28,6 +28,8 @@ class Request:
     deadline_ms: int  # In log time.
     tenant_id: bytes = b""
     is_bulk: bool = False
+    # A bulk item that can be shed. It follows those of its call that are bound on arrival.
+    is_behind_backlog: bool = False
     # The executor sets these fields.
     arrival_time_ms: float = 0.0
     cost_ms: float = 0.0

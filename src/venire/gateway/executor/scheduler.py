@@ -121,16 +121,20 @@ class Scheduler:
     def is_queue_full(self, key: FlowKey, *, binding_timeout_ms: float | None) -> bool:
         """`binding_timeout_ms` is the time to the deadline of a request that is bound on arrival.
 
-        Such a request cannot be shed later, so it needs a backlog that is not overloaded, and that
-        drains in time even if each batch of it takes a task's whole time to live.
+        Such a request cannot be shed later, so it needs a short backlog.
         """
         tenant_size_bytes = self._tenant_sizes_bytes[key.tenant_id, key.is_bulk]
         if tenant_size_bytes + self._size_bytes >= _MAX_SIZE_BYTES:
             return True
-        flow = self.background.queue.flows.get(key)
-        if binding_timeout_ms is None or flow is None:
+        return binding_timeout_ms is not None and self.has_long_backlog(key, binding_timeout_ms)
+
+    def has_long_backlog(self, key: FlowKey, timeout_ms: float) -> bool:
+        """Return False if the flow is not overloaded, and drains within `timeout_ms` even if each
+        batch of it takes a task's whole time to live.
+        """
+        if (flow := self.background.queue.flows.get(key)) is None:
             return False
-        batch_count = max(binding_timeout_ms / MIN_TTL_MS, 1.0)
+        batch_count = max(timeout_ms / MIN_TTL_MS, 1.0)
         max_cost_ms = batch_count * self._get_cost_limit_ms(self.background)
         return self.background.queue.is_overloaded(key) or flow.cost_ms > max_cost_ms
 
