@@ -22,7 +22,7 @@ from tests.support.waiting import wait_until_async
 from venire.config import ConfigError
 from venire.gateway.config import HttpsFiles
 from venire.gateway.cpu_budget import CpuBudget
-from venire.gateway.frontend import calls, connections, memory_budget, router
+from venire.gateway.frontend import calls, connections, https, memory_budget, router
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.server import open_api_sockets
@@ -190,12 +190,10 @@ async def test_certificate_is_replaced_only_by_a_valid_pair(server, tmp_path):
         assert await server.fetch_status("/echo") == 200
 
 
-@pytest.mark.parametrize("server", ["https"], indirect=True)
-async def test_certificate_is_replaced_by_one_of_another_key_type(server):
-    await server.start()
+def write_rsa_certificate(files, start_offset_days, end_offset_days):
     key = rsa.generate_private_key(public_exponent=65537, key_size=2048)
     name, now = x509.Name.from_rfc4514_string("CN=gateway"), datetime.now(UTC)
-    validity = now - timedelta(days=1), now + timedelta(days=1)
+    validity = now + timedelta(days=start_offset_days), now + timedelta(days=end_offset_days)
     certificate = (
         x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
         .add_extension(
@@ -204,13 +202,32 @@ async def test_certificate_is_replaced_by_one_of_another_key_type(server):
         .sign(key, hashes.SHA256())
         .public_bytes(Encoding.PEM)
     )
-    server.files.certificate_path.write_bytes(certificate)
-    server.files.key_path.write_bytes(
-        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    )
+    files.certificate_path.write_bytes(certificate)
+    files.key_path.write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+    return certificate
+
+
+@pytest.mark.parametrize("server", ["https"], indirect=True)
+async def test_certificate_is_replaced_by_one_of_another_key_type(server):
+    await server.start()
+    certificate = write_rsa_certificate(server.files, -1, 1)
     server.https.reload_certificate()
     server.client_context = ssl.create_default_context(cadata=certificate.decode())
     assert await server.fetch_status("/echo") == 200
+
+
+@pytest.mark.parametrize("server", ["https"], indirect=True)
+async def test_certificate_is_replaced_only_within_the_validity_of_the_new_one(server, monkeypatch):
+    await server.start()
+    context = server.https.get_context()
+    for offsets_days in ((-2, -1), (1, 3)):
+        write_rsa_certificate(server.files, *offsets_days)
+        server.https.reload_certificate()
+        assert await server.fetch_status("/echo") == 200
+    later = datetime.now(UTC) + timedelta(days=2)
+    monkeypatch.setattr(https, "datetime", SimpleNamespace(now=lambda _: later))
+    server.https.reload_certificate()
+    assert server.https.get_context() is not context
 
 
 async def test_key_that_cannot_be_checked_is_not_served_as_anonymous(server):

@@ -3,7 +3,10 @@
 import asyncio
 import logging
 import ssl
+from datetime import UTC, datetime
 from typing import Final
+
+from cryptography import x509
 
 from venire.gateway.config import HttpsFiles
 from venire.transport.tls import TlsError
@@ -18,6 +21,7 @@ class HttpsContext:
         self._paths = (files.certificate_path, files.key_path)
         self._contents = [path.read_bytes() for path in self._paths]
         self._context = self._create_context()
+        self._start_time: datetime | None = None  # Of a certificate that is not valid yet.
 
     def get_context(self) -> ssl.SSLContext:
         return self._context
@@ -29,11 +33,18 @@ class HttpsContext:
 
     def reload_certificate(self) -> None:
         try:
-            if (contents := [path.read_bytes() for path in self._paths]) != self._contents:
-                self._contents = contents
-                self._context = self._create_context()
-                logger.info("loaded HTTPS certificate")
-        except (OSError, TlsError) as error:
+            contents, now = [path.read_bytes() for path in self._paths], datetime.now(UTC)
+            if contents == self._contents and not (self._start_time and self._start_time <= now):
+                return
+            self._contents, self._start_time = contents, None
+            certificate = x509.load_pem_x509_certificate(contents[0])
+            start_time, end_time = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+            if not start_time <= now <= end_time:
+                self._start_time = start_time if now < start_time else None
+                raise TlsError(f"{self._paths[0]} is valid only from {start_time} to {end_time}")
+            self._context = self._create_context()
+            logger.info("loaded HTTPS certificate")
+        except (OSError, TlsError, ValueError, x509.InvalidVersion) as error:
             logger.warning("keeping the previous HTTPS certificate", extra={"error": error})
 
     def _create_context(self) -> ssl.SSLContext:
