@@ -7,12 +7,17 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Final, Self
-from urllib.parse import quote
 
 import aiohttp
 import msgspec
 
-from venire.client.bulk import ChunkSubmitter, JobProgress, split_submissions
+from venire.client.bulk import (
+    ChunkSubmitter,
+    JobProgress,
+    derive_request_id,
+    find_refused_id,
+    split_submissions,
+)
 from venire.client.config import (
     ClientConfigError,
     load_client_config,
@@ -20,9 +25,10 @@ from venire.client.config import (
     require_private_transport,
 )
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import GatewayError, UnavailableError
+from venire.client.errors import GatewayError, PrunedError, UnavailableError, UnknownRequestError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
+from venire.client.request_paths import delete_request, fetch_reply
 from venire.client.verification import OnlineVerifier
 from venire.protocol import api
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
@@ -106,13 +112,14 @@ class AsyncClient:
 
     async def get_reply(self, request_id: str, *, wait_ms: int = 0) -> Reply:
         """Return the verified outcome of `request_id`, or a "pending" reply after `wait_ms`."""
-        path, loop = _format_request_path(request_id), asyncio.get_running_loop()
+        api.check_request_id(request_id)
+        loop = asyncio.get_running_loop()
         start_time_s = loop.time()
 
         async def read_request(endpoint: Endpoint) -> Reply:
             elapsed_ms = math.floor(1000 * (loop.time() - start_time_s))
             remaining_ms = wait_ms - min(elapsed_ms, max(wait_ms, 0))
-            reply = await endpoint.fetch_value(f"{path}&wait_ms={remaining_ms}", Reply)
+            reply = await fetch_reply(endpoint, request_id, wait_ms=remaining_ms)
             if reply != Reply(request_id=request_id, status="pending", text=reply.text):
                 return await self._check_outcome(
                     endpoint, reply, Submission(request_id, reply.text)
@@ -123,10 +130,14 @@ class AsyncClient:
         return await HedgedCall(self._pool, read_request).run(timeout_s)
 
     async def erase_request(self, request_id: str) -> None:
-        """Erase the text and the output of `request_id` everywhere. The ID stays bound."""
-        path = _format_request_path(request_id)
-        call = HedgedCall(self._pool, lambda endpoint: endpoint.delete_resource(path))
-        await call.run(self._retry_timeout_s)
+        """Erase the text and the output of `request_id` everywhere. The ID stays bound.
+
+        That includes the copies of the text that `infer_many` has left under earlier and later IDs.
+        """
+        # The ID is last, so that a repetition after a failure finds the remaining copies.
+        for item in [*reversed(await self._list_copies(request_id)), request_id]:
+            call = HedgedCall(self._pool, partial(delete_request, request_id=item))
+            await call.run(self._retry_timeout_s)
 
     async def list_models(self) -> list[api.ModelDescription]:
         call = HedgedCall(
@@ -231,20 +242,36 @@ class AsyncClient:
             for endpoint in self._pool.endpoints
         }
 
+    async def _find_reply(self, request_id: str) -> Reply | None:
+        try:
+            return await self.get_reply(request_id)
+        except (PrunedError, UnknownRequestError):
+            return None
+
+    async def _list_copies(self, request_id: str) -> list[str]:
+        """Return the IDs that resubmissions link to `request_id`, the nearer ones first."""
+        if (first := await self._find_reply(request_id)) is None:
+            return []
+        request_ids: list[str] = []
+        reply: Reply | None = first
+        while reply and reply.status == "refused":
+            reply = await self._find_reply(derive_request_id(reply.request_id))
+            if reply is None or reply.text != first.text:
+                break
+            request_ids.append(reply.request_id)
+        while refused_id := find_refused_id(request_id):
+            reply = await self._find_reply(request_id := refused_id)
+            if reply is None or (reply.status, reply.text) != ("refused", first.text):
+                break
+            request_ids.append(refused_id)
+        return request_ids
+
     async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> Reply:
         if (reply.request_id, reply.text) != (expected.request_id, expected.text):
             raise VerificationError(f"{endpoint.url} replied for another request ID or text")
         if reply.status == "pending":
             raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
         return await self._verifiers[endpoint].verify_reply(reply, model=expected.model)
-
-
-def _format_request_path(request_id: str) -> str:
-    api.check_request_id(request_id)
-    encoded_id = quote(request_id, safe="")
-    # A proxy would merge or resolve these segments. Gateways up to 0.3.0 read only the path.
-    is_stable = {"", ".", ".."}.isdisjoint(request_id.split("/"))
-    return f"/v1/requests/{encoded_id if is_stable else ''}?request_id={encoded_id}"
 
 
 def _generate_request_id() -> str:
