@@ -6,9 +6,11 @@
 
 **Cause.** The fix for retries after a retirement compared no model if the policy lacked the name.
 
-**Fix.** A frontend remembers the model that each name last had, and compares that. Any other name gets 400.
+**Fix.** A frontend remembers the model that each name last had, and compares that. For any other name, the ledger compares the
+name that the bound model had in the round of the binding, which survives a restart. A mismatch gets 400.
 
-**Test.** `tests/system/test_model_changes.py::test_retry_that_names_another_unlisted_model_gets_no_outcome`.
+**Test.** `tests/system/test_model_changes.py::test_retry_that_names_another_unlisted_model_gets_no_outcome`, and
+`test_retry_under_a_retired_name_returns_its_outcome_after_a_restart` there.
 
-**Cost.** A gateway that restarted after the change answers 400 to a retry under the former name, as 0.3.0 does. The model's ID
-and a `GET` work.
+**Cost.** An unknown name costs a read, and for a bound ID up to 256 epoch records. A light gateway whose source runs 0.3.0
+answers 409 to such a retry.

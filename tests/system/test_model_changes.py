@@ -19,6 +19,7 @@ from venire.client.errors import ConflictError, GatewayError
 from venire.deploy.network import RemoteNetwork
 from venire.model.weights import build_model, load_model, save_model
 from venire.protocol.errors import VerificationError
+from venire.protocol.policy import decode_genesis
 
 TEXT = "Ohio law governs."
 
@@ -34,6 +35,11 @@ def cluster(start_cluster, tmp_path):
 def run_admin(cluster, command, **options):
     location = f"--operator {cluster.layout.operator_directory} --config {cluster.config_path}"
     return run_command(f"admin {command} {location}", **options)
+
+
+def read_gateway_specs(cluster):
+    genesis_path = load_client_config(cluster.config_path).genesis_path
+    return decode_genesis(genesis_path.read_bytes()).policy.gateways
 
 
 def infer_text(cluster, request_id, model):
@@ -82,6 +88,31 @@ def test_retry_that_names_another_unlisted_model_gets_no_outcome(cluster):
         infer_text(cluster, "first", "clauses")
     with pytest.raises(GatewayError, match="unknown model"):
         infer_text(cluster, "first", "misspelled")
+
+
+def test_retry_under_a_retired_name_returns_its_outcome_after_a_restart(cluster):
+    reply = infer_text(cluster, "first", "clauses")
+    infer_text(cluster, "second", "other")
+    run_admin(cluster, f"model retire {load_model().model_id.hex()}")
+    names = [spec.name for spec in read_gateway_specs(cluster)]
+    cluster.stop(*names)
+    cluster.start(*names)
+    assert infer_text(cluster, "first", "clauses") == reply
+    for request_id in ("second", "third"):
+        with pytest.raises(GatewayError, match="unknown model"):
+            infer_text(cluster, request_id, "clauses")
+
+
+def test_client_accepts_the_alias_of_the_default_model(cluster):
+    reply = infer_text(cluster, "first", "venire")
+    assert reply == infer_text(cluster, "first", "other")
+    run_admin(cluster, f"model set-name {load_model().model_id.hex()} venire")
+    reply = infer_text(cluster, "second", "other")
+    with (
+        open_client(cluster.config_path) as client,
+        pytest.raises(VerificationError, match="expected venire"),
+    ):
+        client.verify_replies([reply], model="venire")
 
 
 def test_request_that_is_bound_during_the_retirement_is_certified(cluster, monkeypatch):

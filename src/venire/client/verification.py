@@ -15,7 +15,7 @@ from venire.protocol.certificate import Certificate, Reply
 from venire.protocol.entries import PublicRound
 from venire.protocol.epochs import CHECKPOINT_INTERVAL, EpochRecord, list_required_epochs
 from venire.protocol.errors import MissingEpochError, ModelMismatchError, VerificationError
-from venire.protocol.policy import Genesis
+from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Genesis
 from venire.protocol.verifier import Verifier
 
 _MAX_RECORD_COUNT: Final = 4 * CHECKPOINT_INTERVAL
@@ -35,8 +35,10 @@ class OnlineVerifier:
                 return self._verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
             # The epoch number comes from a header whose signature has been verified.
             assert isinstance(reply.certificate, Certificate)
-            epoch = reply.certificate.draw.header.epoch
-            verifier = await self._fetch_records(epoch)
+            header = reply.certificate.draw.header
+            verifier = await self._fetch_records(epoch := header.epoch)
+            if model == DEFAULT_MODEL_ALIAS and not verifier.has_model_name(header, model):
+                model = None  # Only the gateways know the tenant's default model.
             with suppress(ModelMismatchError):
                 return verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
             # The model may have been given the name since the answer.

@@ -40,6 +40,8 @@ class Read(Message, frozen=True):
     text: bytes | None = None
     model_id: bytes | None = None
     is_repeated: bool = False  # A repetition does not count against the tenant's rate limit.
+    # Replaces `model_id`: the model's name when the request was bound, or else the result is 404.
+    model_name: str | None = None
 
 
 class Submit(Message, frozen=True):
@@ -98,6 +100,8 @@ class GetUsage(Message, frozen=True):
 
 class EraseRequest(Message, frozen=True):
     request_key: bytes
+    # The call fails if one of these is bound, because the caller may have meant that request.
+    ambiguous_keys: tuple[bytes, ...] = ()
 
 
 class GetLogHead(Message, frozen=True):

@@ -1,6 +1,6 @@
 """The operator's policy, and the genesis file that anchors trust in a network."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 from msgspec import Meta, field
@@ -20,6 +20,9 @@ from venire.protocol.limits import (
 )
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.strict_json import decode_strict_json
+
+# In a request, it stands for the tenant's default model, unless the policy gives a model this name.
+DEFAULT_MODEL_ALIAS: Final = "venire"
 
 
 class SignerSpec(Record, frozen=True):

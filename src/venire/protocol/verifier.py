@@ -54,6 +54,11 @@ class Verifier:
             key = settings.model_id.hex(), settings.name
             self._named_rounds[key] = max(self._named_rounds.get(key, 0), header.round)
 
+    def has_model_name(self, header: Header, name: str) -> bool:
+        """Return whether a model has `name` at `header`, whose signature the caller verifies."""
+        policy = self._epochs.get_pinned_epoch(header).policy
+        return any(settings.name == name for settings in policy.model_settings)
+
     def verify_reply(
         self, reply: Reply, *, tenant_id: bytes | None = None, model: str | None = None
     ) -> Reply:

@@ -22,6 +22,8 @@ from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 # A JSON escape takes up to 6 bytes for each byte of text.
 MAX_SUBMISSION_SIZE_BYTES: Final = 6 * MAX_TEXT_SIZE_BYTES + 4096
 _BULK_ITEM_MEMORY_BYTES: Final = 4096
+# A proxy removes these from a path without a trace. It also removes "a/../", for any "a".
+_NORMALIZED_PREFIXES: Final = ("/", "//", "./")
 
 _SUBMISSION_DECODER: Final = msgspec.json.Decoder(Submission)
 _BULK_DECODER: Final = msgspec.json.Decoder(BulkSubmission)
@@ -88,7 +90,10 @@ class InferenceRoutes:
         return _build_reply_response(reply)
 
     async def _erase_request(self, call: Call) -> web.Response:
-        await self._requests.erase_request(call.tenant, _parse_request_id(call))
+        request_id = _parse_request_id(call)
+        prefixes = () if "request_id" in call.request.query else _NORMALIZED_PREFIXES
+        ambiguous_ids = [prefix + request_id for prefix in prefixes]
+        await self._requests.erase_request(call.tenant, request_id, ambiguous_ids)
         return web.Response(status=204)
 
     async def _submit_bulk(self, call: Call) -> web.StreamResponse:

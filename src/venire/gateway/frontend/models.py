@@ -1,15 +1,11 @@
 """Resolves the names and IDs by which requests choose a model."""
 
 import re
-from typing import Final
 
 from venire.gateway.errors import UnavailableError
 from venire.gateway.tenants import Tenant
 from venire.protocol.api import InvalidRequestError, ModelDescription
-from venire.protocol.policy import Policy
-
-# Stands for the tenant's default model, unless the policy gives a model this name.
-DEFAULT_MODEL_ALIAS: Final = "venire"
+from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Policy
 
 
 class UnknownModelError(InvalidRequestError):

@@ -11,13 +11,15 @@ from venire.clock import read_clock_ms
 from venire.errors import VenireError
 from venire.gateway.errors import UnavailableError, UnknownRequestError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
-from venire.gateway.frontend.models import DEFAULT_MODEL_ALIAS, UnknownModelError
+from venire.gateway.frontend.models import UnknownModelError
 from venire.gateway.frontend.replies import build_reply
 from venire.gateway.messages import Answer, EraseRequest, Failure, Read, Submit
 from venire.gateway.tenants import Tenant
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 from venire.protocol.certificate import Reply
+from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
+from venire.protocol.policy import DEFAULT_MODEL_ALIAS
 from venire.protocol.requests import compute_request_key
 from venire.runtime import split_chunks
 
@@ -25,6 +27,7 @@ from venire.runtime import split_chunks
 _REFUSAL_GRACE_MS: Final = 3_000
 # Items that a call prepares or encodes before it yields to the loop: about 1 ms of work.
 _SLICE_SIZE: Final = 48
+_MAX_MODEL_NAME_LENGTH: Final = 63
 
 # Pairs of an item's index and its result.
 ItemResults: TypeAlias = list[tuple[int, Reply | VenireError]]
@@ -144,8 +147,13 @@ class RequestClient:
     async def read_reply(self, tenant: Tenant, request_id: str, *, wait_ms: int) -> Reply:
         return await _take_reply(self._exchange_calls(tenant, [request_id], wait_ms))
 
-    async def erase_request(self, tenant: Tenant, request_id: str) -> None:
-        operation = EraseRequest(compute_request_key(tenant.tenant_id, request_id))
+    async def erase_request(
+        self, tenant: Tenant, request_id: str, ambiguous_ids: Sequence[str] = ()
+    ) -> None:
+        operation = EraseRequest(
+            compute_request_key(tenant.tenant_id, request_id),
+            tuple([compute_request_key(tenant.tenant_id, item) for item in ambiguous_ids]),
+        )
         await self._backend.perform_operation(operation, tenant.tenant_id)
 
     async def submit_request(
@@ -226,12 +234,14 @@ class RequestClient:
             model_id = models.find_model_id(value.model, tenant)
         except UnknownModelError as error:
             # The ID may have been bound before its model was retired or renamed.
-            unlisted_model_id = None
+            read = Read(call_id, tenant_id, key, False)
             if value.model is not None and value.model != DEFAULT_MODEL_ALIAS:
-                unlisted_model_id = models.find_unlisted_model_id(value.model)
-                if unlisted_model_id is None:
+                if unlisted_model_id := models.find_unlisted_model_id(value.model):
+                    read = replace(read, model_id=unlisted_model_id)
+                elif len(value.model) > _MAX_MODEL_NAME_LENGTH or not value.model.isascii():
                     raise
-            read = Read(call_id, tenant_id, key, False, None, unlisted_model_id)
+                else:  # A source of release 0.3.0 ignores the name, and must not find a match.
+                    read = replace(read, model_id=ZERO_HASH, model_name=value.model)
             rejection = error.with_traceback(None)
             return _Item(index, value.request_id, value.text, read, timeout_ms, rejection)
         named_model_id = model_id if models.is_explicit(value.model) else None

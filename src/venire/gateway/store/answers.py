@@ -1,11 +1,12 @@
 """Reads texts, outputs and the parts of their certificates from the ledger."""
 
+from bisect import bisect_left
 from functools import lru_cache
 from typing import Final, NamedTuple
 
 import msgspec
 
-from venire.gateway.errors import ConflictError
+from venire.gateway.errors import ConflictError, UnknownRequestError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.messages import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
 from venire.gateway.store.inputs import Input
@@ -14,13 +15,16 @@ from venire.ledger.ledger import Ledger, build_commitment_tree
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.certificate import Inclusion
 from venire.protocol.entries import Accept, Settle
+from venire.protocol.epochs import list_required_epochs
 from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import MerkleTree
+from venire.protocol.policy import Policy
 from venire.protocol.requests import build_input_tree
 
 # About 30 KiB each.
 _CACHED_BATCH_COUNT: Final = 512
+_CACHED_POLICY_COUNT: Final = 16
 
 
 class _SettledBatch(NamedTuple):
@@ -42,6 +46,8 @@ class AnswerReader:
         self._manifests: dict[bytes, ModelManifest] = {}
         self._payloads = PayloadReader(ledger, keyring)
         self._get_model = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_id)
+        self._get_model_name = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_name)
+        self._get_policy = lru_cache(_CACHED_POLICY_COUNT)(self._load_policy)
         self._get_batch = lru_cache(_CACHED_BATCH_COUNT)(self._load_batch)
         self._get_outcome_round = lru_cache(_CACHED_BATCH_COUNT)(self._load_outcome_round)
 
@@ -52,13 +58,21 @@ class AnswerReader:
 
     def check_submission(self, read: Read, state: PendingRequest | Outcome) -> Input | None:
         """Raise an error unless `read` can be answered. Return its input, if it has a text."""
+        if read.model_name is not None and read.model_name != self._get_model_name(
+            state.accept_position
+        ):
+            raise UnknownRequestError("the request ID is not bound to a model of this name")
         self._payloads.require_unerased(state)
         if read.text is None:
             return None
         submitted = self._open_commitment(read.request_key, read.text, state)
         if submitted is None:
             raise ConflictError("the request ID is already bound to another text")
-        if read.model_id and read.model_id != (model_id := self._get_model(state.accept_position)):
+        if (
+            read.model_id
+            and read.model_name is None
+            and read.model_id != (model_id := self._get_model(state.accept_position))
+        ):
             raise ConflictError(f"the request ID is already bound to the model {model_id.hex()}")
         return submitted
 
@@ -100,6 +114,20 @@ class AnswerReader:
         entry = self._ledger.tables.entries[accept_position].entry
         assert isinstance(entry, Accept)
         return entry.model_id
+
+    def _load_model_name(self, accept_position: int) -> str | None:
+        """Return the name that the entry's model had in the entry's round."""
+        rounds, numbers = self._ledger.tables.rounds, range(self._ledger.header.round + 1)
+        number = bisect_left(
+            numbers, accept_position, key=lambda item: rounds[item].header.log_position
+        )
+        policy = self._get_policy(rounds[number].header.epoch)
+        return policy.get_model_name(self._get_model(accept_position))
+
+    def _load_policy(self, epoch: int) -> Policy:
+        """Unlike `EpochHistory`, it rebuilds no roster."""
+        records = map(self._ledger.tables.epochs.__getitem__, reversed(list_required_epochs(epoch)))
+        return next(record.policy for record in records if record.policy)
 
     def _load_outcome_round(self, round_number: int) -> _OutcomeRound:
         tables = self._ledger.tables

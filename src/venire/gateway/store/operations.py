@@ -6,7 +6,7 @@ import msgspec
 
 from venire.gateway import messages
 from venire.gateway.cpu_budget import CpuBudget
-from venire.gateway.errors import ForbiddenError, UnavailableError
+from venire.gateway.errors import ConflictError, ForbiddenError, UnavailableError
 from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.operator_entries import apply_operator_entry, check_operator_signature
@@ -46,6 +46,11 @@ class LedgerOperations:
                     return self._merge_revocations(operation.pem)
             case messages.EraseRequest():
                 await self._follower.wait_for_barrier()
+                if any(map(self._follower.ledger.requests.get_state, operation.ambiguous_keys)):
+                    raise ConflictError(
+                        "a proxy may have normalized the path of another bound ID into this one: "
+                        "use DELETE /v1/requests/?request_id=ID"
+                    )
                 await self._eraser.erase_request(operation.request_key)
                 return b""
             case messages.GetLogHead():
