@@ -1,4 +1,4 @@
-# The log never deleted its writers' counters
+# The log never deleted its writers' counters (partly open)
 
 **Found.** `journal/log.md` admitted it. It has no script.
 
@@ -17,3 +17,8 @@ would make every later trim retain one more batch. A write whose counter is gone
 
 **Cost.** One read an hour at each member, of at most 10,000 counters. IDs without the prefix stay, because a
 client of 0.3.0 may use one at any time. A hostile gateway can still choose such IDs.
+
+**Still open.** Deleting those is unsafe. A member of 0.3.0 takes a failed comparison for a repetition, so it would
+acknowledge the next write of such a client without storing it, and no member can rule out a partitioned client or a
+downgraded member. Their number is fixed once the gateways are upgraded. The test is
+`test_counter_of_an_earlier_release_is_collected`, which is expected to fail.

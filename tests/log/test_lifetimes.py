@@ -168,3 +168,12 @@ async def test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants(
     async with contextlib.aclosing(backend.subscribe(position)) as batches:
         [record] = await anext(batches)
     assert (record.data, record.position) == (b"next", await backend.read_end_position())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a client of 0.3.0 may use its ID at any time"
+)
+async def test_counter_of_an_earlier_release_is_collected(tmp_path):
+    with contextlib.closing(open_store(tmp_path)) as store:
+        store.append_records([(WriteId(bytes(16), 0), [b"record"])])
+        assert list(await EmbeddedBackend(store).read_writer_counters()) == [bytes(16)]

@@ -3,7 +3,8 @@
 import pytest
 
 from tests.simulation.loop import START_TIME_MS
-from venire.protocol.entries import Settle, decode_record
+from tests.simulation.sockets import read_message_type
+from venire.protocol.entries import Commit, Settle, decode_record
 
 DAY_S = 86_400
 
@@ -127,3 +128,26 @@ def test_settlement_is_invalid_a_minute_after_its_commit(cluster, clients, monke
     restart_machines(cluster, replicas)
     cluster.loop.run_for(3)
     assert not cluster.read_tables("gateway-0").entries[position].is_valid
+
+
+def test_honest_gateway_ignores_votes_that_arrive_a_minute_into_an_outage(
+    cluster, clients, monkeypatch
+):
+    def delay_votes(source, destination, frame):
+        if read_message_type(frame) != "Vote":
+            return [(frame, 0.0)]
+        vote_frames.append(frame)
+        return [(frame, 60.0)]
+
+    def record_entry(data):
+        entry_types.add(type(decode_record(data)[0]))
+        append_record(data)
+
+    vote_frames, entry_types, append_record = [], set(), cluster.log.append_record
+    monkeypatch.setattr(cluster.log, "append_record", record_entry)
+    cluster.loop.frame_filters.append(delay_votes)
+    clients.start_operation(cluster.machines["gateway-0"], "id", "text", deadline_ms=600_000)
+    assert cluster.loop.run_until(lambda: vote_frames, timeout_s=5)
+    crash_machines(cluster.list_machines("signer")[:3])
+    cluster.loop.run_for(65)
+    assert Commit in entry_types and Settle not in entry_types
