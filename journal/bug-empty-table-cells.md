@@ -15,3 +15,7 @@
   `tests/review/test_pdf_tables.py`, which has seeded tables.
 - **Cost:** Some rows hold placeholders.
 - **Limit:** Without rules, two columns, or a row with a single cell, look like indented text and get none.
+
+The later fixes to footers, tables, Word's layout and damaged PDFs were compared on 38 files: contracts as text, as .docx and as
+PDFs of LibreOffice, Chromium and Cairo, with tables, columns, footers, forms and signatures, and two manuals set by TeX. They gave
+7 notices and no failure before, and 6 notices and no failure after.

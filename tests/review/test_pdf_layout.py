@@ -130,15 +130,7 @@ def test_one_unmapped_word_has_notice():
     "font",
     [
         pytest.param(HELVETICA, id="standard font"),
-        pytest.param(
-            HELVETICA + b"/Encoding<</Differences[1/space]>>",
-            id="custom font",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only OCR can check a custom font's mapping",
-            ),
-        ),
+        pytest.param(HELVETICA + b"/Encoding<</Differences[1/space]>>", id="custom font"),
     ],
 )
 def test_wrong_mapping_does_not_change_text(font):

@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 import pypdfium2
 from pypdfium2 import raw
 
+from venire.review.extraction.pdf_mappings import FontShapes
 from venire.review.extraction.pdf_objects import Point, rotate_point
 from venire.review.extraction.pdf_strikes import read_character_angle
 from venire.review.extraction.symbols import PRIVATE_USE, UNREADABLE, decode_symbol
@@ -41,7 +42,18 @@ SPACE: Final = Glyph(" ")
 
 def read_lines(text_page: pypdfium2.PdfTextPage, omitted_indices: set[int]) -> list[list[Glyph]]:
     """Return the lines in their stored order. A character without a meaning is UNREADABLE."""
-    lines = list(_read_raw_lines(text_page, omitted_indices))
+    shapes = FontShapes(text_page)
+    lines = list(_read_raw_lines(text_page, omitted_indices, shapes))
+    if fonts := shapes.find_mismapped_fonts():
+        lines = [
+            [
+                item._replace(is_unmapped=True)
+                if item is not SPACE and _get_font_address(text_page, item.character_index) in fonts
+                else item
+                for item in line
+            ]
+            for line in lines
+        ]
     # PDFium returns the code of a glyph that has no Unicode mapping, which can be its ASCII code.
     unmapped_text = "".join(
         item.text if item.is_unmapped else " " for line in lines for item in line
@@ -64,12 +76,12 @@ def _starts_with_symbol(line: list[Glyph]) -> bool:
 
 
 def _read_raw_lines(
-    text_page: pypdfium2.PdfTextPage, omitted_indices: set[int]
+    text_page: pypdfium2.PdfTextPage, omitted_indices: set[int], shapes: FontShapes
 ) -> Iterator[list[Glyph]]:
     handle, text_index = text_page.raw, 0
     x, y, box = ctypes.c_double(), ctypes.c_double(), raw.FS_RECTF()
-    # By a text object's address: its angle and its font size.
-    styles: dict[bytes, tuple[int, float]] = {}
+    # By a text object's address: its angle, its font size and its font's address.
+    styles: dict[bytes, tuple[int, float, bytes]] = {}
     for line in _LINE.findall(text_page.get_text_range(errors="replace")):
         glyphs = []
         for text in line:
@@ -87,20 +99,27 @@ def _read_raw_lines(
                 text, is_unmapped = UNREADABLE, True
             if (address := bytes(raw.FPDFText_GetTextObject(handle, index))) not in styles:
                 size = _compute_font_size(text_page, index)
-                styles[address] = read_character_angle(text_page, index), size
-            angle, size = styles[address]
+                font = _get_font_address(text_page, index)
+                styles[address] = read_character_angle(text_page, index), size, font
+            angle, size, font = styles[address]
             raw.FPDFText_GetCharOrigin(handle, index, x, y)
             raw.FPDFText_GetLooseCharBox(handle, index, box)
             center = (box.left + box.right) / 2, (box.bottom + box.top) / 2
             left, baseline = rotate_point((x.value, y.value), -angle)
             right = max(2 * rotate_point(center, -angle)[0] - left, left)
             text, is_omitted = text.replace("\ufffe", "-"), index in omitted_indices
+            if not (is_unmapped or is_omitted):
+                shapes.add_character(font, text, index, angle=angle, baseline=baseline, size=size)
             glyphs.append(
                 Glyph(
                     text, angle, left, right, baseline, size, center, index, is_omitted, is_unmapped
                 )
             )
         yield glyphs
+
+
+def _get_font_address(text_page: pypdfium2.PdfTextPage, index: int) -> bytes:
+    return bytes(raw.FPDFTextObj_GetFont(raw.FPDFText_GetTextObject(text_page.raw, index)))
 
 
 def _compute_font_size(text_page: pypdfium2.PdfTextPage, index: int) -> float:

@@ -9,17 +9,21 @@ from typing import Final
 
 import pypdfium2
 
+from venire.review.extraction.pdf_syntax import is_valid_content
+
 _FLATE_FILTER: Final = re.compile(rb"/Filter\[?(/ASCII85Decode)?/FlateDecode")
 # An encrypted file can store the last two in clear, and PDFium's copy then corrupts them.
 _TEXTLESS_STREAM: Final = re.compile(rb"/Subtype/Image|/Type/XRef|/Type/Metadata")
+_EMBEDDED_FILE: Final = b"/Type/EmbeddedFile"
 # Lost disk blocks read as NUL bytes, which are white space in a page's content.
 _ERASED_BYTES: Final = bytes(16)
 _TEXT_OPERATORS: Final = re.compile(rb"[)>\]] ?T[jJ]\s.{0,99}?(?<=\s)ET\s", re.DOTALL)
 _INLINE_IMAGE: Final = re.compile(rb"\sID\s")
 _PAGE_TYPE: Final = re.compile(rb"/Type/Page\b")
-# A simple font without a descriptor or differences. Its codes select the glyphs of a standard font.
+# A simple font without a descriptor. Its encoding selects the glyphs of a standard font.
 _STANDARD_FONT: Final = re.compile(
-    rb"<<(/BaseFont/(?:Helvetica|Times|Courier|Arial)[\w,-]*(?:/Encoding/\w+)?(?:/Name/\w+)?"
+    rb"<<(/BaseFont/(?:Helvetica|Times|Courier|Arial)[\w,-]*"
+    rb"(?:/Encoding(?:/\w+| \d+ 0 R ?|<<[^<>]*>>))?(?:/(?:FirstChar|LastChar) \d+|/Name/\w+)*"
     rb"/Subtype/(?:Type1|TrueType))/ToUnicode"
 )
 
@@ -31,7 +35,8 @@ def save_uniform_copy(document: pypdfium2.PdfDocument) -> bytes:
 
 
 def has_damaged_stream(uniform_copy: bytes) -> bool:
-    """Return whether a compressed stream that can hold text is truncated, erased or corrupt."""
+    """Return whether a stream that can hold text is truncated, erased or corrupt."""
+    # The copy compresses the streams that the file does not.
     for dictionary, data in _split_objects(uniform_copy):
         match = _FLATE_FILTER.search(dictionary)
         if match and not _TEXTLESS_STREAM.search(dictionary):
@@ -42,9 +47,10 @@ def has_damaged_stream(uniform_copy: bytes) -> bool:
             except (ValueError, zlib.error):
                 return True
             if (
-                _ERASED_BYTES in data
-                and _TEXT_OPERATORS.search(data)
+                _TEXT_OPERATORS.search(data)
                 and not _INLINE_IMAGE.search(data)
+                and _EMBEDDED_FILE not in dictionary
+                and (_ERASED_BYTES in data or not is_valid_content(data))
             ):
                 return True
     return False
