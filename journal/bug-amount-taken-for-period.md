@@ -1,23 +1,23 @@
-# Redaction sent amounts near "years"
+# Redaction sent numbers near "years" and "hours", and some surnames
 
-**Found by** an independent tester, a model, with `v3/redaction_keeps_amounts_and_surnames`.
+**Found by** two independent testers, both models, with `v3/redaction_keeps_amounts_and_surnames` and
+`t5/redaction_leaks_before_business_hours`.
 
-**Symptom.** "250,000 covering both years" was sent whole, and so are the surnames Prior and Till. Both are regressions since
-0.3.0.
+**Symptom.** "250,000 covering both years" was sent whole, and so were an account number before "during banking hours" and the
+surnames Prior and Till. Release 0.3.0 replaced them all.
 
-**Cause.** Version 4 of the rules protects a number up to two words before a plural unit of time, and words that state a
-condition.
+**Cause.** Version 4 of the rules protected any number up to two words before a plural unit of time, and every word that can state
+a condition.
 
-**Fix.** A number with a thousands separator or five digits is no count of weeks, months, quarters or years. It becomes
-"[AMOUNT],000", because verifiers protect its last group.
+**Fix.** A first fix exempted large amounts in the patterns, but the verifiers' rules still overrode it. The rules now allow any
+qualifier only after a number below 100, and never a preposition. A larger number needs a listed qualifier, such as "operating".
 
-**Test.** `tests/review/test_redaction.py`, the two cases with "years".
+A condition governs the words after it, and a surname follows a given name or a title. Both verifiers now let a name cover Prior,
+Till, Save or Given if a capitalized word precedes it and punctuation, a verb or a legal form follows.
 
-**Cost.** "1,000 years" loses its first digit.
+**Tests.** `tests/review/test_redaction.py`: the cases with "years" and "hours",
+`test_surname_that_is_a_condition_word_is_replaced`, and `VERSION_4_DERIVATIONS`, which keep "Acme Prior to" and "30 Days Prior"
+protected.
 
-**The surnames.** A condition governs the words after it, and a surname follows a given name or a title. Both verifiers now let a
-name cover Prior, Till, Save or Given if a capitalized word precedes it and punctuation, a verb or a legal form follows.
-Tests: `test_surname_that_is_a_condition_word_is_replaced`, and the cases of `VERSION_4_DERIVATIONS`, which keep "Acme Prior to" and
-"30 Days Prior" protected. Cost: a submitter can also hide such a word in a sentence that capitalizes it there.
-
-**Limit.** Smaller amounts in that position are sent, because they cannot be told from a period.
+**Cost.** A period of 1,000 or more with an unlisted qualifier becomes `[AMOUNT]`. A submitter can hide one of the four words in a
+sentence that capitalizes it like a surname.

@@ -15,13 +15,12 @@
   sample contracts give the same texts as before. Recall was not measured again on untuned contracts, so the
   documents give the figures of 0.3.0.
 - **Still open:** The recognizer misses some names: one remained in 18 of 75 contracts. A protected word, such
-  as "May" or "Save", stays in a name or a birth date column, because a rule that allowed its removal would
-  let a submitter remove the verb.
+  as "May" or "Save", stays in a name unless a number or a legal form follows, because a rule that always allowed its
+  removal would let a submitter remove the verb.
 - **Tests:** `tests/review/test_redaction.py`: `test_confidential_value_is_replaced`,
   `test_terms_of_a_contract_stay`, `test_price_keeps_its_column_if_a_sentence_ends_in_its_row`,
   `test_month_in_a_birth_column_is_replaced`, `test_hyphenated_name_is_not_sent`,
-  `test_domain_is_replaced_if_the_recognizer_misses_it`. Expected to fail:
-  `test_party_name_is_replaced_whole`, and the month "May".
+  `test_domain_is_replaced_if_the_recognizer_misses_it`. `test_party_name_is_replaced_whole` covers "Save".
 - **Scripts:** `review/redaction_misses_amounts`, `review/redaction_misses_table_values`,
   `review/redact_name_hyphenated`.
 - **Cost:** A finished review is sent again if its redaction changes. A file with a hyphenated given name can

@@ -86,9 +86,6 @@ _PERIOD_UNIT: Final = re.compile(
     # A singular unit can describe a payment instead, as in "year-end bonus" or "day rate".
     r"(?i:(?<=s)|(?![ -](?:end|rate|fee|bonus|salary|retainer)s?\b|-(?:on|over|to)-))"
 )
-# No period has thousands of these units, so "250,000 covering both years" is an amount.
-_THOUSANDS: Final = re.compile(r"\d{1,3},\d{3}|\d{5}")
-_LONG_UNIT_END: Final = re.compile(r"(?i:week|month|quarter|year)[sS]?$")
 _CURRENCY_END: Final = re.compile(rf"(?:{_CURRENCY}) ?$")
 _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1,4}"
 _LABELED_IDENTIFIER: Final = (
@@ -317,7 +314,6 @@ def _is_period(text: str, candidate: Replacement) -> bool:
     """The rules alone keep only the last word of "1,095 days" or "one thousand days"."""
     return (
         candidate.kind == "amount"
-        and (unit := _PERIOD_UNIT.match(text, candidate.end)) is not None
+        and _PERIOD_UNIT.match(text, candidate.end) is not None
         and _CURRENCY_END.search(text, max(candidate.start - 5, 0), candidate.start) is None
-        and not (_THOUSANDS.match(text, candidate.start) and _LONG_UNIT_END.search(unit[0]))
     )
