@@ -18,5 +18,4 @@ in `tests/transport/test_accepting.py`, `test_dialer_continues_after_any_failure
 `tests/transport/test_dialing.py`, and `test_defect_in_an_admission_fails_only_that_call` in
 `tests/gateway/test_frontend_calls.py`. Reproduction: `transport/malformed_target_stops_gateway`.
 
-**Cost.** The frontend uses two more private names of aiohttp, whose minor version is pinned. An exception
-in a signature job still ends its process, and so the gateway; no input is known that raises one.
+**Cost.** The frontend uses two more private names of aiohttp, whose minor version is pinned.

@@ -162,6 +162,8 @@ class Driver:
 
     async def _run_job(self, job: effects.RunJob) -> None:
         result = await self._verifiers.submit(job.function, *job.arguments)
+        if result is None:  # After a failed job, the batch times out and is repeated.
+            return
         self._perform_effects(
             self.executor.handle_job_result(job.job_id, result, now_ms=read_clock_ms())
         )

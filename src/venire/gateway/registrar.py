@@ -155,7 +155,7 @@ class LedgerRegistrar(Registrar):
         if link := self.links.get(public_key):
             self._update_link(link)
 
-    async def _verify_entry(self, entry: Join | Leave) -> bool:
+    async def _verify_entry(self, entry: Join | Leave) -> bool | None:
         async with self._verification_lock:
             check = build_signature_check(self._ledger, entry)
             return await self._follower.pools.general.submit(check.function, *check.arguments)
@@ -163,9 +163,9 @@ class LedgerRegistrar(Registrar):
     async def _admit_node(self, link: Link) -> None:
         public_key, invite_key = link.join.public_key, link.join.invite.invite_key
         is_member = public_key in self._ledger.membership.members
-        if not is_member and not await self._verify_entry(link.join):
+        if not is_member and not (is_valid := await self._verify_entry(link.join)):
             # A ledger that is behind may lack the operator key that signed the invite.
-            if self._follower.is_current():
+            if is_valid is not None and self._follower.is_current():
                 update = MembershipUpdate("rejected", "the invite has an invalid signature")
                 self._send_membership(link, update)
             link.close()

@@ -1,6 +1,7 @@
 """Child processes for CPU-bound work. blst holds the GIL, so threads would stall the event loop."""
 
 import asyncio
+import logging
 import os
 import pickle
 import signal
@@ -17,6 +18,8 @@ from typing import Any, Final, TypeAlias, TypeVar
 
 from venire.errors import VenireError
 from venire.transport.framing import FrameConnection
+
+logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 _Job: TypeAlias = tuple[list[bytes], asyncio.Future[Any]]
@@ -61,12 +64,23 @@ def fork_child(serve: Callable[[socket.socket], None], *, name: str) -> socket.s
         os._exit(0)
 
 
+def _run_job(function: Callable[..., Result], arguments: tuple[Any, ...]) -> Result | None:
+    """Only a fault of this machine ends the process. Other replicas would not share that result."""
+    try:
+        return function(*arguments)
+    except (MemoryError, OSError):
+        raise
+    except Exception:
+        logger.exception("a job failed")
+        return None
+
+
 def _serve_jobs(parent_socket: socket.socket) -> None:
     connection: Connection[Any, Any] = Connection(parent_socket.detach())
     with suppress(EOFError, ConnectionError):
         while True:
             function, arguments = connection.recv()
-            connection.send(function(*arguments))
+            connection.send(_run_job(function, arguments))
 
 
 class _Child(FrameConnection):
@@ -126,7 +140,10 @@ class ProcessPool:
         """Return whether every process hangs, so that no job completes."""
         return sum(not child.is_responsive() for child in self._children) == len(self._sockets)
 
-    def submit(self, function: Callable[..., Result], *arguments: Any) -> asyncio.Future[Result]:
+    def submit(
+        self, function: Callable[..., Result], *arguments: Any
+    ) -> asyncio.Future[Result | None]:
+        """The result is None if `function` raises an exception, which the child logs."""
         return self._enqueue_job(self._jobs, function, arguments)
 
     def broadcast(self, function: Callable[..., None], *arguments: Any) -> None:

@@ -309,12 +309,13 @@ class Replica(ABC):
                 rounds := list(islice(self._iterate_agreed_rounds(), _MAX_RECOVERED_ROUND_COUNT))
             ):
                 continue
-            signatures, invalid_indices = await self.pools.beacon.submit(
+            result = await self.pools.beacon.submit(
                 recover_signatures,
                 self.ledger.genesis.beacon_key,
                 [signer.share_key for signer in signers],
                 [(agreed.header.compute_hash(), agreed.shares) for agreed in rounds],
             )
+            signatures, invalid_indices = result or ([], [])
             for agreed, signature in zip(rounds, signatures, strict=False):
                 self._apply_signed_round(SignedHeader(agreed.header, signature), agreed.entries)
             if invalid_indices:

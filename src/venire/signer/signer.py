@@ -115,10 +115,10 @@ class Signer(Replica):
             commitments.add(commitment)
             self._start_checks(entry)
 
-    def _submit_check(self, check: SignatureCheck) -> asyncio.Future[bool]:
+    def _submit_check(self, check: SignatureCheck) -> asyncio.Future[bool | None]:
         return self.pools.general.submit(check.function, *check.arguments)
 
-    def _start_checks(self, entry: Entry) -> list[asyncio.Future[bool]] | None:
+    def _start_checks(self, entry: Entry) -> list[asyncio.Future[bool | None]] | None:
         checks = list_signature_checks(self.ledger, entry)
         return None if checks is None else list(map(self._start_check, checks))
 
