@@ -1,7 +1,10 @@
 """Model files reach nodes in paced chunks, through caches, and across restarts."""
 
+import socket
+
 import pytest
 
+from tests.delivery.harness import wait_until
 from tests.delivery.test_tasks import FAULTS
 from tests.model.samples import encode_model, generate_encoder
 from tests.support.fakes import FakeEngine
@@ -53,3 +56,19 @@ async def test_restarted_node_resumes_its_download(network, stored_data, expecte
     assert network.message_counts[FetchModel] == expected_chunk_count
     assert list(path.parent.iterdir()) == [path]
     assert path.read_bytes() == MODEL_DATA
+
+
+async def test_node_that_pipelines_requests_gets_one_chunk(network, caplog):
+    caplog.set_level("INFO")
+    [node] = await network.add_nodes(1)
+    [session], [link] = node._sessions, network.links.values()
+    # The kernel then acknowledges less than a chunk.
+    session.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    session.transport.pause_reading()
+    start_bytes = network.relay.sent_bytes
+    for count in (1, 2):
+        session.send_message(FetchModel(MODEL_ID, 0))
+        end_bytes = start_bytes + count * MODEL_CHUNK_SIZE_BYTES
+        await wait_until(lambda end_bytes=end_bytes: network.relay.sent_bytes >= end_bytes)
+    await wait_until(lambda: link not in network.sender._model_server._latest_queries)
+    assert "FetchModel before" in "".join(getattr(item, "error", "") for item in caplog.records)

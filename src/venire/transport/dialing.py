@@ -25,8 +25,8 @@ _TCP_TIMEOUT_OPTIONS: Final = {
     "TCP_KEEPCNT": 5,
     "TCP_USER_TIMEOUT": 10_000,
 }
-# Linux's `struct tcp_info` up to `tcpi_min_rtt`, in microseconds.
-_TCP_INFO: Final = struct.Struct("148xI")
+# `tcpi_bytes_acked` and `tcpi_min_rtt`, in microseconds, of Linux's `struct tcp_info`.
+_TCP_INFO: Final = struct.Struct("120xQ20xI")
 
 
 class AddressError(VenireError, ValueError):
@@ -70,11 +70,20 @@ def read_round_trip_ms(transport: asyncio.BaseTransport) -> float:
 
     It is 0 on platforms other than Linux.
     """
+    return _read_tcp_info(transport)[1] / 1000
+
+
+def read_acknowledged_size(transport: asyncio.BaseTransport) -> int:
+    """Return how many bytes the peer has acknowledged. It is 0 on platforms other than Linux."""
+    return _read_tcp_info(transport)[0]
+
+
+def _read_tcp_info(transport: asyncio.BaseTransport) -> tuple[int, ...]:
     if sys.platform != "linux":
-        return 0.0
+        return 0, 0
     connection_socket = transport.get_extra_info("socket")
     info = connection_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return float(_TCP_INFO.unpack(info)[0] / 1000)
+    return _TCP_INFO.unpack(info)
 
 
 async def maintain_connection(

@@ -29,7 +29,7 @@ from venire.replica.processes import fork_child
 from venire.service import run_service
 from venire.transport import tls
 from venire.transport.accepting import AnonymousConnection, Listener, open_server_sockets
-from venire.transport.dialing import enable_keepalive, read_round_trip_ms
+from venire.transport.dialing import enable_keepalive, read_acknowledged_size, read_round_trip_ms
 from venire.transport.messaging import MessageConnection, PeerError, encode_message
 from venire.transport.revocation import RevocationSet
 
@@ -97,6 +97,8 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         self._queue_size_bytes = 0
         self._limit_timer: asyncio.TimerHandle | None = None
         self._revocations_digest = b""
+        # The least `read_acknowledged_size` of a node that has its previous model chunk.
+        self._chunk_end_bytes = 0
         self.is_admitted = False
         # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
         self.credit_count = _INITIAL_CREDIT_COUNT
@@ -109,6 +111,18 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
             self._raise_frame_limit(command.max_reply_size_bytes)
         self.credit_count = min(self.credit_count + 2, 4096)
         self.send_frame(command.frame)
+
+    def send_model_chunk(self, command: SendModelChunk) -> None:
+        """A request frees the node's slot, so a pipelined one would fill the uplink's queue."""
+        if self.transport.is_closing():
+            return
+        size_bytes = read_acknowledged_size(self.transport)
+        if 0 < size_bytes < self._chunk_end_bytes:
+            self.reject_peer(PeerError("the node sent FetchModel before it had the previous chunk"))
+            return
+        frame = encode_message(messages.ModelChunk(read_model_chunk(command.path, command.offset)))
+        self._chunk_end_bytes = size_bytes + len(frame)
+        self.deliver_frame(Deliver([self._link_id], frame))
 
     def send_revocations(self, digest: bytes, frame: bytes) -> None:
         if self.is_admitted and self._revocations_digest != digest and self.send_frame(frame):
@@ -236,8 +250,9 @@ class Relay(ProcessConnection[RelayCommand]):
                 link.close()
             return
         if isinstance(message, SendModelChunk):
-            chunk = messages.ModelChunk(read_model_chunk(message.path, message.offset))
-            message = Deliver([message.link_id], encode_message(chunk))
+            if link := self.links.get(message.link_id):
+                link.send_model_chunk(message)
+            return
         for link_id in message.link_ids:
             if link := self.links.get(link_id):
                 link.deliver_frame(message)
