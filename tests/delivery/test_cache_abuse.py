@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 
 import pytest
@@ -13,8 +14,12 @@ from tests.support.ports import allocate_address
 from venire.clock import read_clock_ms
 from venire.protocol import messages
 from venire.transport import blobs
+from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobServer, encode_response
 from venire.transport.dialing import parse_address
+
+# Beyond what a cache on loopback may need, and far within the tests' fetch timeout of 30 s.
+LATE_DELAY_S = 0.3
 
 
 @pytest.mark.parametrize(("majority_version", "minority_version"), [(3, 2), (2, 3)])
@@ -89,7 +94,20 @@ async def test_uploads_to_a_cache_port_do_not_pause_its_node(network):
     assert node.meter.find_pause_reason() == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reports stop the use of caches")
+async def test_cache_port_runs_up_a_bounded_debt_in_the_grace_time(network, monkeypatch):
+    monkeypatch.setattr("venire.node.node._PAUSE_GRACE_S", 3_600)
+    network.start_gateway()
+    config = replace(network.create_node_config(is_cache=True), bandwidth_limit_mbit_s=0.01)
+    await network.wait_for_model([node := network.start_node(config)], network.keys.model_id)
+    client, url = BlobClient(allows_private_addresses=True), get_cache_url(node)
+    for _ in range(500):
+        await client.fetch_body(
+            blobs.parse_cache_url(url), blobs.DESCRIPTION_PATH, max_size_bytes=0, timeout_s=60
+        )
+    client.close()
+    assert 0 < node.meter.compute_bandwidth_debt_s() < 15
+
+
 async def test_next_task_goes_directly_after_every_checker_fell_back(network, monkeypatch):
     monkeypatch.setattr(blobs, "_TIMEOUT_MARGIN_MS", 3_600_000)
     network.start_gateway()
@@ -107,7 +125,15 @@ async def test_next_task_goes_directly_after_every_checker_fell_back(network, mo
     assert not network.sender.send_task(task, list_keys(nodes)).cached_keys
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late stripe is not reported")
+async def test_fallbacks_of_a_minority_suspend_no_cache(network):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(16), await network.add_caches(2)
+    await network.run_task(nodes, task := network.build_task())
+    for key in list_keys(nodes[:8]) * 2:
+        network.sender.handle_message(network.links[key], messages.FetchTask(task.task_id))
+    assert network.sender.count_usable_caches() == 2
+
+
 async def test_cache_whose_stripes_always_arrive_after_the_votes_is_excluded(network):
     network.start_gateway()
     nodes, [cache, *_] = await network.add_nodes(8), await network.add_caches(6)
@@ -118,12 +144,30 @@ async def test_cache_whose_stripes_always_arrive_after_the_votes_is_excluded(net
         await wait_until(
             lambda: len(responses) == len(nodes) or network.sender.get_failed_addresses()
         )
+        await asyncio.sleep(LATE_DELAY_S)
         while responses:
             cache.send_blob(*responses.pop())
     assert network.sender.get_failed_addresses() == [get_cache_url(cache)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a description's key is unproved")
+async def test_cache_that_is_only_sometimes_late_is_not_reported(network):
+    network.start_gateway()
+    nodes, [cache, *_] = await network.add_nodes(8), await network.add_caches(6)
+    loop, sessions = asyncio.get_running_loop(), [item for node in nodes for item in node._sessions]
+
+    def list_late_counts():
+        return [session.late_counts[get_cache_url(cache)] for session in sessions]
+
+    for _ in range(6):
+        cache._cache._send_blob = partial(loop.call_later, LATE_DELAY_S, cache.send_blob)
+        await network.run_task(nodes)
+        await asyncio.sleep(LATE_DELAY_S)
+        cache._cache._send_blob = cache.send_blob
+        while any(list_late_counts()):
+            await network.run_task(nodes)
+    assert network.message_counts[messages.CacheMiss] == 0
+
+
 async def test_cache_cannot_direct_blobs_to_another_node(network):
     network.start_gateway()
     nodes, [victim] = await network.add_nodes(5), await network.add_nodes(1)

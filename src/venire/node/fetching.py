@@ -15,6 +15,7 @@ from venire.transport.blobs import (
     compute_fetch_timeout_ms,
     compute_stream_token,
     decrypt_blob,
+    estimate_fetch_time_ms,
     format_blob_path,
     parse_cache_url,
 )
@@ -23,6 +24,11 @@ from venire.transport.stripes import decode_stripes
 
 # After this many timeouts, congestion is no longer the likely cause of a missing stripe.
 _STALL_TIMEOUT_COUNT: Final = 3
+# A surplus stripe is late after its estimate and two of these. The sockets are read between the
+# two, so that a task that blocks this process makes no stripe late.
+_LATENESS_STEP_S: Final = 0.05
+# A cache is reported once this many of its stripes in a row were late, which no jitter explains.
+_MAX_LATE_COUNT: Final = 5
 
 
 def _resolve_urls(session: Session, cache_indices: Sequence[int]) -> list[str]:
@@ -77,7 +83,7 @@ class BlobFetch:
         handle_plaintext: BodyHandler,
     ) -> None:
         allow_stripes(client, session, reference)
-        urls = _resolve_urls(session, reference.cache_indices)
+        urls = self._urls = _resolve_urls(session, reference.cache_indices)
         self._session = session
         self._reference = reference
         self._handle_plaintext: BodyHandler | None = handle_plaintext
@@ -102,6 +108,11 @@ class BlobFetch:
         self._timer = asyncio.get_running_loop().call_later(
             timeout_ms / 1000, self._handle_timeout, timeout_ms
         )
+        self._lateness_timer = asyncio.get_running_loop().call_later(
+            estimate_fetch_time_ms(reference, session.round_trip_ms) / 1000 + _LATENESS_STEP_S,
+            self._schedule_lateness_check,
+        )
+        self._late_indices: set[int] = set()
         self._has_reported = False
 
     def _handle_body(self, index: int, body: bytes | None) -> None:
@@ -110,6 +121,8 @@ class BlobFetch:
             return
         if body and sha256(body).digest() == self._digests[index]:
             stripes[index] = body
+            if index not in self._late_indices:
+                self._session.late_counts.pop(self._urls[index], None)
             if len(stripes) == reference.data_stripe_count:
                 data = decode_stripes(
                     stripes, size_bytes=reference.size_bytes, stripe_count=len(self._digests)
@@ -119,6 +132,16 @@ class BlobFetch:
             self._close()
         elif len(stripes) + len(self._pending_connections) < reference.data_stripe_count:
             self._pass_result(None)
+
+    def _schedule_lateness_check(self) -> None:
+        """Only the arrival of enough other stripes shows that this node's link is not the cause."""
+        if len(self._stripes) >= self._reference.data_stripe_count:
+            loop = asyncio.get_running_loop()
+            self._lateness_timer = loop.call_later(_LATENESS_STEP_S, self._record_late_stripes)
+
+    def _record_late_stripes(self) -> None:
+        self._late_indices.update(self._pending_connections)
+        self._session.late_counts.update(self._urls[index] for index in self._late_indices)
 
     def _handle_timeout(self, timeout_ms: float) -> None:
         """If the blob is incomplete, the uplink or this machine may be slow, not the caches."""
@@ -131,6 +154,7 @@ class BlobFetch:
 
     def _close(self) -> None:
         self._timer.cancel()
+        self._lateness_timer.cancel()
         for connection in self._pending_connections.values():
             connection.abort()
         self._pending_connections.clear()
@@ -138,7 +162,11 @@ class BlobFetch:
         self._pass_result(None)
 
     def _report_misses(self) -> None:
-        missed = tuple(index for index in range(len(self._digests)) if index not in self._stripes)
+        missed = tuple(
+            index
+            for index, url in enumerate(self._urls)
+            if index not in self._stripes or self._session.late_counts[url] >= _MAX_LATE_COUNT
+        )
         # A gateway of 0.2.0 sends no stripes, and attributes every report to the first cache.
         if missed and not self._has_reported and (self._reference.stripe_digests or missed[0] == 0):
             self._has_reported = True

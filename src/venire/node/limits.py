@@ -96,6 +96,10 @@ class UsageMeter:
         if self._bandwidth:
             self._bandwidth.charge_units(size_bytes)
 
+    def compute_bandwidth_debt_s(self) -> float:
+        """Return how long the present pause for the bandwidth limit will last."""
+        return max(self._bandwidth.paused_until_s - time.monotonic(), 0) if self._bandwidth else 0
+
     def find_pause_reason(self) -> str:
         """Return why the node must take no work now, or an empty string."""
         if self._intervals:

@@ -41,6 +41,8 @@ _STATUS_INTERVAL_S: Final = 120.0
 # A node that pauses still answers for this long, because a gateway may have committed to an
 # eligible set with this node in it. The pause is longer by what those tasks cost.
 _PAUSE_GRACE_S: Final = 2.0
+# Anyone can use a cache's port, so its grace time ends at a debt that gateways' tasks do not reach.
+_MAX_CACHE_DEBT_S: Final = 10.0
 _LIMIT_CHECK_INTERVAL_S: Final = 0.5
 # What a cache without a bandwidth limit offers to gateways.
 _DEFAULT_CACHE_UPLOAD_MBIT_S: Final = 50.0
@@ -94,7 +96,7 @@ class Node:
         self._cache = BlobServer(
             CacheDescription(1, upload_mbit_s, self.identity.join.public_key),
             charge_sent_bytes=self.meter.charge_sent_bytes,
-            is_paused=self._is_refusing_work,
+            is_paused=self._is_cache_paused,
             send_blob=self.send_blob,
         )
         self._is_leaving = False
@@ -297,6 +299,9 @@ class Node:
     def _is_refusing_work(self) -> bool:
         is_paused = bool(self.report.pause_reason)
         return is_paused and time.monotonic() > self._pause_start_s + _PAUSE_GRACE_S
+
+    def _is_cache_paused(self) -> bool:
+        return self._is_refusing_work() or self.meter.compute_bandwidth_debt_s() > _MAX_CACHE_DEBT_S
 
     def _poll_limits(self) -> None:
         if not self._finished.done():

@@ -1,5 +1,6 @@
 """A node's connection to one gateway."""
 
+from collections import Counter
 from typing import Protocol
 
 import msgspec
@@ -36,6 +37,7 @@ class Session(MessageConnection[GatewayMessage]):
         self.unavailable_model_ids: set[bytes] = set()
         self.cache_urls: tuple[str, ...] = ()
         self.streams: dict[str, StripeStream] = {}  # By cache URL.
+        self.late_counts: Counter[str] = Counter()  # Of consecutive stripes, by cache URL.
         self.round_trip_ms = 0.0
         self._handler = handler
         self._gateway_clock = RemoteClock()

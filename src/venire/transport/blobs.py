@@ -72,15 +72,21 @@ def compute_stream_token(secret: bytes, cache_address: str) -> bytes:
 
 
 def compute_fetch_timeout_ms(reference: BlobReference, round_trip_ms: float) -> float:
-    """`round_trip_ms` is the node's to the gateway, which bounds its distance to the caches."""
+    connection_ms = round_trip_ms + reference.round_trip_ms
+    return connection_ms + estimate_fetch_time_ms(reference, round_trip_ms) + _TIMEOUT_MARGIN_MS
+
+
+def estimate_fetch_time_ms(reference: BlobReference, round_trip_ms: float) -> float:
+    """Return the time that a stripe may need on an open connection.
+
+    `round_trip_ms` is the node's to the gateway, which bounds its distance to the caches.
+    """
     stripe_size_bytes = reference.size_bytes / reference.data_stripe_count
-    # A new connection takes one more.
-    round_trip_count = math.ceil(math.log2(1 + stripe_size_bytes / INITIAL_WINDOW_SIZE_BYTES)) + 1
+    round_trip_count = math.ceil(math.log2(1 + stripe_size_bytes / INITIAL_WINDOW_SIZE_BYTES))
     return (
         round_trip_count * (round_trip_ms + reference.round_trip_ms)
         + reference.queue_time_ms
         + len(reference.cache_indices) * stripe_size_bytes / _MIN_BYTES_PER_MS
-        + _TIMEOUT_MARGIN_MS
     )
 
 

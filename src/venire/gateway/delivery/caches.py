@@ -5,6 +5,7 @@ import heapq
 import logging
 import math
 import random
+import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -13,14 +14,16 @@ from typing import Final
 
 import msgspec
 
-from venire.gateway.delivery.links import Link
-from venire.protocol.messages import MAX_CACHE_CONNECTION_COUNT
+from venire.gateway.delivery.links import Link, deliver_message
+from venire.protocol.encoding import HASH_SIZE_BYTES
+from venire.protocol.messages import MAX_CACHE_CONNECTION_COUNT, StoreBlob
 from venire.transport.blob_client import BlobClient
 from venire.transport.blobs import (
     DESCRIPTION_PATH,
     CacheDescription,
     CacheUrl,
     CacheUrlError,
+    format_blob_path,
     parse_cache_url,
 )
 from venire.transport.rates import BYTES_PER_MBIT
@@ -29,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 # A cache that does not describe itself within this time is too slow to use.
 _CHECK_INTERVAL_S: Final = 1.0
+_PROBE_TTL_MS: Final = 5_000
 # The share of a cache's upload rate that its gateway uses. Other gateways use a part of that.
 _RATE_SHARE: Final = 0.75
 # The caches that can serve all recipients in this time are equally good.
@@ -47,10 +51,12 @@ class Cache:
     # Each cache is assigned to one gateway, so that gateways need not share their load estimates.
     is_assigned: bool = False
     description: CacheDescription | None = None
+    confirmed_key: bytes | None = None  # Of the node whose probe it has served.
     check_time_s: float = -math.inf
     bytes_per_s: float = 0.0  # The part of its upload rate that this gateway uses.
     round_trip_ms: float = 0.0
     idle_time_s: float = 0.0  # When it will have served every reference to it.
+    suspended_until_s: float = 0.0  # While the reports on a failed blob are outstanding.
     saturated_until_s: float = 0.0  # Until then, no model chunk waits for it.
     backoff_s: float = 0.0
     excluded_until_s: float = 0.0
@@ -65,8 +71,14 @@ class Cache:
 
 class CachePool:
     def __init__(
-        self, links: Mapping[bytes, Link], client: BlobClient, *, has_origin: bool
+        self,
+        links: Mapping[bytes, Link],
+        client: BlobClient,
+        *,
+        gateway_name: str,
+        has_origin: bool,
     ) -> None:
+        self._gateway_name = gateway_name
         self._links = links
         self._client = client
         self._has_origin = has_origin
@@ -107,7 +119,7 @@ class CachePool:
         return self._links.get(cache.description.public_key or b"") if cache.description else None
 
     def is_usable(self, cache: Cache) -> bool:
-        return cache.check_time_s >= cache.excluded_until_s and self._is_reachable(cache)
+        return self._has_passed_check(cache) and cache.suspended_until_s <= time.monotonic()
 
     def list_usable_caches(self) -> list[Cache]:
         return list(filter(self.is_usable, self._caches))
@@ -148,30 +160,61 @@ class CachePool:
                 cache
                 for cache in self._caches
                 if cache.excluded_until_s < now_s
-                and (not self.is_usable(cache) or cache.check_time_s + _MAX_BACKOFF_S < now_s)
+                and (
+                    not self._has_passed_check(cache) or cache.check_time_s + _MAX_BACKOFF_S < now_s
+                )
             ]
             due_caches.sort(key=lambda cache: cache.check_time_s)
-            checks = map(self._check_cache, due_caches[:MAX_CACHE_CONNECTION_COUNT])
+            probes: dict[Link, StoreBlob] = {}
+            checks = [
+                self._check_cache(cache, probes)
+                for cache in due_caches[:MAX_CACHE_CONNECTION_COUNT]
+            ]
             await asyncio.gather(asyncio.sleep(_CHECK_INTERVAL_S), *checks)
             self._update_working_set()
 
-    async def _check_cache(self, cache: Cache) -> None:
+    async def _check_cache(self, cache: Cache, probes: dict[Link, StoreBlob]) -> None:
         start_s = time.monotonic()
         body = await self._client.fetch_body(
             cache.url, DESCRIPTION_PATH, max_size_bytes=0, timeout_s=_CHECK_INTERVAL_S
         )
-        cache.check_time_s = start_s
         try:
-            cache.description = msgspec.json.decode(body or b"", type=CacheDescription)
+            description = msgspec.json.decode(body or b"", type=CacheDescription)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
-            cache.description = None
+            cache.check_time_s, cache.description = start_s, None
             return
-        if (link := self.get_link(cache)) is None and cache.description.public_key:
-            cache.description = None  # Its distance is unknown until its node has connected.
+        link = self._links.get(public_key) if (public_key := description.public_key) else None
+        if (
+            link
+            and public_key != cache.confirmed_key
+            and await self._probe_cache(cache, link, probes)
+        ):
+            cache.confirmed_key = public_key
+        cache.check_time_s, cache.description = start_s, description
+        # Its distance is unknown until its node has connected.
+        if public_key and not (link and public_key == cache.confirmed_key):
+            cache.description = None
             return
         cache.round_trip_ms = link.round_trip_ms if link else 1000 * (time.monotonic() - start_s)
         share = _RATE_SHARE if cache.is_assigned else _RATE_SHARE / self._gateway_count
-        cache.bytes_per_s = share * cache.description.upload_mbit_s * BYTES_PER_MBIT
+        cache.bytes_per_s = share * description.upload_mbit_s * BYTES_PER_MBIT
+
+    async def _probe_cache(self, cache: Cache, link: Link, probes: dict[Link, StoreBlob]) -> bool:
+        """Return whether `cache` serves a random blob that only the node of `link` has received.
+
+        The caches that name one node share its entry in `probes`, which bounds its traffic.
+        """
+        if (blob := probes.get(link)) is None:
+            data = secrets.token_bytes(HASH_SIZE_BYTES)
+            blob = probes[link] = StoreBlob(sha256(data).digest(), data, _PROBE_TTL_MS)
+            deliver_message(blob, [link])
+        path = format_blob_path(self._gateway_name, blob.digest)
+        return blob.data == await self._client.fetch_body(
+            cache.url, path, max_size_bytes=len(blob.data), timeout_s=_CHECK_INTERVAL_S
+        )
+
+    def _has_passed_check(self, cache: Cache) -> bool:
+        return cache.check_time_s >= cache.excluded_until_s and self._is_reachable(cache)
 
     def _is_reachable(self, cache: Cache) -> bool:
         if cache.description and cache.description.public_key is None:

@@ -31,6 +31,8 @@ SPARE_CACHE_COUNT: Final = 3
 # A cache has failed if half of a blob's recipients say so, which a dishonest fifth cannot fake
 # unless the recipients are few.
 _MIN_MISS_COUNT: Final = 5
+# A checker's report on an incomplete blob follows its fallback within this many fetch timeouts.
+_REPORT_TIMEOUT_COUNT: Final = 4
 # Each site of a CDN pulls a blob. The bound keeps a dishonest checker from draining the uplink.
 _MAX_PULLS_PER_CACHE: Final = 16
 
@@ -48,6 +50,7 @@ class Publication:
     # The checkers of its task, in all link versions and in the one that it serves.
     checker_count: int = 0
     recipient_count: int = 0
+    fallback_count: int = 0  # Of the checkers that have asked the gateway instead.
     # The caches that each node may still report, in the order of its reference.
     assignments: dict[Link, Sequence[Cache]] = field(default_factory=dict)
     request_counts: Counter[Cache] = field(default_factory=Counter)
@@ -80,7 +83,12 @@ class Publisher:
         self.origin = BlobServer(CacheDescription(1, upload_mbit_s=10_000))
         self._tasks = BackgroundTasks()
         self._publications: dict[bytes, Publication] = {}  # By digest.
-        self.pool = CachePool(links, self._client, has_origin=bool(config.origin_listen_address))
+        self.pool = CachePool(
+            links,
+            self._client,
+            gateway_name=config.name,
+            has_origin=bool(config.origin_listen_address),
+        )
 
     async def run(self) -> None:
         coroutines = [self._tasks.run(), self.pool.run()]
@@ -150,6 +158,17 @@ class Publisher:
                         and publication.has_majority_against(cache)
                     ):
                         self.pool.exclude_cache(cache)
+
+    def handle_fallback(self, publication: Publication, timeout_ms: float) -> None:
+        """Once most checkers have fallen back, name none of its caches until they have reported.
+
+        That adds no back-off, because the uplink or the checkers may have been slow.
+        """
+        publication.fallback_count += 1
+        if publication.fallback_count == max(_MIN_MISS_COUNT, publication.checker_count // 2 + 1):
+            end_s = time.monotonic() + _REPORT_TIMEOUT_COUNT * timeout_ms / 1000
+            for cache in publication.caches:
+                cache.suspended_until_s = end_s
 
     def _assign_caches(
         self,

@@ -41,6 +41,12 @@ class Delivery(NamedTuple):
     round_trip_count: int  # Until such a node's reply: 1, or 2 if it must request the inputs.
 
 
+class _Fallback(NamedTuple):
+    task: Task
+    publication: Publication
+    timeout_ms: float
+
+
 @dataclass(slots=True)
 class _TaskBlob:
     """What the tasks that differ only in their ID, their times and their draw have in common."""
@@ -65,7 +71,7 @@ class TaskSender:
         self._model_server = ModelServer(config.model_directory, self._publisher, self._budget)
         self._blobs: dict[Task, _TaskBlob] = {}
         # By task ID: the task that each node may still fetch from the gateway, once.
-        self._fallbacks: dict[int, dict[Link, Task]] = {}
+        self._fallbacks: dict[int, dict[Link, _Fallback]] = {}
         self._subscriptions = Subscriptions(self._pool)
         self._was_striped = True  # Whether most nodes of the latest committee took stripes.
         self._relays: set[RelayConnection] = set()
@@ -124,8 +130,9 @@ class TaskSender:
                 if not (is_striped and self._subscriptions.forward_stripes(item, group)):
                     round_trip_count = 2
                 for reference, recipients in self._build_references(item, group, is_striped):
-                    self._send_reference(task, reference, recipients)
-                    fallback_ms = max(fallback_ms, compute_fetch_timeout_ms(reference, 0))
+                    fallback = _Fallback(task, item, compute_fetch_timeout_ms(reference, 0))
+                    self._send_reference(fallback, reference, recipients)
+                    fallback_ms = max(fallback_ms, fallback.timeout_ms)
         self._send_directly(task, [link for link in links if link not in cached_links])
         cached_keys = [link.join.public_key for link in cached_links]
         return Delivery(cached_keys, fallback_ms, round_trip_count)
@@ -141,11 +148,8 @@ class TaskSender:
                 self._counts["cache_misses"] += 1
                 self._publisher.handle_miss(link, message)
             case messages.FetchTask():
-                task = self._fallbacks.get(message.task_id, {}).pop(link, None)
-                if task and (now_ms := read_clock_ms()) < task.sent_ms + task.ttl_ms:
-                    self._counts["fallback_tasks"] += 1
-                    # The time that the caches took must not expire the task at its node.
-                    self._send_directly(replace(task, sent_ms=now_ms), [link])
+                if fallback := self._fallbacks.get(message.task_id, {}).pop(link, None):
+                    self._send_fallback(fallback, link)
             case messages.FetchModel():
                 self._subscriptions.add_link(link)
                 self._model_server.handle_query(link, message)
@@ -167,6 +171,15 @@ class TaskSender:
             blob.publications.clear()
         self._subscriptions.set_urls(policy.caches, self._links.values())
 
+    def _send_fallback(self, fallback: _Fallback, link: Link) -> None:
+        task, now_ms = fallback.task, read_clock_ms()
+        if task.draw:
+            self._publisher.handle_fallback(fallback.publication, fallback.timeout_ms)
+        if now_ms < task.sent_ms + task.ttl_ms:
+            self._counts["fallback_tasks"] += 1
+            # The time that the caches took must not expire the task at its node.
+            self._send_directly(replace(task, sent_ms=now_ms), [link])
+
     def _send_directly(self, task: Task, links: Sequence[Link]) -> None:
         if links:
             self._deliver_task(task, compress_task(task), links)
@@ -186,13 +199,16 @@ class TaskSender:
         )
         return min(size_bytes + messages.MAX_METADATA_SIZE_BYTES, messages.MAX_TASK_SIZE_BYTES)
 
-    def _send_reference(self, task: Task, reference: BlobReference, links: Sequence[Link]) -> None:
+    def _send_reference(
+        self, fallback: _Fallback, reference: BlobReference, links: Sequence[Link]
+    ) -> None:
+        task = fallback.task
         message = messages.CachedTask(task.task_id, task.sent_ms, task.ttl_ms, task.draw, reference)
         self._deliver_task(task, message, links)
         if task.task_id not in self._fallbacks:
             loop = asyncio.get_running_loop()
             loop.call_later(2 * task.ttl_ms / 1000, self._fallbacks.pop, task.task_id)
-        self._fallbacks.setdefault(task.task_id, {}).update(dict.fromkeys(links, task))
+        self._fallbacks.setdefault(task.task_id, {}).update(dict.fromkeys(links, fallback))
         self._counts["cached_tasks"] += len(links)
 
     def _build_references(
