@@ -1,11 +1,15 @@
-# The upgraded operator cannot change keys or erase until a gateway is upgraded (open)
+# The upgraded operator could not change keys or erase until a gateway was upgraded
 
 **Found by** an independent tester, a model, with `v3/key_revoke_fails_before_gateway_upgrade`.
 
 **Cause.** Gateways of 0.3.0 report no fingerprints of their secret. After a rotation, decrypting the tenants proves only one of
-its generations, so the command refuses.
+its generations, and the command demanded all.
 
-**Open.** No fix was tried: accepting an unchecked secret was the worse bug. Upgrade one gateway first, or use the command of
-0.3.0.
+**Fix.** A change of the tenants is encrypted with the latest proven generation, which may be the one that encrypted them
+before. No unchecked secret encrypts anything. Delivering secrets to gateways still needs every generation proven.
 
-**Test.** `tests/deploy/test_keyrings.py::test_correct_secret_is_accepted_before_any_gateway_is_upgraded[1]`, expected to fail.
+**Tests.** `tests/deploy/test_keyrings.py`.
+
+**Cost.** If no tenant has changed since the last rotation, the change is under a replaced secret until the next one after
+a gateway's upgrade. A retired gateway could read a changed setting or a new key's hash from it. Creating a tenant is
+refused in that state.

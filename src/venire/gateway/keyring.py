@@ -72,6 +72,11 @@ def compute_fingerprint(secret: bytes) -> bytes:
     return hmac.digest(secret, encode_tag("secret-fingerprint"), "sha256")[:_FINGERPRINT_SIZE_BYTES]
 
 
+def read_record_generation(record: bytes) -> int:
+    """Return the generation that encrypted `record`, which `Keyring.decrypt_record` accepts."""
+    return int(_KEY_PREFIX.unpack_from(record)[0])
+
+
 class Keyring:
     def __init__(
         self, secret: bytes, generate_bytes: Callable[[int], bytes] = secrets.token_bytes

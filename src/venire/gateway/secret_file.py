@@ -92,10 +92,10 @@ def read_fingerprints(sealed: bytes) -> list[bytes]:
         return []
 
 
-def check_fingerprints(path: Path, keyring: Keyring, expected: Sequence[bytes]) -> None:
+def check_fingerprints(path: Path, keyring: Keyring, expected: Sequence[bytes | None]) -> None:
     """Raise ConfigError if a generation of `keyring`, which was read from `path`, differs."""
     for generation, fingerprint in enumerate(expected):
-        if keyring.fingerprints.get(generation, fingerprint) != fingerprint:
+        if fingerprint and keyring.fingerprints.get(generation, fingerprint) != fingerprint:
             raise ConfigError(
                 f"{path} holds a wrong generation {generation}; move it aside and keep it, and "
                 "copy gateway.secret from a gateway that serves"
