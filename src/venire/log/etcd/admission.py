@@ -19,7 +19,13 @@ from pathlib import Path
 from typing import Any, Final
 
 from venire.log.config import LogMemberConfig, LogPeer
-from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+from venire.log.etcd.channel import (
+    CALL_ERRORS,
+    MemberChannel,
+    create_channel_context,
+    messages,
+    reload_channel_context,
+)
 from venire.log.etcd.child import (
     FAILURE_PATTERN,
     MAX_LINE_SIZE_BYTES,
@@ -152,3 +158,4 @@ async def _repeat_request(config: LogMemberConfig, address: str, request: Any) -
             async with asyncio.timeout(5 * config.election_timeout_ms / 1000):
                 return await channel.send_request(request)
         await asyncio.sleep(_POLL_INTERVAL_S)
+        context = reload_channel_context(config.tls, context)

@@ -14,7 +14,7 @@ from h2.exceptions import H2Error, NoAvailableStreamIDError
 
 from venire.log.config import LOG_IDENTITY
 from venire.transport.dialing import parse_address
-from venire.transport.tls import TlsFiles, create_client_context
+from venire.transport.tls import TlsError, TlsFiles, create_client_context
 
 ResultT = TypeVar("ResultT")
 
@@ -42,6 +42,14 @@ def create_channel_context(tls: TlsFiles) -> ssl.SSLContext:
     context = create_client_context(tls)
     context.set_alpn_protocols(["h2"])
     return context
+
+
+def reload_channel_context(tls: TlsFiles, previous: ssl.SSLContext) -> ssl.SSLContext:
+    """A retry may succeed only with a new certificate. Its key is installed a moment earlier."""
+    try:
+        return create_channel_context(tls)
+    except TlsError:
+        return previous
 
 
 def start_call(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:

@@ -11,7 +11,13 @@ from typing import Any, Final
 import msgspec
 
 from venire.log.config import LOG_IDENTITY, LogMemberConfig, LogPeer
-from venire.log.etcd.channel import CALL_ERRORS, MemberChannel, create_channel_context, messages
+from venire.log.etcd.channel import (
+    CALL_ERRORS,
+    MemberChannel,
+    create_channel_context,
+    messages,
+    reload_channel_context,
+)
 from venire.log.etcd.child import run_child_etcd
 from venire.log.etcd.command import build_command, get_peer_url
 from venire.log.etcd.empty_wal import write_empty_wal
@@ -67,6 +73,7 @@ async def connect_to_quorum(config: LogMemberConfig) -> MemberChannel:
             cleanup.pop_all()
             return channel
         await asyncio.sleep(_POLL_INTERVAL_S)
+        context = reload_channel_context(config.tls, context)
 
 
 async def rejoin_cluster(config: LogMemberConfig) -> Etcd:
