@@ -56,6 +56,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True):
     has_ceremony: bool
     gateway_urls: list[str]
     has_public_https: bool
+    # Whether the machine awaits "start-stopped" and answers with "started", before "start".
+    starts_stopped_first: bool = False
 
 
 class _Token(msgspec.Struct, frozen=True, array_like=True):

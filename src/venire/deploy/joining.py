@@ -38,6 +38,7 @@ class MachineSetup:
         self._keys_path = directory / "signer/keys.json"
         self._session_directory = directory / f"enrollment-{self._client.session_id}"
         self._ceremony = Ceremony(self._session_directory)
+        self._running_roles: set[str] = set()
         create_directory(directory, mode=0o700)
         with _switch_to_owner(directory):
             self._client.persist_claim(self._session_directory / "claim")
@@ -70,12 +71,20 @@ class MachineSetup:
                 self._report("The signer has no keys, so it starts only after a resharing.")
                 processes = [process for process in processes if process.role != "signer"]
         self._client.send_file("configured")
+        roles: list[str] = [process.role for process in processes]
+        started_roles = []
+        if self._assignment.starts_stopped_first:
+            self._client.receive_file("start-stopped")
+            started_roles = self._start_stopped_voters(roles, uses_systemd=uses_systemd)
+            self._client.send_file("started")
         approved_roles = self._client.receive_file("start").decode().split()
         with _switch_to_owner(self._directory):
             for process in processes:
                 if process.role in approved_roles:
                     self._approve_restart(process.role)
-        self._start_processes([process.role for process in processes], uses_systemd=uses_systemd)
+        remaining_roles = [role for role in roles if role not in started_roles]
+        self._start_processes(remaining_roles, uses_systemd=uses_systemd)
+        self._wait_until_ready(roles)
         self._client.send_file("ready")
         self._client.receive_file("in-force")
         with _switch_to_owner(self._directory):
@@ -99,6 +108,7 @@ class MachineSetup:
             if name != process.name:
                 raise DeploymentError(f"{directory} belongs to {name}, expected {process.name}")
             if is_process_ready(process.role, config_path):
+                self._running_roles.add(process.role)
                 self._client.send_file("running")
 
     def _install_certificate(self, process: ProcessAssignment) -> None:
@@ -183,9 +193,25 @@ class MachineSetup:
             write_restart_approval(load_config(SignerConfig, path).data_directory)
         self._report(f"Too few machines remain to confirm that the {role}'s disk is current.")
 
+    def _start_stopped_voters(self, roles: Iterable[str], *, uses_systemd: bool) -> list[str]:
+        """Start and return the stopped log member and signer beside a running process.
+
+        The machine's turn comes too late for them: those that restart before it wait for them.
+        """
+        stopped_roles = [
+            role
+            for role in roles
+            if self._running_roles and role in {"log", "signer"} - self._running_roles
+            if not is_process_ready(role, self._directory / role / "config.toml")
+        ]
+        self._start_processes(stopped_roles, uses_systemd=uses_systemd)
+        # A log member needs a quorum of the others to catch up, so none may restart before.
+        self._wait_until_ready({"log"}.intersection(stopped_roles))
+        return stopped_roles
+
     def _start_processes(self, roles: Iterable[str], *, uses_systemd: bool) -> None:
-        config_paths = {role: self._directory / role / "config.toml" for role in roles}
-        for role, path in config_paths.items():
+        for role in roles:
+            path = self._directory / role / "config.toml"
             marker_path = path.with_name("restart-pending")
             was_ready = is_process_ready(role, path)
             if marker_path.exists() or not was_ready:
@@ -197,8 +223,10 @@ class MachineSetup:
                     while was_ready and is_process_ready(role, path):
                         time.sleep(_PROBE_INTERVAL_S)
                 marker_path.unlink(missing_ok=True)
-        for role, path in config_paths.items():
-            while not is_process_ready(role, path):
+
+    def _wait_until_ready(self, roles: Iterable[str]) -> None:
+        for role in roles:
+            while not is_process_ready(role, self._directory / role / "config.toml"):
                 time.sleep(_PROBE_INTERVAL_S)
 
     def _delete_old_shares(self, genesis: Genesis) -> None:

@@ -314,6 +314,7 @@ class Rollout:
                 has_ceremony=self._has_ceremony,
                 gateway_urls=self._inventory.list_gateway_urls(),
                 has_public_https=self._inventory.has_public_https(),
+                starts_stopped_first=not self._has_new_authority,
             )
             mailbox.sent["assignment"] = msgspec.json.encode(assignment)
             self._report(f"  {machine_name}: venire deploy join {server.create_token(mailbox)}")
@@ -369,10 +370,12 @@ class Rollout:
                 f"too few machines remain to confirm that the disks of {approved_roles} are "
                 "current; if none was restored from a copy, repeat the command with --trust-data"
             )
+        self._broadcast_file("start-stopped", b"")
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
                 self._mailboxes[name].sent["start"] = " ".join(approved_roles).encode()
             self._wait_for_file("ready", names)
+            self._wait_for_file("started", running)
 
     def _list_unconfirmable_roles(self) -> list[str]:
         """Return the roles that lost so many processes that the others cannot confirm a restart.
