@@ -82,6 +82,21 @@ groups:
         annotations:
           summary: The 99th percentile of latency is above 1 s.
 
+      # A deployment's certificates all expire on the same day, which stops the network.
+      - alert: VenireCertificateExpiring
+        expr: min by (job, member) (venire_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The TLS certificate of {{ $labels.member }} expires in {{ $value | humanizeDuration }}."
+
+      - alert: VenireCertificateExpiryImminent
+        expr: min by (job, member) (venire_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "The TLS certificate of {{ $labels.member }} expires in {{ $value | humanizeDuration }}."
+
       - alert: VenireScrapeFailing
         expr: up{job=~"venire.*"} == 0
         for: 2m

@@ -17,6 +17,8 @@ FAULTY_SIGNER = {'venire_member_healthy{member="signer-1",role="signers"}': "0+0
 REQUESTS = {"venire_gateway_requests_total": "0+1000", "venire_certified_total": "0+1000"}
 REJECTIONS = 'venire_gateway_rejections_total{status="503"}'
 BUCKET = 'venire_gateway_stage_duration_seconds_bucket{{le="{}",stage="total"}}'
+# promtool's clock starts at 0.
+EXPIRY = 'venire_certificate_expiry_timestamp_seconds{{member="{}"}}'
 # Each case has the replaced series, as "start+increase per scrape", and the expected alerts.
 CASES = {
     "idle": ({}, []),
@@ -27,6 +29,15 @@ CASES = {
     "no nodes": (
         {NODES: "0+0", "venire_answers_available": "0+0"},
         ["NoAnswers", "RoleBelowMinimum"],
+    ),
+    "certificate with 61 days": ({EXPIRY.format("log-0"): f"{61 * 86_400}+0"}, []),
+    "certificate with 59 days": (
+        {EXPIRY.format("CA"): f"{59 * 86_400}+0"},
+        ["CertificateExpiring"],
+    ),
+    "certificate with 13 days": (
+        {EXPIRY.format("signer-1"): f"{13 * 86_400}+0"},
+        ["CertificateExpiring", "CertificateExpiryImminent"],
     ),
     "no gateways": ({"up": "0+0"}, ["NoAnswers", "ScrapeFailing"]),
     "refusals": (REQUESTS | {"venire_refused_total": "0+20"}, ["RequestsRefused"]),

@@ -170,7 +170,8 @@ def test_unwritable_history_file_keeps_the_samples_in_memory(gateway):
 def test_dashboard_urls_follow_the_node_addresses():
     addresses = {"own": "a.example:7006", "near": "a.example:7007", "far": "[fd00::1]:9006"}
     gateways = [GatewaySpec(name, "", address) for name, address in addresses.items()]
-    assert derive_dashboard_urls(gateways, own_name="own", api_port=8443, is_https=True) == {
+    api_ports = {"own": 8443, "near": 8444, "far": 8443}
+    assert derive_dashboard_urls(gateways, api_ports, own_name="own", is_https=True) == {
         "near": "https://a.example:8444/",
         "far": "https://[fd00::1]:8443/",
     }

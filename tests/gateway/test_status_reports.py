@@ -2,12 +2,15 @@
 
 import asyncio
 import socket
+import time
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
 
 from tests.gateway.test_diagnosis import FakeGateway
+from tests.gateway.test_tenant_directory import start_network
 from venire.gateway.health import Health
 from venire.gateway.monitoring import status
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service
@@ -18,6 +21,12 @@ from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.policy import GatewaySpec
 from venire.replica import processes
 from venire.runtime import cancel_tasks
+from venire.transport.authority import (
+    create_authority,
+    generate_key_and_request,
+    issue_certificate,
+    issue_tls_files,
+)
 
 CHILD_ERROR = "a child process of the gateway is not responding"
 
@@ -30,7 +39,9 @@ def gateway(monkeypatch, tmp_path):
 @pytest.fixture
 def parts(gateway, monkeypatch):
     """The mocked parts of a healthy gateway with 24 nodes and one signer, and their reporter."""
-    monkeypatch.setattr(status, "time", SimpleNamespace(monotonic=lambda: gateway.time_s))
+    monkeypatch.setattr(
+        status, "time", SimpleNamespace(monotonic=lambda: gateway.time_s, time=time.time)
+    )
     parts = MagicMock()
     policy = SimpleNamespace(
         signers=[SimpleNamespace(name="signer")], gateways=[GatewaySpec("own", "", "a:7006")]
@@ -51,12 +62,17 @@ def parts(gateway, monkeypatch):
     parts.health.served_model_ids = {b"model"}
     parts.health.find_model_error.return_value = None
     parts.health.find_readiness_error.return_value = None
+    parts.store.get_api_ports.return_value = {}
+    parts.store.log.get_member_transports.return_value = {}
+    parts.store.get_peer_transports.return_value = {}
+    parts.authority = create_authority()
+    parts.tls = issue_tls_files(parts.authority, gateway.directory, role="gateway", name="own")
     parts.reporter = status.StatusReporter(
         SimpleNamespace(
             name="own",
             has_ledger=True,
             data_directory=gateway.directory,
-            api_listen_address="a:8080",
+            tls=parts.tls,
             https=None,
         ),
         store=parts.store,
@@ -198,9 +214,53 @@ def test_hung_child_is_no_outage_while_requests_are_certified(gateway):
     assert diagnosis.severity == "warning"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the policy lists no client ports")
-def test_dashboard_link_has_the_client_port_of_its_gateway():
+@pytest.mark.parametrize("api_ports", [{}, {"far": 0}, {"far": 9443}])
+def test_dashboard_link_has_the_client_port_of_its_gateway(api_ports):
     """The gateway `far` serves clients on port 9443, so its link must have that or be omitted."""
     gateways = [GatewaySpec(name, "", f"{name}.example:7006") for name in ("own", "far")]
-    urls = derive_dashboard_urls(gateways, own_name="own", api_port=8443, is_https=True)
-    assert urls.get("far") in (None, "https://far.example:9443/")
+    urls = derive_dashboard_urls(gateways, {"own": 8443} | api_ports, own_name="own", is_https=True)
+    assert urls == ({"far": "https://far.example:9443/"} if api_ports.get("far") else {})
+
+
+@pytest.mark.parametrize(
+    ("name", "day_count", "expected_text"),
+    [
+        ("own", 61, None),
+        ("own", 59, "own: the TLS certificate expires on"),
+        ("signer", 59, "signer: the TLS certificate expires on"),
+        ("log", -1, "log: the TLS certificate expired on"),
+    ],
+)
+def test_expiring_certificate_is_a_warning(parts, name, day_count, expected_text):
+    expiry_time = datetime.now(UTC) + timedelta(days=day_count)
+    transport = MagicMock()
+    transport.get_extra_info.return_value = {"notAfter": f"{expiry_time:%b %d %H:%M:%S %Y} GMT"}
+    if name == "own":
+        certificate_pem = issue_certificate(
+            parts.authority,
+            generate_key_and_request()[1],
+            role="gateway",
+            name=name,
+            validity_days=day_count,
+        )
+        parts.tls.certificate_path.write_text(certificate_pem)
+    elif name == "signer":
+        parts.store.get_peer_transports.return_value = {name: transport}
+    else:
+        parts.store.log.get_member_transports.return_value = {name: transport}
+    overview = parts.reporter.build_overview(None)
+    assert overview.certificate_expiry_times_s.keys() == {"CA", "own", name}
+    assert overview.diagnosis.severity == ("warning" if expected_text else "ok")
+    assert all(cause.startswith(expected_text) for cause in overview.diagnosis.causes)
+
+
+def test_gateways_learn_the_client_ports_of_each_other():
+    with start_network(3) as (cluster, _):
+        stores = [gateway._store for gateway in cluster.gateways.values()]
+        for port, store in enumerate(stores, 9000):
+            store._api_port = port
+        cluster.loop.run_for(1)
+        expected_ports = {store.name: port for port, store in enumerate(stores, 9000)}
+        assert len(expected_ports) == 3
+        for process, gateway in cluster.gateways.items():
+            assert process.context.run(gateway._store.get_api_ports) == expected_ports

@@ -59,7 +59,11 @@ class Endpoint(asyncio.Transport):
     def get_extra_info(self, name, default=None):
         identity = format_identity(self.peer.process.role, self.peer.process.name)
         return {
-            "peercert": {"subjectAltName": [("DNS", identity)], "serialNumber": "01"},
+            "peercert": {
+                "subjectAltName": [("DNS", identity)],
+                "serialNumber": "01",
+                "notAfter": "Jan  1 00:00:00 2100 GMT",
+            },
             "peername": (self.peer.process.name, 0),
             "socket": SimpleNamespace(
                 setsockopt=lambda *arguments: None, getsockopt=lambda level, name, size: bytes(size)

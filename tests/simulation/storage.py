@@ -107,6 +107,9 @@ class LogConnection(OrderedLog):
         self._last_send = None, 0.0
         self._random = service.loop.create_random(LOG_NAME, process.name)
 
+    def get_member_transports(self):
+        return {}
+
     async def append(self, data):
         if not self._process.begin_operation():
             await asyncio.sleep(self._timeout_s)

@@ -90,6 +90,10 @@ class LogClient(OrderedLog):
         """Return each member's fault or None, by name, or by address until it first connects."""
         return self._members.find_member_errors()
 
+    def get_member_transports(self) -> dict[str, asyncio.Transport]:
+        """Return the open connection to each member, by name."""
+        return self._members.get_member_transports()
+
     async def close(self) -> None:
         await cancel_tasks(*self._tasks)
 

@@ -154,6 +154,10 @@ class MemberPool:
             for member in self._members
         )
 
+    def get_member_transports(self) -> dict[str, asyncio.Transport]:
+        members = [member for member in self._members if member.connection.is_open]
+        return {member.get_name(): member.connection.transport for member in members}
+
     def _create_connection(self) -> CallConnection:
         return CallConnection(
             self._revocations,

@@ -42,6 +42,8 @@ class Status(Message, frozen=True, kw_only=True):
     clock_ms: Uint = 0
     # Signers only: the number and the header's hash of the last round that it may have signed.
     last_round: tuple[Uint, Hash] | None = None
+    # Gateways only: the port of the client API. Releases up to 0.3.0 report none.
+    api_port: Uint = 0
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

@@ -46,6 +46,11 @@ def get_peer_identity(transport: asyncio.BaseTransport) -> tuple[str, str]:
     raise TlsError("the peer presented no operator certificate")
 
 
+def get_peer_expiry_time_s(transport: asyncio.BaseTransport) -> int:
+    """Return the Unix time at which the peer's verified certificate expires."""
+    return int(ssl.cert_time_to_seconds(transport.get_extra_info("peercert")["notAfter"]))
+
+
 def create_server_context(files: TlsFiles, *, require_client_certificate: bool) -> ssl.SSLContext:
     context = _create_context(ssl.PROTOCOL_TLS_SERVER)
     context.num_tickets = 0

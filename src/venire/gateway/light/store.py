@@ -31,6 +31,7 @@ from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Genesis
 from venire.replica.replica import STALL_TIMEOUT_S, VerifierPools, preload_roster_keys
 from venire.runtime import run_together
+from venire.transport.dialing import parse_address
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +46,7 @@ class RemoteStore:
     ) -> None:
         self.name = config.name
         self.is_serving = False
+        self._api_port = parse_address(config.api_listen_address)[1]
         # By the public key of each roster member.
         self.invite_keys: dict[bytes, bytes] = {}
         # Every heartbeat repeats them, so that each ledger gateway learns of them.
@@ -85,6 +87,13 @@ class RemoteStore:
         if connections := self._sources.list_live_connections():
             return (self._sources.selected or connections[0]).heartbeat.peer_errors
         return {spec.name: NO_RESPONSE for spec in self._epoch.policy.list_ledger_gateways()}
+
+    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
+        return {item.name: item.transport for item in self._sources.list_live_connections()}
+
+    def get_api_ports(self) -> dict[str, int]:
+        heartbeats = [item.heartbeat for item in self._sources.list_live_connections()]
+        return {name: port for item in heartbeats for name, port in item.api_ports.items()}
 
     def get_outcome_counts(self) -> OutcomeCounts | None:
         source = self._sources.selected
@@ -143,7 +152,9 @@ class RemoteStore:
         sources, selection_time_s = self._sources, 0.0
         while True:
             positions = list(self.abandoned_positions)
-            sources.send_heartbeat(feed.LightHeartbeat(self.is_serving, RULES_VERSION, positions))
+            sources.send_heartbeat(
+                feed.LightHeartbeat(self.is_serving, RULES_VERSION, positions, self._api_port)
+            )
             source, now_s = sources.selected, self._loop.time()
             progress_time_s = min(self._round_time_s, self._commit_time_s)
             if source and now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S:

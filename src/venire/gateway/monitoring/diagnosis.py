@@ -29,6 +29,7 @@ def diagnose_service(
     is_current: bool,
     log_error: str | None,
     other_errors: Sequence[str],
+    certificate_errors: Sequence[str] = (),
 ) -> Diagnosis:
     """`name` is the observing gateway, and `other_errors` are faults that no role accounts for."""
     gateway_errors = _collect_gateway_errors(roles)
@@ -44,6 +45,7 @@ def diagnose_service(
         causes += other_errors
         if is_current:
             causes += (_describe_count(role, roles[role]) for role in list_low_margin_roles(roles))
+    causes += certificate_errors  # An expired certificate can be the cause of any shortage.
     if all(gateway_errors.values()):
         # A gateway with a hung child reports that it is not serving, even if it still certifies.
         if gateway_errors[name] == HUNG_CHILD_ERROR and recent.certified and not recent.refused:

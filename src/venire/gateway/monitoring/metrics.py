@@ -52,7 +52,14 @@ class OverviewCollector(Collector):
         )
         for http_status, count in overview.rejection_counts.items():
             rejections.add_metric([str(http_status)], count)
-        yield from (healthy, required, low_margins, members, rejections)
+        expiry_times = GaugeMetricFamily(
+            "venire_certificate_expiry_timestamp_seconds",
+            "When the TLS certificate of a process or of the CA expires",
+            labels=["member"],
+        )
+        for name, time_s in overview.certificate_expiry_times_s.items():
+            expiry_times.add_metric([name], time_s)
+        yield from (healthy, required, low_margins, members, rejections, expiry_times)
 
 
 class StatusCollector(Collector):

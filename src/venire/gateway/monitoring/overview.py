@@ -40,6 +40,7 @@ class Overview(Struct, frozen=True, kw_only=True):
     roles: dict[RoleName, RoleStatus]
     low_margin_roles: list[RoleName]
     dashboard_urls: dict[str, str]  # Those of the other gateways, by name.
+    certificate_expiry_times_s: dict[str, int]  # Unix times by process name, or "CA".
     node_state_counts: dict[str, int]  # Roster members by their state at this gateway.
     reported_node_count: int  # Those of the eligible ones that another gateway has seen fail.
     is_current: bool  # False if `network` is stale.

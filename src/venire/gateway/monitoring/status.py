@@ -9,6 +9,10 @@ from msgspec.structs import asdict
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
 from venire.gateway.health import HUNG_CHILD_ERROR, Health
+from venire.gateway.monitoring.certificates import (
+    collect_expiry_times,
+    describe_expiring_certificates,
+)
 from venire.gateway.monitoring.diagnosis import (
     UNKNOWN_STATE,
     count_members,
@@ -27,7 +31,6 @@ from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.threshold import compute_threshold
-from venire.transport.dialing import parse_address
 
 # A failed request affects the diagnosis for this long.
 _FAILURE_WINDOW_S: Final = 10
@@ -57,12 +60,14 @@ class StatusReporter:
         self._health = health
         self._response_counts = response_counts
         self._shipped_model_id = shipped_model_id
+        self._api_ports: dict[str, int] = {}  # The latest reports, even of gateways that are down.
         self.history = TrafficHistory(
             store, driver.statistics, response_counts, config.data_directory
         )
 
     def build_overview(self, network: NetworkStatus | None) -> Overview:
         roles, traffic = self._describe_roles(), self.history.compute_recent_traffic(MAX_WINDOW_S)
+        self._api_ports |= self._store.get_api_ports()
         return Overview(
             name=self._config.name,
             time_ms=traffic.time_ms,
@@ -71,10 +76,11 @@ class StatusReporter:
             low_margin_roles=list_low_margin_roles(roles),
             dashboard_urls=derive_dashboard_urls(
                 self._store.get_epoch().policy.gateways,
+                self._api_ports,
                 own_name=self._config.name,
-                api_port=parse_address(self._config.api_listen_address)[1],
                 is_https=self._config.https is not None,
             ),
+            certificate_expiry_times_s=self._collect_expiry_times(),
             node_state_counts=self._driver.count_members_by_state(),
             reported_node_count=self._count_reported_nodes(),
             is_current=self._store.is_current(),
@@ -196,7 +202,13 @@ class StatusReporter:
             is_current=self._store.is_current(),
             log_error=self._store.log.latest_error,
             other_errors=errors,
+            certificate_errors=describe_expiring_certificates(
+                self._collect_expiry_times(), now_s=time.time()
+            ),
         )
+
+    def _collect_expiry_times(self) -> dict[str, int]:
+        return collect_expiry_times(self._store, self._config.name, self._config.tls)
 
     def _list_installed_models(self) -> list[str]:
         directory = self._config.model_directory

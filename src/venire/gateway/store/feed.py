@@ -104,6 +104,7 @@ class FeedServer:
                 follower.get_outcome_counts(),
                 supports_lookups=True,
                 erased_round=self._get_erased_round(),
+                api_ports=follower.get_api_ports(),
             )
             for name, connection in self._connections.items():
                 connection.send_message(heartbeat)

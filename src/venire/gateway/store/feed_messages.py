@@ -33,6 +33,7 @@ class LightHeartbeat(Message, frozen=True):
     rules_version: Uint
     # The sender's `Accept` entries that have pending requests which it does not execute.
     abandoned_positions: Annotated[list[Uint], Meta(max_length=1024)]
+    api_port: Uint = 0  # As in `Status`.
 
 
 class Subscribe(Message, frozen=True):
@@ -72,6 +73,7 @@ class LedgerHeartbeat(Message, frozen=True):
     # Releases up to 0.3.0 close the connection on `LookUpKeys`.
     supports_lookups: bool = False
     erased_round: Uint | None = None  # As in `GatewayProgress`.
+    api_ports: dict[str, Uint] = field(default_factory=dict)
 
 
 class FeedRound(Message, frozen=True, kw_only=True):

@@ -12,6 +12,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from venire.clock import RemoteClock
+from venire.gateway.config import GatewayConfig
 from venire.gateway.errors import UnavailableError
 from venire.gateway.store.feed_messages import LightHeartbeat
 from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
@@ -26,10 +27,10 @@ from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_GATEWAY_COUNT
-from venire.replica.config import ReplicaConfig
 from venire.replica.messages import OpenFeed, Proposal, Query, Share, Status
 from venire.replica.peers import InboundPeer
 from venire.replica.replica import Replica, VerifierPools
+from venire.transport.dialing import parse_address
 
 logger = logging.getLogger(__name__)
 
@@ -44,9 +45,10 @@ _LOG_TIME_TIMEOUT_S: Final = 5.0
 
 
 class Follower(Replica):
-    def __init__(self, config: ReplicaConfig, pools: VerifierPools) -> None:
+    def __init__(self, config: GatewayConfig, pools: VerifierPools) -> None:
         super().__init__(config, pools)
         self.is_serving = False
+        self._api_port = parse_address(config.api_listen_address)[1]
         self.lease = Lease(self.log)
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
@@ -64,7 +66,7 @@ class Follower(Replica):
         self._signer_monitor = SignerMonitor(self.ledger)
 
     def get_status(self) -> Status:
-        return replace(super().get_status(), is_serving=self.is_serving)
+        return replace(super().get_status(), is_serving=self.is_serving, api_port=self._api_port)
 
     def is_current(self) -> bool:
         is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
@@ -88,11 +90,17 @@ class Follower(Replica):
 
     def get_serving_reports(self) -> dict[str, bool]:
         """Return whether each other live gateway reports that it is serving."""
-        statuses: dict[str, Status | LightHeartbeat] = {
-            **self.get_gateway_statuses(),
-            **self.light_statuses,
-        }
-        return {name: status.is_serving for name, status in statuses.items()}
+        return {name: report.is_serving for name, report in self._get_gateway_reports().items()}
+
+    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
+        return {name: peer.transport for name, (peer, _) in self.peers.get_live_peers().items()}
+
+    def get_api_ports(self) -> dict[str, int]:
+        reports = self._get_gateway_reports().items()
+        return {name: report.api_port for name, report in reports} | {self.name: self._api_port}
+
+    def _get_gateway_reports(self) -> dict[str, Status | LightHeartbeat]:
+        return {**self.get_gateway_statuses(), **self.light_statuses}
 
     def list_serving_peers(self) -> list[str]:
         return [name for name, is_serving in self.get_serving_reports().items() if is_serving]

@@ -1,5 +1,6 @@
 """What the rest of a gateway needs of its store, whether the ledger is local or remote."""
 
+import asyncio
 from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -43,6 +44,12 @@ class Store(Protocol):
 
     def find_peer_errors(self) -> dict[str, str | None]:
         """Return by name the fault of each signer and gateway whose state is known, or None."""
+
+    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
+        """Return by name the connection to each live signer and gateway that this one dials."""
+
+    def get_api_ports(self) -> dict[str, int]:
+        """Return by name the client port that each live gateway reports."""
 
     def get_outcome_counts(self) -> OutcomeCounts | None:
         """Return the network's totals, or None if they are stale."""
