@@ -8,7 +8,8 @@ A vertically merged cell in Word read "[empty]" too (also found by `t5/word_merg
 
 **Fix.** A first fix only spared a page's first word if it was lowercase, which missed capitals and pages with a header. Now a
 page's first row continues the previous page's last if a cell of that row breaks off: its next word is lowercase or would not have
-fitted, or it ends with a comma, a colon or a function word. A repeated header above such a row is read once. Word's merged cell
+fitted, or it ends with a comma, a colon or a function word. Text under a short value,
+such as a label, starts a new row. A repeated header above a continued row is read once. Word's merged cell
 reads "[as above]".
 
 **Tests.** `tests/review/test_pdf_layout.py::test_row_that_continues_on_a_page_has_no_empty_cells`,

@@ -10,6 +10,7 @@ from reportlab.platypus import BalancedColumns, Paragraph, SimpleDocTemplate, Ta
 
 from tests.review.documents import PARAGRAPHS
 from tests.review.test_pdf_layout import list_clauses
+from tests.review.test_visible_text import WORDS
 
 HEADER = ["Duty", "Seller", "Buyer"]
 
@@ -36,7 +37,11 @@ def read_flowables(flowables):
 @pytest.mark.parametrize("headers", [[], [HEADER]], ids=["one header", "repeated header"])
 @pytest.mark.parametrize(
     ("start", "end"),
-    [("It is paid at the", "Buyer's cost."), ("The Seller pays Annual", "Fees.")],
+    [
+        ("It is paid at the", "Buyer's cost."),
+        ("The Seller pays Annual", "Fees."),
+        ("The Seller", "pays all fees."),
+    ],
 )
 def test_sentence_in_a_cell_continues_on_the_next_page(start, end, headers):
     pages = [HEADER, ["Tax", "No", start]], [*headers, ["", "", end], ["Freight", "", "Yes"]]
@@ -109,3 +114,39 @@ def test_next_table_has_its_own_columns():
     rows = [[*HEADER, "Bank"], ["Tax", "", "", "Yes"], ["Fees:"]]
     rows += [["Item", (290, "Net"), (470, "Gross")], ["Pump", (470, "$9")]]
     assert read_rows(rows).endswith("Yes Fees: Item Net Gross Pump [empty] $9")
+
+
+def test_generated_rows_that_cross_pages_keep_their_sentences():
+    style = ParagraphStyle("cell")
+    for seed in range(10):
+        random = Random(seed)
+        sentences = [
+            " ".join(["The", *random.choices(WORDS, k=random.randint(5, 90)), "applies."])
+            for _ in range(random.randint(5, 15))
+        ]
+        rows = [[f"Lot{index}", "", Paragraph(text, style)] for index, text in enumerate(sentences)]
+        is_ruled = random.random() < 0.5
+        table = Table(
+            [HEADER, *rows],
+            colWidths=[60, 60, random.randint(120, 200)],
+            style=[("VALIGN", (0, 0), (-1, -1), "TOP")]
+            + [("GRID", (0, 0), (-1, -1), 0.5, "black")] * is_ruled,
+            repeatRows=is_ruled and random.randrange(2),
+            splitByRow=0,
+            splitInRow=30,
+        )
+        text = read_flowables([table])
+        for index, sentence in enumerate(sentences):
+            assert f"Lot{index} [empty] {sentence}" in text, f"{seed=} {index=}"
+
+
+def test_row_with_a_new_label_does_not_continue_the_previous_one():
+    pages = (
+        [HEADER, ["Tax", "No", "up to the amount due"]],
+        [HEADER, ["Freight", "", "at its cost"]],
+    )
+    assert read_rows(*pages, is_ruled=True).count("Freight [empty] at its cost") == 1
+
+
+def test_lowercase_value_keeps_its_column():
+    assert read_rows([HEADER, ["Tax", "", "at its cost"]]).endswith("Tax [empty] at its cost")

@@ -73,12 +73,9 @@ class Tables:
             if len(row) > 1 and not grid.separates_cells(row):
                 row_counts = count_empty_cells(row, columns, centers)
                 self.has_unplaced_value |= row_counts is None
-                # The continuation of a sentence starts in lowercase.
-                counts |= {
-                    cell.first.character_index: count
-                    for cell, count in zip(row, row_counts or (), strict=False)
-                    if not (cell.first.text.islower() and len(cell.words) >= _MIN_PROSE_WORD_COUNT)
-                }
+                if row_counts and not _is_wrapped_row(row, has_label=row_counts[0] == 0):
+                    indices = (cell.first.character_index for cell in row)
+                    counts.update(zip(indices, row_counts, strict=True))
         ruled_rows = grid.list_rows(visible_words)
         continued_rows = self._find_continued_rows(ruled_rows)
         # A repeated header would stand inside the sentence that continues under it.
@@ -114,19 +111,34 @@ class Tables:
         # A row that is a table by itself has no columns that an empty cell could tell apart.
         if len(rows) == 1 and not previous_row:
             return rows
-        is_continued = rows and any(
-            abs(bounds[0] - previous_bounds[0]) <= _MAX_RULE_THICKNESS_POINTS
-            and _continues_text(cell, previous_cell, previous_bounds)
-            for bounds, cell in rows[header_count].items()
+        pairs = [
+            (cell, previous_cell, previous_bounds)
+            for bounds, cell in (rows[header_count] if rows else {}).items()
             for previous_bounds, previous_cell in previous_row.items()
-        )
-        return rows[: header_count + 1] if is_continued else []
+            if abs(bounds[0] - previous_bounds[0]) <= _MAX_RULE_THICKNESS_POINTS
+        ]
+        # Text under a complete value, such as the row's label, starts a new row.
+        if any(_follows_value(*pair) for pair in pairs):
+            return []
+        return rows[: header_count + 1] if any(_continues_text(*pair) for pair in pairs) else []
+
+
+def _is_wrapped_row(row: Row, *, has_label: bool) -> bool:
+    """Return whether a row without rules holds the later lines of the sentences above it."""
+    return (not has_label or row[0].first.text.islower()) and any(
+        cell.first.text.islower() and len(cell.words) >= _MIN_PROSE_WORD_COUNT for cell in row
+    )
+
+
+def _follows_value(cell: Span, previous_cell: Span, previous_bounds: Bounds) -> bool:
+    return len(previous_cell.words) < _MIN_PROSE_WORD_COUNT and not (
+        len(cell.words) >= _MIN_PROSE_WORD_COUNT
+        and _continues_text(cell, previous_cell, previous_bounds)
+    )
 
 
 def _continues_text(cell: Span, previous_cell: Span, previous_bounds: Bounds) -> bool:
     """Return whether `previous_cell` breaks off inside a sentence that `cell` can continue."""
-    if len(previous_cell.words) < _MIN_PROSE_WORD_COUNT:
-        return False
     last_word, next_word = Span(previous_cell.words[-1:]), Span(cell.words[:1])
     if last_word.text.endswith((".", "!", "?")):
         return cell.first.text.islower()
