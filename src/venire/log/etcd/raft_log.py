@@ -59,9 +59,8 @@ async def try_reading_log_end(config: LogMemberConfig, executable: Path) -> Raft
     try:
         return await _run_isolated_etcd(config, executable)
     finally:
-        for path in config.state_directory.iterdir():
-            if path.is_socket():
-                path.unlink()
+        for path in config.state_directory.glob("localhost:[12]"):  # etcd leaves its sockets.
+            path.unlink()
 
 
 async def _run_isolated_etcd(config: LogMemberConfig, executable: Path) -> RaftLogEnd | None:
