@@ -196,3 +196,25 @@ def test_chunk_retries_a_429_while_other_chunks_get_results(has_progress):
     progress = JobProgress()
     with nullcontext() if has_progress else pytest.raises(OverloadedError):
         run_in_virtual_time(submit_chunk(reject_until_backlog_ends, progress=progress))
+
+
+def test_job_retries_a_429_while_other_jobs_of_the_client_get_results(genesis_path):
+    async def reject_small_job(item_count):
+        if item_count == 1 and get_elapsed_s() < 50:
+            raise OverloadedError("the rate limit is reached", 429)
+        await asyncio.sleep(1)
+
+    async def accept_reply(endpoint, reply, submission):
+        return reply
+
+    async def run_jobs():
+        api_key = format_api_key(TENANT_ID, b"secret")
+        client = AsyncClient(["https://gateway.invalid"], api_key, genesis_path)
+        client._pool = GatewayPool([BulkEndpoint(reject_small_job, 0.01)])
+        client._check_outcome = accept_reply
+        small_job = asyncio.create_task(client.infer_many(["A."], deadline_ms=5000))
+        while get_elapsed_s() < 50:
+            await client.infer_many(["B.", "C."], deadline_ms=5000)
+        return await small_job
+
+    assert [reply.text for reply in run_in_virtual_time(run_jobs())] == ["A."]

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import secrets
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
 from pathlib import Path
@@ -70,6 +71,7 @@ class AsyncClient:
         self._api_key = api_key
         self._ca_path = ca_path
         self._retry_timeout_s = retry_timeout_s
+        self._progress_by_model: defaultdict[str | None, JobProgress] = defaultdict(JobProgress)
 
     @classmethod
     def from_config(cls, config_path: Path | str) -> Self:
@@ -175,7 +177,6 @@ class AsyncClient:
         # Every request is checked against the limits before any is sent.
         chunks = iter(list(split_submissions(submissions)))
         results: dict[int, Reply | GatewayError] = {}
-        progress = JobProgress()
 
         def store_result(index: int, result: Reply | GatewayError) -> None:
             results[index] = result
@@ -192,7 +193,7 @@ class AsyncClient:
                     max_resubmission_count=max_resubmission_count,
                     deadline_s=deadline_ms / 1000,
                     retry_timeout_s=self._retry_timeout_s,
-                    progress=progress,
+                    progress=self._progress_by_model[model],
                 ).run()
 
         await run_together(*(submit_chunks() for _ in range(concurrency)))

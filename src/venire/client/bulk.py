@@ -81,7 +81,7 @@ def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, I
 
 @dataclass(slots=True)
 class JobProgress:
-    """Shared by the chunks of one job."""
+    """Shared by the chunks of one client's jobs for one model."""
 
     # The loop's time of the last result of any chunk.
     result_time_s: float = -math.inf
@@ -149,7 +149,7 @@ class ChunkSubmitter:
         self._end_time_s = asyncio.get_running_loop().time() + timeout_s
 
     def _follow_job_progress(self) -> None:
-        """The job's other chunks can be the cause of a 429, so their results count too."""
+        """The client's other chunks can be the cause of a 429, so their results count too."""
         end_time_s = self.progress.result_time_s + self.deadline_s + self.retry_timeout_s
         self._end_time_s = max(self._end_time_s, end_time_s)
 
