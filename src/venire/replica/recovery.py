@@ -57,6 +57,20 @@ def list_quarantined_stores(data_directory: Path) -> list[Path]:
     return list(data_directory.glob(f"{_QUARANTINE_PREFIX}*"))
 
 
+def list_stores(data_directory: Path) -> list[Path]:
+    """Return none if a signer has used `data_directory`, because they may be its own."""
+    if any(data_directory.glob("*.headers-v1")):
+        return []
+    paths = [data_directory / name for name in (STORE_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME)]
+    return [*filter(Path.exists, paths), *list_quarantined_stores(data_directory)]
+
+
+def delete_store(directory: Path) -> None:
+    """Raise StoreError if a process has it open."""
+    with lock_directory(directory):
+        shutil.rmtree(directory)
+
+
 def has_free_space(data_directory: Path) -> bool:
     return shutil.disk_usage(data_directory).free >= _MIN_FREE_SIZE_BYTES
 

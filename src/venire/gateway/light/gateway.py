@@ -1,6 +1,7 @@
 """Assembles the main process of a gateway without a ledger."""
 
 import asyncio
+import logging
 from collections.abc import Coroutine
 from statistics import median_low
 from typing import Any, Final
@@ -17,9 +18,13 @@ from venire.gateway.light.store import RemoteStore
 from venire.gateway.messages import CallHandler
 from venire.gateway.secret_file import SecretFile
 from venire.gateway.store.interface import RoundUpdate
+from venire.ledger.rocks import StoreError
 from venire.protocol.entries import Accept
 from venire.protocol.policy import decode_genesis
+from venire.replica import recovery
 from venire.replica.peers import PeerMesh
+
+logger = logging.getLogger(__name__)
 
 _MAINTENANCE_INTERVAL_S: Final = 1.0
 # The source is changed after this many intervals in which the executor is stalled.
@@ -31,6 +36,7 @@ class LightGateway(Gateway):
         self, config: GatewayConfig, children: ChildProcesses, shipped_model_id: bytes
     ) -> None:
         genesis = decode_genesis(config.genesis_path.read_bytes())
+        self._data_directory = config.data_directory
         self._sources = Sources(config)
         self._remote_store = RemoteStore(config, genesis, self._sources, children.pools)
         self._calls = RemoteCalls(self._sources)
@@ -63,6 +69,7 @@ class LightGateway(Gateway):
             self._calls.run(),
             self._peers.run(),
             self._maintain_requests(),
+            self._delete_former_stores(),
             self.tenant_directory.prove_entries(self._calls),
         ]
 
@@ -75,6 +82,18 @@ class LightGateway(Gateway):
                 if isinstance(logged.entry, Accept)
                 and missing_keys & set(logged.entry.request_keys)
             )
+
+    async def _delete_former_stores(self) -> None:
+        """Erasure no longer reaches what this gateway stored while it had a ledger."""
+        for directory in recovery.list_stores(self._data_directory):
+            # A lease proves that the present policy lists this gateway as a light one.
+            while not self._remote_store.lease.is_valid():
+                await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            try:
+                await asyncio.to_thread(recovery.delete_store, directory)
+                logger.info("deleted the former store", extra={"directory": directory})
+            except (OSError, StoreError) as error:
+                logger.error("cannot delete the former store", extra={"error": error})
 
     async def _maintain_requests(self) -> None:
         stalled_interval_count = 0
