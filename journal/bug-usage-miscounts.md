@@ -1,4 +1,4 @@
-# Usage counted retries, and omitted slow appends
+# Usage counted retries, and omitted slow appends and crashes
 
 **Found by** independent tests of the request path and of tenants, which models ran. The manual admitted the loss in a crash.
 
@@ -7,16 +7,25 @@
 **Cause.** A gateway counted each newly bound key that its executor held, whichever entry had bound it. The executor
 drops a request whose append is not confirmed, and a catch-up was skipped.
 
-**Fix.** A gateway remembers the tenants and sizes of each `Accept` that it appends, and counts the keys that this
-entry binds, in one class for ledger and light gateways. Before it publishes, a ledger gateway looks up the entries that
-no round has shown, which covers a catch-up.
+**First fix.** A gateway remembered the tenants and sizes of each `Accept` that it appended, and counted the keys that this entry bound.
+That was memory, so a crash still lost 10 s of counts, and a restarted light gateway [billed retries](bug-light-restart-bills-retries.md).
 
-**Still open.** A crash loses the counts of up to 10 s, and a light gateway loses those of rounds that no source replays.
-Recounting from the log needs each text's size, which is only in the payload, and an erasure removes that. It would have
-to be kept in the payload's preamble, which earlier releases must decode. That was not tried.
+**Fix.** Usage is now a function of the ledger (`tenancy/bindings.py`).
 
-**Tests.** `tests/gateway/test_usage.py`, whose `test_crash_loses_no_count` is expected to fail.
+- The encrypted preamble of an `Accept` holds the month and each text's size, under an empty tenant ID that earlier releases ignore. Their
+  entries lack it, and are counted by their own gateways as before, so an upgrade counts nothing twice.
+- Every ledger gateway counts every entry, and stores the result until the entry's gateway has published it. An erasure in between
+  therefore changes nothing. After a catch-up, it scans the payloads.
+- A record holds the log position that it covers, and is written by compare-and-set. A light gateway gets the values from its source.
+- A report adds the unpublished entries of all gateways, so it also covers one that never returns.
+
+**Still open.** A request that is bound and erased while its gateway's ledger is down or behind does not count, once that gateway
+publishes a later position. Its payload is gone by then. The other gateways know the count, but taking their word would let one gateway
+change another's totals. Keeping the sizes in the entry itself needs a new rules version, and would defeat their erasure.
+
+**Tests.** `tests/gateway/test_usage.py`, whose `test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts` is expected to fail.
 
 **Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`.
 
-**Cost.** A tuple per request until its entry appears, and its key until its outcome. No format changes.
+**Cost.** About 3 bytes per request in the payload. Each ledger gateway decrypts one preamble, and writes and deletes one row, per `Accept`.
+After the upgrade or a lost disk, it scans all payloads once, within its CPU budget, and publishes only after that.

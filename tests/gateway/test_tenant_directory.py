@@ -15,6 +15,7 @@ from venire.gateway.keyring import Keyring
 from venire.gateway.store import eraser
 from venire.gateway.store.records import RateRecord, UsageRecord
 from venire.gateway.tenancy.migration import FileTenant, TenantsRecord, convert_tenants
+from venire.gateway.tenancy.usage import compute_shard, derive_usage_key
 from venire.gateway.tenants import ApiKeyRecord, encrypt_tenants, hash_api_key
 from venire.ledger.schema import SharedRecord
 from venire.protocol.authorization import sign_tenants
@@ -156,20 +157,19 @@ def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
         append_entry(cluster, entry)
 
     def build_report():
-        [row] = gateway._usage.build_report(TENANT.tenant_id).usage
+        [row] = gateway._usage.build_report([TENANT]).usage
         return row
 
     with start_network(3) as (cluster, clients):
         gateway = cluster.gateways[(first := cluster.machines["gateway-0"]).process]
         store_tenant(cluster)
         call_gateway(clients, first, "a", "text")
-        ([key], (count, size_bytes)) = (
-            gateway._usage._increments,
-            build_report().by_gateway[first.name],
-        )
+        count, size_bytes = build_report().by_gateway[first.name]
         month = build_report().month
+        key = derive_usage_key(gateway._records, first.name, month, compute_shard(TENANT.tenant_id))
+        other_count, other_size_bytes = build_report().by_gateway["gateway-1"]
         replace_records()
-        assert build_report().by_gateway["gateway-1"] == (900, 900)
+        assert build_report().by_gateway["gateway-1"] == (other_count + 900, other_size_bytes + 900)
         cluster.loop.run_for(11)
         replace_records()
         call_gateway(clients, first, "b", "text")

@@ -5,7 +5,8 @@ import pytest
 from tests.gateway.test_admission import block_tasks, count_statuses, start_call
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
-from tests.simulation.clients import TENANT
+from tests.simulation.clients import TENANT, Clients
+from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import LogConnection
 from venire.gateway.tenancy.usage import UsageMeter
 from venire.log.interface import LogUnavailableError
@@ -19,10 +20,19 @@ def network():
         yield cluster, clients
 
 
+def read_usage(cluster, name):
+    async def build_report():
+        return cluster.gateways[process]._usage.build_report([TENANT])
+
+    process = cluster.machines[name].process
+    task = process.start_task(build_report())
+    assert cluster.loop.run_until(task.done, timeout_s=1)
+    return task.result().usage
+
+
 def read_request_count(cluster):
     cluster.loop.run_for(11)
-    gateway = cluster.gateways[cluster.machines["gateway-1"].process]
-    return sum(row.request_count for row in gateway._usage.build_report(TENANT.tenant_id).usage)
+    return sum(row.request_count for row in read_usage(cluster, "gateway-1"))
 
 
 def test_id_that_every_gateway_receives_counts_once(network):
@@ -68,9 +78,6 @@ def test_request_whose_round_is_skipped_counts(network, monkeypatch):
     assert read_request_count(cluster) == first_count + 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Counts are in memory until they are published"
-)
 def test_crash_loses_no_count(network):
     cluster, clients = network
     first_count, machine = read_request_count(cluster), cluster.machines["gateway-0"]
@@ -92,9 +99,6 @@ def test_id_that_a_tensor_call_repeats_is_answered_and_counts_once(network, name
     assert read_request_count(cluster) == first_count + 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A restarted light gateway counts the ID again"
-)
 def test_retry_at_a_restarted_light_gateway_counts_once(network):
     cluster, clients = network
     first_count, machine = read_request_count(cluster), cluster.machines["gateway-2"]
@@ -108,3 +112,77 @@ def test_retry_at_a_restarted_light_gateway_counts_once(network):
     cluster.loop.run_for(3)
     call_gateway(clients, machine, "id", "text", **options)
     assert read_request_count(cluster) == first_count + 1
+
+
+def read_totals(cluster, name):
+    [row] = read_usage(cluster, name)
+    return row.request_count, row.text_size_bytes
+
+
+def erase_request(cluster, request_id):
+    process = cluster.machines["gateway-1"].process
+    task = process.start_task(cluster.frontends[process].erase_request(TENANT, request_id))
+    assert cluster.loop.run_until(task.done, timeout_s=20)
+    task.result()
+
+
+@pytest.mark.parametrize("name", ["gateway-0", "gateway-2"])
+def test_erased_request_of_a_crashed_gateway_counts_before_and_after_its_restart(network, name):
+    cluster, clients = network
+    machine = cluster.machines[name]
+    cluster.loop.run_for(11)
+    first_count, first_size_bytes = read_totals(cluster, "gateway-1")
+    expected = first_count + 1, first_size_bytes + len("text")
+    assert call_gateway(clients, machine, "id", "text").has_outcome()
+    cluster.loop.run_for(0.5)
+    machine.process.crash()
+    erase_request(cluster, "id")
+    assert read_totals(cluster, "gateway-1") == expected
+    cluster.start_machine(machine)
+    cluster.loop.run_for(15)
+    for name in ("gateway-0", "gateway-1"):
+        assert read_totals(cluster, name) == expected
+        assert not list(cluster.read_tables(name).unpublished_usage.scan())
+
+
+def test_requests_of_rules_version_1_count_after_a_crash():
+    with SimulatedCluster(gateway_count=1, rules_version=1) as cluster:
+        for _ in range(10):
+            cluster.add_node()
+        clients = Clients(cluster)
+        assert clients.wait_for_service(timeout_s=30)
+        machine = cluster.machines["gateway-0"]
+        first_count, first_size_bytes = read_totals(cluster, "gateway-0")
+        for request_id in "abb":
+            assert call_gateway(clients, machine, request_id, "text").has_outcome()
+        machine.process.crash()
+        cluster.loop.run_for(0.1)
+        cluster.start_machine(machine)
+        cluster.loop.run_for(5)
+        assert read_totals(cluster, "gateway-0") == (first_count + 2, first_size_bytes + 8)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Its gateway publishes a total without the request"
+)
+def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(network, monkeypatch):
+    async def hold_accepts(connection, data):
+        if isinstance(decode_record(data)[0], Accept):
+            records.append(data)
+            raise LogUnavailableError("no confirmation")
+        await append(connection, data)
+
+    cluster, clients = network
+    first_count, records, append = read_request_count(cluster), [], LogConnection.append
+    machine = cluster.machines["gateway-0"]
+    with monkeypatch.context() as patch:
+        patch.setattr(LogConnection, "append", hold_accepts)
+        call_gateway(clients, machine, "id", "text", wait_ms=0)
+    machine.process.crash()
+    cluster.log.append_record(records[0])
+    cluster.loop.run_for(1)
+    erase_request(cluster, "id")
+    cluster.start_machine(machine)
+    cluster.loop.run_for(5)
+    call_gateway(clients, machine, "other", "text")
+    assert read_request_count(cluster) == first_count + 2

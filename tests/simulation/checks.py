@@ -28,8 +28,14 @@ from venire.protocol.verifier import Verifier
 from venire.replica.messages import Share
 
 _TABLES = Tables(MemoryStore())
-# Replicas learn signatures at different times. Every other row is a function of the log.
-_SIGNATURE_PREFIXES = (_TABLES.signatures.encode_key(b""), _TABLES.signed_round.encode_key(b""))
+# Replicas learn signatures at different times, and only gateways count usage. Every other row is
+# a function of the log.
+_LOCAL_PREFIXES = (
+    _TABLES.signatures.encode_key(b""),
+    _TABLES.signed_round.encode_key(b""),
+    _TABLES.unpublished_usage.encode_key(b""),
+    _TABLES.cursors.encode_key(b"usage"),
+)
 
 
 class ShareMonitor:
@@ -156,7 +162,7 @@ def check_agreement(cluster, history):
 
     def select_rows(store):
         items = store.items.items()
-        return {key: value for key, value in items if not key.startswith(_SIGNATURE_PREFIXES)}
+        return {key: value for key, value in items if not key.startswith(_LOCAL_PREFIXES)}
 
     machines_by_round = {}
     for machine in cluster.list_machines("gateway", "signer"):

@@ -42,12 +42,10 @@ from venire.gateway.store.operations import LedgerOperations
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.store.takeover import Takeover
-from venire.gateway.tenancy.bindings import OwnBindings
 from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenancy.rate_limits import RateLimits
-from venire.gateway.tenancy.usage import UsageMeter
+from venire.gateway.tenancy.usage import UsageMeter, UsagePublisher
 from venire.protocol.api import GatewayProgress
-from venire.protocol.entries import Accept
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
 from venire.replica.metrics import register_replica_metrics
@@ -89,8 +87,7 @@ class Gateway(ABC):
         self._tasks = BackgroundTasks()
         self._pools = children.pools
         self._confirmed_round = 0
-        bindings = OwnBindings(self._find_accept)
-        binder = RequestBinder(store, keyring, self._tasks, bindings.add_append)
+        binder = RequestBinder(store, keyring, self._tasks)
         self.registrar = registrar
         self.driver = Driver(
             GatewayIdentity(config.name, network_id, keyring),
@@ -112,7 +109,7 @@ class Gateway(ABC):
             tenants_path=config.tenants_path,
             has_ledger=config.has_ledger,
         )
-        self._usage = UsageMeter(config.name, self._records, self.tenant_directory, bindings)
+        self._usage_publisher = UsagePublisher(config.name, self._records, store_operations)
         self._requests = RequestService(
             store=store,
             reads=reads,
@@ -140,7 +137,6 @@ class Gateway(ABC):
             reporter=reporter,
             registry=self._registry,
             tenant_directory=self.tenant_directory,
-            usage=self._usage,
             get_progress=self._get_progress,
             tasks=self._tasks,
         )
@@ -151,10 +147,6 @@ class Gateway(ABC):
 
     def _create_frontend_handler(self) -> CallHandler:
         return self._router
-
-    def _find_accept(self, request_key: bytes) -> Accept | None:
-        """Return the entry that bound the key, if this gateway stores it."""
-        return None
 
     @abstractmethod
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]: ...
@@ -190,7 +182,7 @@ class Gateway(ABC):
             self._store.lease.run(),
             self.driver.run(),
             self._report_exchange.run(),
-            self._usage.run(),
+            self._usage_publisher.run(),
             self._history.run(),
             self._requests.run(),
             self._follow_rounds(),
@@ -205,7 +197,7 @@ class Gateway(ABC):
             async with asyncio.timeout(_DRAIN_TIMEOUT_S):
                 while self._store.is_current() and not task.done():
                     is_drained = not self.driver.requests
-                    await self._usage.publish_usage()
+                    await self._usage_publisher.publish_usage()
                     if is_drained:
                         break
                     await asyncio.sleep(_HEALTH_INTERVAL_S)
@@ -217,7 +209,6 @@ class Gateway(ABC):
             completed = update.completed
             self.registrar.handle_round()
             self._handle_store_round(update)
-            self._usage.handle_round(completed)
             self.driver.handle_round(
                 RoundSummary(
                     SignedHeader(completed.header, update.signature),
@@ -273,6 +264,7 @@ class LedgerGateway(Gateway):
         reader = AnswerReader(follower.ledger, secret_file.keyring)
         self._reads = LedgerReads(follower, reader, self._store_tasks)
         self._eraser = Eraser(follower, secret_file.keyring)
+        self._usage = UsageMeter(follower, secret_file.keyring)
         self._takeover = Takeover(config.name, follower.ledger, reader)
         self._ledger_registrar = LedgerRegistrar(follower, self._store_tasks)
         super().__init__(
@@ -282,7 +274,9 @@ class LedgerGateway(Gateway):
             secret_file=secret_file,
             store=follower,
             reads=self._reads,
-            store_operations=LedgerOperations(follower, self._eraser),
+            store_operations=LedgerOperations(
+                follower, self._eraser, self._usage, lambda: self.tenant_directory.tenants
+            ),
             registrar=self._ledger_registrar,
             peers=follower.peers,
         )
@@ -300,10 +294,12 @@ class LedgerGateway(Gateway):
             self._eraser.reseal_payloads(),
             self._eraser.erase_expired_requests(self.tenant_directory),
             self._feed.run(),
+            self._usage.run(),
             self._adopt_requests(),
         ]
 
     def _handle_store_round(self, update: RoundUpdate) -> None:
+        self._usage.handle_round(update)
         self._feed.handle_round(update)
         self._reads.handle_round(update)
         self.driver.remove_requests(
@@ -313,12 +309,6 @@ class LedgerGateway(Gateway):
     def _get_erased_round(self) -> int | None:
         """Without a lease, a gateway cannot erase, so the operator does not wait for it."""
         return self._eraser.erased_round if self._store.lease.is_valid() else None
-
-    def _find_accept(self, request_key: bytes) -> Accept | None:
-        ledger = self.follower.ledger
-        state = ledger.requests.get_state(request_key)
-        logged = None if state is None else ledger.tables.entries.get(state.accept_position)
-        return logged.entry if logged and isinstance(logged.entry, Accept) else None
 
     async def _adopt_requests(self) -> None:
         while True:

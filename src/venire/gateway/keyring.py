@@ -8,7 +8,7 @@ import secrets
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple, TypeAlias
 
 import msgspec
 import zstandard
@@ -18,6 +18,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from venire.errors import VenireError
 from venire.gateway.compression import compress_item, decode_item, encode_raw_item
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.payloads import (
     ItemizedPayload,
     decode_itemized_payload,
@@ -25,6 +26,7 @@ from venire.protocol.payloads import (
     encode_mask,
 )
 from venire.protocol.requests import (
+    TENANT_ID_SIZE_BYTES,
     build_activation_tree,
     compute_input_commitment,
     split_activations,
@@ -45,6 +47,13 @@ _FIRST_NONCE: Final = bytes(_NONCE_SIZE_BYTES)
 _ITEMS_DECODER: Final = msgspec.msgpack.Decoder(list[bytes])
 _TENANTS_DECODER: Final = msgspec.msgpack.Decoder(dict[bytes, bytes])
 
+Month: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9]{4}-[0-9]{2}$")]
+# Beside the tenants' IDs, this key holds the month and the size of each text. Releases up to 0.3.0
+# read it as an unknown tenant.
+_BILLING_KEY: Final = b""
+_TextSize: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_TEXT_SIZE_BYTES)]
+_BILLING_DECODER: Final = msgspec.msgpack.Decoder(tuple[Month, list[_TextSize]])
+
 
 class UnreadablePayloadError(VenireError):
     """A payload or record is malformed, or was not encrypted with one of this gateway's secrets."""
@@ -54,6 +63,11 @@ class OpenedInputs(NamedTuple):
     # By tenant ID, the bit mask of its requests. Rules version 1 records no tenant.
     tenant_masks: dict[bytes, int]
     read_text: Callable[[int], bytes]
+
+
+class Billing(NamedTuple):
+    month: str
+    items: dict[int, tuple[bytes, int]]  # By index: the tenant's ID and the size of the text.
 
 
 class OpenedOutputs(NamedTuple):
@@ -126,15 +140,23 @@ class Keyring:
             return cipher.decrypt(_FIRST_NONCE, ciphertext, b"record")
 
     def encrypt_inputs(
-        self, tenant_ids: Sequence[bytes], texts: Sequence[bytes], *, rules_version: int
+        self,
+        tenant_ids: Sequence[bytes],
+        texts: Sequence[bytes],
+        *,
+        rules_version: int,
+        billing_month: str | None = None,
     ) -> bytes:
         """Return the payload of an `Accept`. `tenant_ids` is empty if the tenants are unknown."""
-        if rules_version == 1:
-            return self.encrypt_items(texts)
         masks = dict.fromkeys(tenant_ids, 0)
         for index, tenant_id in enumerate(tenant_ids):
             masks[tenant_id] |= 1 << index
-        tenants = msgspec.msgpack.encode({key: encode_mask(mask) for key, mask in masks.items()})
+        fields = {key: encode_mask(mask) for key, mask in masks.items()}
+        if billing_month:
+            fields[_BILLING_KEY] = msgspec.msgpack.encode((billing_month, list(map(len, texts))))
+        tenants = msgspec.msgpack.encode(fields)
+        if rules_version == 1:
+            return self.encrypt_items([*texts, tenants] if billing_month else texts)
         key_prefix, cipher = self._generate_cipher()
         preamble = key_prefix + cipher.encrypt(_FIRST_NONCE, tenants, None)
         return _encrypt_each_item(cipher, preamble, list(map(compress_item, texts)))
@@ -164,13 +186,34 @@ class Keyring:
                 return OpenedInputs(
                     {}, _translate_errors()(self.decrypt_items(payload).__getitem__)
                 )
-            cipher, ciphertext = self._split_key_prefix(itemized.preamble)
-            bitmaps = _TENANTS_DECODER.decode(cipher.decrypt(_FIRST_NONCE, ciphertext, None))
+            cipher, plaintext = self._decrypt_preamble(itemized)
+            bitmaps = _TENANTS_DECODER.decode(plaintext)
         masks = {
             tenant_id: decode_mask(bitmap) % 2 ** len(itemized.items)
             for tenant_id, bitmap in bitmaps.items()
+            if tenant_id != _BILLING_KEY
         }
         return OpenedInputs(masks, lambda index: _decrypt_item(cipher, itemized, index))
+
+    def read_billing(self, payload: bytes, request_count: int) -> Billing:
+        """Raise UnreadablePayloadError also if the `Accept`'s payload has no `billing_month`."""
+        with _translate_errors():
+            if itemized := decode_itemized_payload(payload):
+                _, plaintext = self._decrypt_preamble(itemized)
+            else:
+                plaintext = self.decrypt_items(payload)[request_count]
+            bitmaps = _TENANTS_DECODER.decode(plaintext)
+            month, sizes_bytes = _BILLING_DECODER.decode(bitmaps.pop(_BILLING_KEY, b""))
+            items = {}
+            for tenant_id, bitmap in bitmaps.items():
+                if len(tenant_id) != TENANT_ID_SIZE_BYTES:
+                    raise ValueError(f"a tenant ID has {len(tenant_id)} bytes")
+                mask = decode_mask(bitmap) % 2**request_count
+                while mask:
+                    index = mask.bit_length() - 1
+                    items[index] = tenant_id, sizes_bytes[index]
+                    mask ^= 1 << index
+        return Billing(month, items)
 
     def open_outputs(self, payload: bytes, request_keys: Sequence[bytes]) -> OpenedOutputs:
         with _translate_errors():
@@ -199,6 +242,10 @@ class Keyring:
             return _ITEMS_DECODER.decode(
                 cipher.decrypt(_FIRST_NONCE, payload[_VERSION_1_KEY_PREFIX_SIZE_BYTES:], None)
             )
+
+    def _decrypt_preamble(self, payload: ItemizedPayload) -> tuple[AESGCM, bytes]:
+        cipher, ciphertext = self._split_key_prefix(payload.preamble)
+        return cipher, cipher.decrypt(_FIRST_NONCE, ciphertext, None)
 
     def _generate_cipher(self) -> tuple[bytes, AESGCM]:
         key_prefix = _KEY_PREFIX.pack(self.active_generation, self.generate_bytes(16))

@@ -98,6 +98,12 @@ class GetUsage(Message, frozen=True):
     tenant_id: bytes | None  # None for all tenants.
 
 
+class ListUsageWrites(Message, frozen=True):
+    """Returns, in MessagePack, the records that `gateway` has yet to publish."""
+
+    gateway: str
+
+
 class EraseRequest(Message, frozen=True):
     request_key: bytes
     # The call fails if one of these is bound, because the caller may have meant that request.
@@ -139,6 +145,8 @@ class GetNetworkStatus(Message, frozen=True):
 
 StoreOperation: TypeAlias = (
     GetNetworkStatus
+    | GetUsage
+    | ListUsageWrites
     | EraseRequest
     | GetLogHead
     | GetPolicies
@@ -155,7 +163,6 @@ Operation: TypeAlias = (
     | GetHistory
     | GetProgress
     | GetTenants
-    | GetUsage
     | StoreOperation
 )
 

@@ -15,7 +15,6 @@ from venire.gateway.monitoring.metrics import OverviewCollector, StatusCollector
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.store.interface import Operations
 from venire.gateway.tenancy.directory import TenantDirectory
-from venire.gateway.tenancy.usage import UsageMeter
 from venire.protocol.api import GatewayProgress, NetworkStatus
 from venire.runtime import BackgroundTasks
 
@@ -29,7 +28,6 @@ class OperationService:
         reporter: StatusReporter,
         registry: CollectorRegistry,
         tenant_directory: TenantDirectory,
-        usage: UsageMeter,
         get_progress: Callable[[], GatewayProgress],
         tasks: BackgroundTasks,
     ) -> None:
@@ -38,7 +36,6 @@ class OperationService:
         self._reporter = reporter
         self._registry = registry
         self._tenant_directory = tenant_directory
-        self._usage = usage
         self._get_progress = get_progress
         self._tasks = tasks
         self._budget = CpuBudget()
@@ -66,11 +63,6 @@ class OperationService:
             case messages.GetTenants():
                 async with self._budget.acquire_slice(is_busy=True):
                     return msgspec.json.encode(self._tenant_directory.describe_tenants()) + b"\n"
-            case messages.GetUsage():
-                async with self._budget.acquire_slice(is_busy=True):
-                    return (
-                        msgspec.json.encode(self._usage.build_report(operation.tenant_id)) + b"\n"
-                    )
             case messages.GetStatus():
                 status = await self._fetch_network_status(is_authenticated)
                 async with self._budget.acquire_slice(is_busy=True):

@@ -1,4 +1,4 @@
-"""Everything that a replica stores. A change to a row or a prefix needs a new STORE_VERSION.
+"""Everything that a replica stores. A changed row or prefix needs a new STORE_VERSION.
 
 A version 1 header covers the encoded entries and state rows of its round. Later ones cover no row.
 """
@@ -148,6 +148,8 @@ class Tables:
         self.outcomes = Table(buffer, OUTCOME_PREFIX, cast("type[Outcome | int]", Outcome | int))
         # By name: how far one of this replica's background scans has come.
         self.cursors = Table(buffer, b"X", int)
+        # By log position, at gateways only, and encrypted. See `venire.gateway.tenancy.bindings`.
+        self.unpublished_usage = Table(buffer, b"B", bytes)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))
         # By gateway name: its part of `commits_this_second`.

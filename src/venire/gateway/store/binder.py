@@ -1,7 +1,8 @@
 """Binds requests to their IDs, by appending them in groups as `Accept` entries."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
 from typing import Final
 
 from venire.gateway.executor.request import Request
@@ -19,13 +20,19 @@ _MAX_APPEND_COUNT: Final = 1024
 
 
 def build_accept(
-    requests: Sequence[Request], keyring: Keyring, *, gateway: str, rules_version: int
+    requests: Sequence[Request],
+    keyring: Keyring,
+    *,
+    gateway: str,
+    rules_version: int,
+    billing_month: str | None = None,
 ) -> tuple[Accept, bytes]:
     """Return the entry that binds `requests`, which have one model, and its payload."""
     payload = keyring.encrypt_inputs(
         [request.tenant_id for request in requests],
         [request.text for request in requests],
         rules_version=rules_version,
+        billing_month=billing_month,
     )
     entry = Accept(
         gateway=gateway,
@@ -40,14 +47,7 @@ def build_accept(
 
 
 class RequestBinder:
-    def __init__(
-        self,
-        store: Store,
-        keyring: Keyring,
-        tasks: BackgroundTasks,
-        record_append: Callable[[Accept, Sequence[Request]], None],
-    ) -> None:
-        self._record_append = record_append
+    def __init__(self, store: Store, keyring: Keyring, tasks: BackgroundTasks) -> None:
         self._store = store
         self._keyring = keyring
         self._tasks = tasks
@@ -88,12 +88,13 @@ class RequestBinder:
         return await self._appends.get()
 
     async def _append_requests(self, requests: list[Request]) -> None:
+        log_time = datetime.fromtimestamp(self._store.estimate_log_time_ms() / 1000, UTC)
         entry, payload = build_accept(
             requests,
             self._keyring,
             gateway=self._store.name,
             rules_version=self._store.get_epoch().policy.rules_version,
+            billing_month=f"{log_time:%Y-%m}",
         )
-        self._record_append(entry, requests)
         is_durable = await self._store.append_entry(entry, payload)
         await self._appends.put((entry.request_keys, is_durable))

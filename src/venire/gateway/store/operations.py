@@ -1,5 +1,6 @@
 """Performs the operations that need the ledger, within a share of the loop."""
 
+from collections.abc import Callable, Sequence
 from typing import Final
 
 import msgspec
@@ -11,6 +12,8 @@ from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.operator_entries import apply_operator_entry, check_operator_signature
 from venire.gateway.store.public_log import PublicLog
+from venire.gateway.tenancy.usage import UsageMeter
+from venire.gateway.tenants import Tenant
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
 from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
 from venire.transport.tls import TlsError
@@ -19,9 +22,18 @@ _YEARLY_RISK_BUDGET: Final = 1e-6
 
 
 class LedgerOperations:
-    def __init__(self, follower: Follower, eraser: Eraser) -> None:
+    def __init__(
+        self,
+        follower: Follower,
+        eraser: Eraser,
+        usage: UsageMeter,
+        get_tenants: Callable[[], Sequence[Tenant]],
+    ) -> None:
         self._follower = follower
         self._eraser = eraser
+        self._usage = usage
+        self._get_tenants = get_tenants
+        self._usage_budget = CpuBudget()
         self._public_log = PublicLog(follower)
         # Separate, so that anonymous callers cannot delay the epoch records that clients need.
         self._budgets = {is_authenticated: CpuBudget() for is_authenticated in (False, True)}
@@ -44,6 +56,15 @@ class LedgerOperations:
             case messages.MergeRevocations():
                 async with cpu_slice:
                     return self._merge_revocations(operation.pem)
+            case messages.GetUsage():
+                async with self._usage_budget.acquire_slice(is_busy=True):
+                    tenants = self._get_tenants()
+                    return self._usage.build_report(
+                        [item for item in tenants if operation.tenant_id in (None, item.tenant_id)]
+                    )
+            case messages.ListUsageWrites():
+                async with cpu_slice:
+                    return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
             case messages.EraseRequest():
                 await self._follower.wait_for_barrier()
                 if any(map(self._follower.ledger.requests.get_state, operation.ambiguous_keys)):

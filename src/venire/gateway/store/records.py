@@ -7,7 +7,7 @@ from typing import Annotated, Final, NamedTuple, TypeAlias
 import msgspec
 
 from venire.gateway.errors import UnavailableError
-from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.keyring import Keyring, Month, UnreadablePayloadError
 from venire.gateway.store.interface import RoundUpdate, Store
 from venire.gateway.tenancy.migration import TenantsRecord
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
@@ -27,8 +27,9 @@ class RateRecord(Message, frozen=True, tag="rate/1"):
 class UsageRecord(Message, frozen=True, tag="usage/1"):
     """By tenant ID: the requests and the bytes of text that one gateway bound in `month`."""
 
-    month: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{4}-[0-9]{2}$")]
+    month: Month
     totals: dict[bytes, tuple[Uint, Uint]]
+    position: Uint = 0  # The log position through which `totals` counts. Up to 0.3.0 it is absent.
 
 
 RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord
@@ -55,9 +56,9 @@ class SharedRecords:
     def is_shared(self) -> bool:
         return self._store.get_epoch().policy.rules_version > 1
 
-    def derive_key(self, label: bytes, *, is_owned: bool = False) -> bytes:
-        """Once this gateway has written an owned record, no other one can replace it."""
-        prefix = derive_owner_prefix(self._store.name) if is_owned else b""
+    def derive_key(self, label: bytes, *, owner: str = "") -> bytes:
+        """Once the gateway `owner` has written the record, no other one can replace it."""
+        prefix = derive_owner_prefix(owner) if owner else b""
         return prefix + self._keyring.derive_record_key(label)[len(prefix) :]
 
     def get_value(self, key: bytes) -> VersionedValue:

@@ -1,74 +1,148 @@
-"""Finds out which requests this gateway's `Accept` entries have bound, however late they land."""
+"""Derives usage from the `Accept` entries in the ledger."""
 
-from collections.abc import Callable, Sequence
-from typing import Final, NamedTuple, TypeAlias
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from itertools import islice
+from typing import Final, NamedTuple, TypeAlias, TypeVar
 
-from venire.gateway.executor.request import Request
-from venire.ledger.ledger import CompletedRound
-from venire.protocol.entries import Accept
+import msgspec
 
-# An entry that has not appeared after this much log time never reached the log.
-_APPEND_TIMEOUT_MS: Final = 600_000
+from venire.gateway.cpu_budget import CpuBudget
+from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import RoundUpdate
+from venire.ledger.ledger import Ledger
+from venire.protocol.entries import Accept, LoggedEntry
 
-# Returns the stored entry that bound a request key, or None if there is none or no ledger.
-AcceptFinder: TypeAlias = Callable[[bytes], Accept | None]
+Key = TypeVar("Key")
+# The requests and their bytes of text.
+Totals: TypeAlias = dict[Key, tuple[int, int]]
 
-
-class BilledRequest(NamedTuple):
-    key: bytes
-    tenant_id: bytes
-    text_size_bytes: int
-
-
-class _Append(NamedTuple):
-    requests: list[BilledRequest]
-    time_ms: int
+_CURSOR_NAME: Final = b"usage"
+_SCAN_INTERVAL_S: Final = 1.0
+_PAYLOADS_PER_STEP: Final = 64
 
 
-class OwnBindings:
-    """Returns each binding once."""
+class EntryUsage(NamedTuple):
+    gateway: str
+    month: str
+    totals: Totals[bytes]  # By tenant ID.
 
-    def __init__(self, find_accept: AcceptFinder) -> None:
-        self._find_accept = find_accept
-        self.time_ms = 0  # Of the latest round.
-        # By payload hash, which a random key makes unique: the entries that no round has shown.
-        self._appends: dict[bytes, _Append] = {}
-        # A light gateway's source reports these as bound by a repeated entry too.
-        self._pending_keys: set[bytes] = set()
 
-    def add_append(self, entry: Accept, requests: Sequence[Request]) -> None:
-        billed = [BilledRequest(item.key, item.tenant_id, len(item.text)) for item in requests]
-        self._appends[entry.payload_hash] = _Append(billed, self.time_ms)
+def add_totals(totals: Totals[Key], addends: Totals[Key]) -> None:
+    for key, (request_count, size_bytes) in addends.items():
+        total_count, total_size_bytes = totals.get(key, (0, 0))
+        totals[key] = total_count + request_count, total_size_bytes + size_bytes
 
-    def take_round_bindings(self, completed: CompletedRound) -> list[BilledRequest]:
-        self.time_ms = completed.header.time_ms
-        accepts = [
-            logged.entry
-            for logged in (completed.entries if self._appends else ())
-            if logged.is_valid and isinstance(logged.entry, Accept)
-        ]
-        requests: list[BilledRequest] = []
-        if any(entry.payload_hash in self._appends for entry in accepts):
-            bound_keys = set(completed.bound_keys) - self._pending_keys
-            for entry in accepts:
-                if append := self._appends.pop(entry.payload_hash, None):
-                    requests += (item for item in append.requests if item.key in bound_keys)
-                bound_keys.difference_update(entry.request_keys)  # The first entry binds a key.
-        self._pending_keys.update(item.key for item in requests)
-        if self._pending_keys:
-            self._pending_keys.difference_update(completed.finished_keys)
-        return requests
 
-    def take_stored_bindings(self) -> list[BilledRequest]:
-        """Consult the ledger, because the summary of a catch-up omits the entries."""
-        requests: list[BilledRequest] = []
-        for payload_hash, append in list(self._appends.items()):
-            bound_requests = [
-                item
-                for item in append.requests
-                if (entry := self._find_accept(item.key)) and entry.payload_hash == payload_hash
-            ]
-            if bound_requests or append.time_ms + _APPEND_TIMEOUT_MS < self.time_ms:
-                del self._appends[payload_hash]
-            requests += bound_requests
-        return requests
+def count_bindings(ledger: Ledger, keyring: Keyring, logged: LoggedEntry) -> EntryUsage | None:
+    """Count the requests that `logged` has bound. Return None unless its payload has sizes."""
+    entry, position = logged.entry, logged.position
+    if not (logged.is_valid and isinstance(entry, Accept)):
+        return None
+    try:
+        billing = keyring.read_billing(
+            ledger.tables.payloads.get(position) or b"", len(entry.request_keys)
+        )
+    except UnreadablePayloadError:
+        return None
+    # An itemized payload drops the text of each key that an earlier entry has bound.
+    uncertain_mask = ledger.erasures.get_dropped_mask(position) if entry.items_hash else -1
+    totals: Totals[bytes] = {}
+    for index, (tenant_id, size_bytes) in billing.items.items():
+        if uncertain_mask >> index & 1:
+            state = ledger.requests.get_state(entry.request_keys[index])
+            if state is None or (state.accept_position, state.accept_index) != (position, index):
+                continue
+        add_totals(totals, {tenant_id: (1, size_bytes)})
+    return EntryUsage(entry.gateway, billing.month, totals)
+
+
+class UnpublishedUsage:
+    """The usage of each `Accept` of any gateway, until that gateway has published it.
+
+    It is stored, because an erasure can delete the payload before then.
+    """
+
+    def __init__(
+        self, follower: Follower, keyring: Keyring, is_published: Callable[[int, EntryUsage], bool]
+    ) -> None:
+        self._follower = follower
+        self._ledger = follower.ledger
+        self._keyring = keyring
+        self._is_published = is_published
+        # Every entry through this log position is counted, and some later ones.
+        self.position = self._ledger.tables.cursors.get(_CURSOR_NAME) or 0
+        self._header = self._ledger.header  # Of the latest round that was handled.
+        self.rows: dict[int, EntryUsage] = {}  # By log position.
+        self._unstored_positions: set[int] = set()
+        # By gateway and month: the row that sums the entries of rules version 1.
+        self._version_1_positions: dict[tuple[str, str], int] = {}
+        for key, data in self._ledger.tables.unpublished_usage.scan():
+            with suppress(UnreadablePayloadError):
+                row = msgspec.msgpack.decode(keyring.decrypt_record(data), type=EntryUsage)
+                self.rows[int.from_bytes(key)] = row
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        """Count a round's entries before a later round can erase them."""
+        previous, self._header = self._header, update.completed.header
+        if not update.is_single_round or self._ledger.header.rules_version == 1:
+            return
+        for logged in update.completed.entries:
+            self._count_entry(logged)
+        is_next = (
+            self._header.round == previous.round + 1 and previous.log_position <= self.position
+        )
+        if is_next and self._follower.is_current():
+            self.position = max(self.position, self._header.log_position)
+        self._store_rows()
+
+    def scan_entries(self) -> bool:
+        """Count a few of the entries that no round has shown. Return whether none is left."""
+        tables, end_position = self._ledger.tables, self._ledger.header.log_position
+        # The payloads of a catch-up may have gaps until the gateway is current.
+        if self.position < end_position and self._follower.is_current():
+            rows = tables.payloads.scan_encoded(range(self.position + 1, end_position + 1))
+            positions = [int.from_bytes(key) for key, _ in islice(rows, _PAYLOADS_PER_STEP)]
+            for position in positions:
+                self._count_entry(tables.entries[position])
+            self.position = positions[-1] if len(positions) == _PAYLOADS_PER_STEP else end_position
+            self._store_rows()
+        return self.position >= end_position
+
+    async def run(self) -> None:
+        budget, ledger = CpuBudget(), self._ledger
+        while True:
+            await asyncio.sleep(_SCAN_INTERVAL_S)
+            while self._follower.is_current():
+                async with budget.acquire_slice(is_busy=bool(ledger.requests.pending)):
+                    if self.scan_entries():
+                        break
+            if ledger.header.rules_version > 1:
+                for position in [
+                    key for key, row in self.rows.items() if self._is_published(key, row)
+                ]:
+                    del self.rows[position], ledger.tables.unpublished_usage[position]
+                    self._unstored_positions.discard(position)
+                self._store_rows()
+                ledger.tables.cursors[_CURSOR_NAME] = self.position
+
+    def _count_entry(self, logged: LoggedEntry) -> None:
+        position = logged.position
+        if position <= self.position or position in self.rows:
+            return
+        row = count_bindings(self._ledger, self._keyring, logged)
+        if row is None or self._is_published(position, row):
+            return
+        if self._ledger.header.rules_version == 1:  # Nothing is published, so rows would pile up.
+            position = self._version_1_positions.setdefault((row.gateway, row.month), position)
+        add_totals(self.rows.setdefault(position, row._replace(totals={})).totals, row.totals)
+        self._unstored_positions.add(position)
+
+    def _store_rows(self) -> None:
+        """The next round writes them. A header of rules version 1 would cover them."""
+        while self._unstored_positions and self._ledger.header.rules_version > 1:
+            position = self._unstored_positions.pop()
+            data = self._keyring.encrypt_record(msgspec.msgpack.encode(self.rows[position]))
+            self._ledger.tables.unpublished_usage[position] = data

@@ -1,79 +1,77 @@
-"""Counts each tenant's requests and text by month. Every gateway publishes what it has bound."""
+"""Reports each tenant's requests and text by month. Every gateway publishes what it has bound."""
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
-from typing import Final, TypeAlias, TypeVar
+from typing import Final, NamedTuple
 
-from venire.gateway.errors import UnavailableError
+import msgspec
+
+from venire.gateway.errors import RequestError
+from venire.gateway.keyring import Keyring
+from venire.gateway.messages import ListUsageWrites
+from venire.gateway.store.follower import Follower
+from venire.gateway.store.interface import Operations, RoundUpdate
 from venire.gateway.store.records import SharedRecords, UsageRecord
-from venire.gateway.tenancy.bindings import BilledRequest, OwnBindings
-from venire.gateway.tenancy.directory import TenantDirectory
-from venire.ledger.ledger import CompletedRound
+from venire.gateway.tenancy.bindings import EntryUsage, Totals, UnpublishedUsage, add_totals
+from venire.gateway.tenants import Tenant
+from venire.log.interface import RecordTooLargeError
 from venire.protocol.api import MonthlyUsage, UsageReport
-
-Key = TypeVar("Key")
-# The requests and their bytes of text.
-_Totals: TypeAlias = dict[Key, tuple[int, int]]
+from venire.protocol.encoding import Uint
 
 _PUBLISH_INTERVAL_S: Final = 10.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
 _SHARD_COUNT: Final = 16
 
 
+class UsageWrite(NamedTuple):
+    shard: Uint
+    previous_version: Uint
+    record: UsageRecord
+
+
+def derive_usage_key(records: SharedRecords, gateway: str, month: str, shard: int) -> bytes:
+    """Releases up to 0.3.0 use the label `usage/`, and would drop the record's position."""
+    return records.derive_key(f"usage-2/{gateway}/{month}/{shard}".encode(), owner=gateway)
+
+
+def compute_shard(tenant_id: bytes) -> int:
+    return tenant_id[0] % _SHARD_COUNT
+
+
 class UsageMeter:
-    def __init__(
-        self,
-        gateway_name: str,
-        records: SharedRecords,
-        tenant_directory: TenantDirectory,
-        bindings: OwnBindings,
-    ) -> None:
-        self._bindings = bindings
-        self._tenant_directory = tenant_directory
-        self._gateway_name = gateway_name
-        self._records = records
-        # By record key: the increments since the last write, and a write that is not yet confirmed.
-        self._increments: dict[bytes, UsageRecord] = {}
-        self._writes: dict[bytes, tuple[int, UsageRecord]] = {}
-        self._lock = asyncio.Lock()
+    """Usage is the sum of the shared records, and of the bindings after each record's position."""
 
-    def handle_round(self, completed: CompletedRound) -> None:
-        self._record_requests(self._bindings.take_round_bindings(completed))
+    def __init__(self, follower: Follower, keyring: Keyring) -> None:
+        self._records = SharedRecords(follower, keyring)
+        self._keys: dict[tuple[str, str, int], bytes] = {}
+        self._unpublished = UnpublishedUsage(follower, keyring, self._is_published)
 
-    def _record_requests(self, requests: Iterable[BilledRequest]) -> None:
-        sizes: defaultdict[bytes, list[int]] = defaultdict(list)
-        for request in requests:
-            sizes[request.tenant_id].append(request.text_size_bytes)
-        for tenant_id, sizes_bytes in sizes.items():
-            month = f"{datetime.fromtimestamp(self._bindings.time_ms / 1000, UTC):%Y-%m}"
-            label = f"usage/{self._gateway_name}/{month}/{tenant_id[0] % _SHARD_COUNT}".encode()
-            key = self._records.derive_key(label, is_owned=True)
-            increment = self._increments.setdefault(key, UsageRecord(month, {}))
-            _add_totals(increment.totals, {tenant_id: (len(sizes_bytes), sum(sizes_bytes))})
+    def handle_round(self, update: RoundUpdate) -> None:
+        self._unpublished.handle_round(update)
 
-    def build_report(self, tenant_id: bytes | None) -> UsageReport:
-        """Report on one tenant, or on all for None."""
-        unconfirmed = [
-            increment
-            for key, (version, increment) in self._writes.items()
-            if self._get_own_version(key) == version
+    async def run(self) -> None:
+        await self._unpublished.run()
+
+    def build_report(self, tenants: Sequence[Tenant]) -> UsageReport:
+        self._unpublished.scan_entries()
+        rows = [
+            EntryUsage(stored.gateway, stored.value.month, stored.value.totals)
+            for stored in self._records.iterate_values()
+            if isinstance(stored.value, UsageRecord)
         ]
-        records = [(stored.gateway, stored.value) for stored in self._records.iterate_values()]
-        records += (
-            (self._gateway_name, item) for item in (*unconfirmed, *self._increments.values())
-        )
         # By tenant ID, month and gateway.
-        totals: defaultdict[bytes, dict[str, _Totals[str]]] = defaultdict(dict)
-        for gateway, record in records:
-            if isinstance(record, UsageRecord):
-                for counted_id, counts in record.totals.items():
-                    if tenant_id in (None, counted_id):
-                        _add_totals(
-                            totals[counted_id].setdefault(record.month, {}), {gateway: counts}
-                        )
+        totals: dict[bytes, defaultdict[str, Totals[str]]] = {
+            tenant.tenant_id: defaultdict(dict) for tenant in tenants
+        }
+        for gateway, month, row_totals in rows:
+            for tenant_id in row_totals.keys() & totals.keys():
+                add_totals(totals[tenant_id][month], {gateway: row_totals[tenant_id]})
+        for position, row in self._unpublished.rows.items():
+            for tenant_id in self._iterate_unpublished_tenants(position, row):
+                if tenant_id in totals:
+                    add_totals(totals[tenant_id][row.month], {row.gateway: row.totals[tenant_id]})
         return UsageReport(
             [
                 MonthlyUsage(
@@ -84,10 +82,54 @@ class UsageMeter:
                     text_size_bytes=sum(size_bytes for _, size_bytes in by_gateway.values()),
                     by_gateway=by_gateway,
                 )
-                for tenant in self._tenant_directory.tenants
+                for tenant in tenants
                 for month, by_gateway in sorted(totals[tenant.tenant_id].items())
             ]
         )
+
+    def list_writes(self, gateway: str) -> list[UsageWrite]:
+        """Return the new values of the records of `gateway`."""
+        if not self._unpublished.scan_entries():
+            return []
+        writes: dict[tuple[str, int], UsageWrite] = {}
+        for position, row in self._unpublished.rows.items():
+            if row.gateway != gateway:
+                continue
+            for tenant_id in self._iterate_unpublished_tenants(position, row):
+                month, shard = key = row.month, compute_shard(tenant_id)
+                if key not in writes:
+                    version, stored = self._get_record(gateway, month, shard)
+                    totals = dict(stored.totals) if stored else {}
+                    record = UsageRecord(month, totals, self._unpublished.position)
+                    writes[key] = UsageWrite(shard, version, record)
+                add_totals(writes[key].record.totals, {tenant_id: row.totals[tenant_id]})
+        return list(writes.values())
+
+    def _get_record(self, gateway: str, month: str, shard: int) -> tuple[int, UsageRecord | None]:
+        """Return the version, and no record if another gateway has written it before its owner."""
+        if (key := self._keys.get((gateway, month, shard))) is None:
+            key = derive_usage_key(self._records, gateway, month, shard)
+            self._keys[gateway, month, shard] = key
+        version, value, writer = self._records.get_value(key)
+        return version, value if writer == gateway and isinstance(value, UsageRecord) else None
+
+    def _iterate_unpublished_tenants(self, position: int, row: EntryUsage) -> Iterator[bytes]:
+        for tenant_id in row.totals:
+            _, record = self._get_record(row.gateway, row.month, compute_shard(tenant_id))
+            if record is None or record.position < position:
+                yield tenant_id
+
+    def _is_published(self, position: int, row: EntryUsage) -> bool:
+        return not any(self._iterate_unpublished_tenants(position, row))
+
+
+class UsagePublisher:
+    """Keeps no state. Each write is a compare-and-set, so a stale or repeated one has no effect."""
+
+    def __init__(self, gateway_name: str, records: SharedRecords, operations: Operations) -> None:
+        self._gateway_name = gateway_name
+        self._records = records
+        self._operations = operations
 
     async def run(self) -> None:
         while True:
@@ -95,32 +137,18 @@ class UsageMeter:
             await self.publish_usage()
 
     async def publish_usage(self) -> None:
-        self._record_requests(self._bindings.take_stored_bindings())
-        if self._records.is_shared():
-            async with self._lock:
-                await asyncio.gather(*map(self._write_record, self._increments | self._writes))
+        if not self._records.is_shared():
+            return
+        with suppress(RequestError, msgspec.DecodeError, UnicodeError):
+            body = await self._operations.perform_operation(
+                ListUsageWrites(self._gateway_name), is_authenticated=True
+            )
+            writes = msgspec.msgpack.decode(body, type=list[UsageWrite])
+            await asyncio.gather(*map(self._write_record, writes))
 
-    def _get_own_version(self, key: bytes) -> int:
-        """Return 0 if another gateway has written `key` before its owner."""
-        stored = self._records.get_value(key)
-        return stored.version if stored.gateway == self._gateway_name else 0
-
-    async def _write_record(self, key: bytes) -> None:
-        """An unconfirmed write is repeated unchanged, so that it counts exactly once."""
-        (version, stored, _), own_version = self._records.get_value(key), self._get_own_version(key)
-        if key not in self._writes:
-            self._writes[key] = own_version, self._increments.pop(key)
-        previous_version, increment = self._writes[key]
-        totals = dict(stored.totals) if own_version and isinstance(stored, UsageRecord) else {}
-        _add_totals(totals, increment.totals)
-        with suppress(UnavailableError):
-            if own_version != previous_version or await self._records.put_value(
-                key, UsageRecord(increment.month, totals), previous_version=version
-            ):
-                del self._writes[key]
-
-
-def _add_totals(totals: _Totals[Key], addends: _Totals[Key]) -> None:
-    for key, (request_count, size_bytes) in addends.items():
-        total_count, total_size_bytes = totals.get(key, (0, 0))
-        totals[key] = total_count + request_count, total_size_bytes + size_bytes
+    async def _write_record(self, write: UsageWrite) -> None:
+        key = derive_usage_key(self._records, self._gateway_name, write.record.month, write.shard)
+        with suppress(RequestError, RecordTooLargeError):
+            await self._records.put_value(
+                key, write.record, previous_version=write.previous_version
+            )
