@@ -1,6 +1,7 @@
 # Among five log members, a lost disk admitted an old one
 
-**Found by** a model, by reading, and then shown with real members. It has no script.
+**Found by** a model, by reading, and then shown with real members. An independent tester, also a model,
+found it too, with `t4/empty_member_admits_old_disk`, which now passes.
 
 **Symptom.** Three members acknowledged records. One lost its disk, one was restored from a snapshot, and the
 third was down. The restored member and the two lagging ones formed a quorum without those records.

@@ -12,8 +12,13 @@ heartbeats. That time counts neither toward a write's expiry nor toward the clie
 replica now has catch-up's timeout, which grows with the response. So that a peer cannot hold a gap open by sending
 slowly, the next peer is asked after 2 s, and both transfers continue.
 
+**A regression.** An independent tester, a model, showed with `v5/slow_write_lands_after_erase` that such a write
+could then store a text long after `admin erase` had returned. A change of tenants now restores the original
+deadlines, at the member and at the client. The test is `test_change_of_tenants_ends_a_slow_write`.
+
 **Tests.** `tests/log/test_slow_links.py`, and `test_payload_gap_is_filled_by_a_slow_transfer` in
 `tests/replica/test_slow_links.py`.
 
-**Cost.** One more field in `Heartbeat`. On a slow link, several peers may send the same payloads. Reads, and appends
+**Cost.** One more field in `Append` and `Heartbeat`. Any change of tenants, even an invalid one, fails a slow write.
+ On a slow link, several peers may send the same payloads. Reads, and appends
 that no write has taken yet, still time out behind a slow write.

@@ -5,10 +5,11 @@ import contextlib
 
 import pytest
 
-from tests.log.harness import TIMEOUT_S, LogCluster, read_records
+from tests.log.harness import TIMEOUT_S, LogCluster, read_records, retry_until_available
 from tests.support.ports import allocate_address
 from tests.support.waiting import wait_until_async
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogUnavailableError
+from venire.protocol.entries import ChangeTenants, encode_record
 from venire.transport.dialing import parse_address
 
 CHUNK_SIZE_BYTES = 16 * 1024
@@ -82,3 +83,16 @@ async def test_write_that_stalls_times_out_and_is_not_applied(network):
     link.open_event.set()
     await wait_until_async(lambda: link.size_bytes > len(RECORD) + CHUNK_SIZE_BYTES)
     assert await cluster.log.get_end_position() == 0
+
+
+async def test_change_of_tenants_ends_a_slow_write(network):
+    """Otherwise the write would store a text after `admin erase` has returned."""
+    cluster, link, log = network
+    append = asyncio.create_task(log.append(RECORD))
+    await wait_until_async(lambda: link.size_bytes > CHUNK_SIZE_BYTES * 2)
+    change = encode_record(ChangeTenants(previous_hash=bytes(32), value=b"", signature=bytes(64)))
+    await cluster.log.append(change)
+    with pytest.raises(LogUnavailableError):
+        await asyncio.wait_for(append, TIMEOUT_S)
+    await retry_until_available(log.get_end_position)  # It follows the write and its repetitions.
+    assert [record.data for record in await read_records(cluster.log)] == [change]

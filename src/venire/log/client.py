@@ -68,7 +68,7 @@ class LogClient(OrderedLog):
             raise
         finally:
             self._queued_appends.pop(durable_event, None)
-            self._members.transfer_timeouts.discard(timeout)
+            self._members.transfer_timeouts.remove_timeout(timeout)
 
     def subscribe(self, after_position: int) -> AsyncGenerator[list[LogRecord], None]:
         self._raise_failure()
@@ -127,7 +127,7 @@ class LogClient(OrderedLog):
             idle_deadline_s = self._loop.time() + messages.MAX_WRITER_IDLE_TIME_S
             records, deadlines_s, timeouts = zip(*batch.values(), strict=True)
             # Appends that are still queued time out as usual, which bounds the queue.
-            self._members.transfer_timeouts.update(timeouts)
+            self._members.transfer_timeouts.add_timeouts(*timeouts)
             try:
                 await self._send_write(write_id, list(records), max(deadlines_s))
             except TimeoutError:
@@ -158,7 +158,7 @@ class LogClient(OrderedLog):
         self, write_id: messages.WriteId, records: list[bytes], deadline_s: float | None = None
     ) -> None:
         request = messages.Append(next(self._call_ids), write_id, records)
-        async with self._members.limit_transfer(deadline_s) as expiry:
+        async with self._members.transfer_timeouts.limit_transfer(deadline_s) as expiry:
             await self._members.send_request(request, expiry=expiry)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -10,6 +10,7 @@ from venire.log import messages
 from venire.log.buffer import RecordBuffer
 from venire.log.interface import LogTrimmedError
 from venire.log.messages import LogConnection, MemberMessage
+from venire.log.transfer_timeouts import TransferTimeouts
 from venire.transport.dialing import read_round_trip_ms
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import get_peer_identity
@@ -30,13 +31,13 @@ class CallConnection(LogConnection[MemberMessage]):
         handle_reply: Callable[[messages.Reply], None],
         handle_state_change: Callable[[], None],
         get_consumed_position: Callable[[], int | None],
-        extend_timeouts: Callable[[float], None],
+        timeouts: TransferTimeouts,
     ) -> None:
         super().__init__(revocations)
         self._handle_reply = handle_reply
         self._handle_state_change = handle_state_change
         self._get_consumed_position = get_consumed_position
-        self._extend_timeouts = extend_timeouts
+        self._timeouts = timeouts
         self._reported_position: int | None = None
         self._next_revocation_s = 0.0
         self._silent_check_count = 0
@@ -50,12 +51,15 @@ class CallConnection(LogConnection[MemberMessage]):
     def is_silent(self) -> bool:
         return self._silent_check_count >= _MAX_SILENT_CHECK_COUNT
 
-    def send_request(self, request: messages.Request, deadline_s: float | None) -> None:
-        """An append carries `deadline_s`, because a socket or a paused member can delay it."""
-        member_ms = self.heartbeat.monotonic_ms
+    def send_request(self, request: messages.Request, expiry: asyncio.Timeout | None) -> None:
+        """An append carries its deadline, because a socket or a paused member can delay it."""
+        member_ms, deadline_s = self.heartbeat.monotonic_ms, expiry.when() if expiry else None
         if isinstance(request, messages.Append) and not (deadline_s is None or member_ms is None):
             expiry_ms = member_ms + int(1000 * (deadline_s - self._heartbeat_s))
-            request = msgspec.structs.replace(request, expiry_ms=max(expiry_ms, 0))
+            transfer = self.heartbeat.transfer if expiry in self._timeouts else None
+            request = msgspec.structs.replace(
+                request, expiry_ms=max(expiry_ms, 0), transfer=transfer
+            )
         self.send_message(request)
 
     def check_silence(self) -> None:
@@ -77,9 +81,7 @@ class CallConnection(LogConnection[MemberMessage]):
             case messages.Reply():
                 self._handle_reply(message)
             case messages.Heartbeat():
-                duration_ms = message.transfer_duration_ms - self.heartbeat.transfer_duration_ms
-                if duration_ms > 0:
-                    self._extend_timeouts(duration_ms / 1000)
+                self._timeouts.handle_states(self.heartbeat.transfer, message.transfer)
                 self.heartbeat, self._silent_check_count = message, 0
                 self.has_heartbeat, self._heartbeat_s = True, self._loop.time()
                 if message.requests_progress:

@@ -9,8 +9,8 @@ import logging
 import math
 import random
 from collections import deque
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Final
@@ -19,6 +19,7 @@ from venire.log.buffer import RecordBuffer
 from venire.log.config import LOG_IDENTITY, LogClientConfig
 from venire.log.connections import CallConnection, SubscriptionConnection
 from venire.log.messages import Reply, Request
+from venire.log.transfer_timeouts import TransferTimeouts
 from venire.runtime import run_together
 from venire.transport.dialing import maintain_connection
 from venire.transport.framing import FrameConnection
@@ -70,8 +71,7 @@ class MemberPool:
         self._loop = asyncio.get_running_loop()
         self._replies: dict[int, asyncio.Future[Reply]] = {}
         self._latest_buffer: RecordBuffer | None = None
-        # These do not advance while a member reports that a frame is arriving.
-        self.transfer_timeouts: set[asyncio.Timeout] = set()
+        self.transfer_timeouts = TransferTimeouts()
         addresses = random.sample(config.addresses, len(config.addresses))
         self._members = [_Member(address, self._create_connection()) for address in addresses]
         self._route = (self._members[0], self._members[0].connection)
@@ -92,16 +92,6 @@ class MemberPool:
             ),
         )
 
-    @asynccontextmanager
-    async def limit_transfer(self, deadline_s: float | None) -> AsyncIterator[asyncio.Timeout]:
-        """Like `asyncio.timeout_at`, for one of `transfer_timeouts`."""
-        async with asyncio.timeout_at(deadline_s) as timeout:
-            self.transfer_timeouts.add(timeout)
-            try:
-                yield timeout
-            finally:
-                self.transfer_timeouts.discard(timeout)
-
     async def send_request(
         self, request: Request, *, expiry: asyncio.Timeout | None = None
     ) -> Reply:
@@ -113,10 +103,10 @@ class MemberPool:
         try:
             while not reply.done():
                 member, connection = self._route
-                connection.send_request(request, expiry.when() if expiry else None)
+                connection.send_request(request, expiry)
                 events = (reply, self._route_change)
                 with suppress(TimeoutError):
-                    async with self.limit_transfer(self._loop.time() + timeout_s):
+                    async with self.transfer_timeouts.limit_transfer(self._loop.time() + timeout_s):
                         await asyncio.wait(events, return_when=asyncio.FIRST_COMPLETED)
                 if not any(event.done() for event in events):
                     member.penalty_end_s = self._loop.time() + _PENALTY_S
@@ -164,13 +154,8 @@ class MemberPool:
             self._handle_reply,
             self._select_route,
             self._get_consumed_position,
-            self._extend_timeouts,
+            self.transfer_timeouts,
         )
-
-    def _extend_timeouts(self, duration_s: float) -> None:
-        for timeout in self.transfer_timeouts:
-            if (deadline_s := timeout.when()) is not None and not timeout.expired():
-                timeout.reschedule(deadline_s + duration_s)
 
     def _get_consumed_position(self) -> int | None:
         return self._latest_buffer.consumed_position if self._latest_buffer else None

@@ -15,6 +15,7 @@ from venire.log.backend import Backend
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.interface import LogRecord, LogTrimmedError
 from venire.log.messages import BATCH_SIZE_BYTES, Records, Trimmed
+from venire.protocol.entries import ChangeTenants, decode_entry_type
 from venire.runtime import BackgroundTasks
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import encode_message
@@ -52,10 +53,13 @@ class Fanout:
         self._tasks = tasks
         self._subscribers: dict[FrameConnection, _Subscriber] = {}
         self.delivered_position = 0
+        # Increases with each delivered change, and whenever one may have been skipped.
+        self.tenants_change_count = 0
 
     async def run(self) -> None:
         while True:
             position = await self._backend.read_end_position()
+            self.tenants_change_count += 1
             self._deliver_batch(_Batch(position, position, b""))
             # The log can be trimmed beyond a member that was paused or partitioned.
             with suppress(LogTrimmedError):
@@ -63,6 +67,8 @@ class Fanout:
                     async for records in subscription:
                         for batch in _encode_batches(self.delivered_position, records):
                             self._deliver_batch(batch)
+                        if any(decode_entry_type(item.data) is ChangeTenants for item in records):
+                            self.tenants_change_count += 1
 
     def add_subscriber(
         self, connection: FrameConnection, access: ClientAccess, after_position: int

@@ -36,6 +36,17 @@ class WriteId(msgspec.Struct, frozen=True, array_like=True):
     sequence_number: _Counter
 
 
+class TransferState(msgspec.Struct, frozen=True, array_like=True):
+    """A write's deadline moves by the increase of `duration_ms`, until the tenants change.
+
+    Otherwise a slow write could store a text after its tenant's erasure.
+    """
+
+    # For how long in total the member has been receiving parts of this connection's frames.
+    duration_ms: _Counter
+    tenants_change_count: _Counter
+
+
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
 
@@ -46,6 +57,8 @@ class Append(Message, frozen=True):
     records: Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_WRITE_RECORD_COUNT)]
     # The member drops the write once its `Heartbeat.monotonic_ms` has passed this.
     expiry_ms: _Counter | None = None
+    # That of the latest heartbeat, if `expiry_ms` may move.
+    transfer: TransferState | None = None
 
     def __post_init__(self) -> None:
         if sum(map(len, self.records)) > MAX_RECORD_SIZE_BYTES:
@@ -94,10 +107,9 @@ class Heartbeat(Message, frozen=True):
     failure: str
     # Whether the client should answer with its `Progress`, if that has changed.
     requests_progress: bool = False
-    # The member's clock, less `transfer_duration_ms`. A member of 0.3.0 or earlier reports none.
+    # The member's clock. A member of 0.3.0 or earlier reports none.
     monotonic_ms: int | None = None
-    # For how long in total the member has been receiving parts of this connection's frames.
-    transfer_duration_ms: int = 0
+    transfer: TransferState | None = None
 
 
 class Records(Message, frozen=True):

@@ -37,11 +37,14 @@ _MAX_PENDING_CALL_COUNT: Final = 256
 _MAX_TRANSFER_GAP_S: Final = 1.0
 
 
-def _compute_timeout_s(request: messages.Request, now_ms: int) -> float:
+def _compute_timeout_s(request: messages.Request, transfer: messages.TransferState) -> float:
     """Raise TimeoutError if `request` has expired."""
     if not isinstance(request, messages.Append) or request.expiry_ms is None:
         return _CALL_TIMEOUT_S
-    if (remaining_s := (request.expiry_ms - now_ms) / 1000) <= 0:
+    expiry_ms, start = request.expiry_ms, request.transfer
+    if start and start.tenants_change_count == transfer.tenants_change_count:
+        expiry_ms += transfer.duration_ms - start.duration_ms
+    if (remaining_s := expiry_ms / 1000 - time.monotonic()) <= 0:
         raise TimeoutError
     return min(remaining_s, _CALL_TIMEOUT_S)
 
@@ -93,7 +96,9 @@ class LogServer:
     ) -> None:
         client, end_position = connection.access, 0
         with suppress(TimeoutError):
-            async with asyncio.timeout(_compute_timeout_s(request, connection.read_clock_ms())):
+            async with asyncio.timeout(
+                _compute_timeout_s(request, connection.get_transfer_state())
+            ):
                 match request:
                     case messages.Append():
                         await self._append_records(client, request)
@@ -144,8 +149,8 @@ class LogServer:
             wait_reason or self._backend.describe_failure(),
             requests_progress=client.is_signer
             and (needs_progress or not self.reads.has_report(client)),
-            monotonic_ms=connection.read_clock_ms(),
-            transfer_duration_ms=int(1000 * connection.transfer_duration_s),
+            monotonic_ms=int(1000 * time.monotonic()),
+            transfer=connection.get_transfer_state(),
         )
 
 
@@ -155,16 +160,16 @@ class _ClientConnection(messages.LogConnection[messages.ClientMessage]):
     def __init__(self, server: LogServer) -> None:
         super().__init__(server.revocations)
         self._server = server
-        self.transfer_duration_s = 0.0
+        self._transfer_duration_s = 0.0
 
-    def read_clock_ms(self) -> int:
-        """This clock stops while a frame makes progress, so a slow link expires no write."""
-        return int(1000 * (time.monotonic() - self.transfer_duration_s))
+    def get_transfer_state(self) -> messages.TransferState:
+        duration_ms = int(1000 * self._transfer_duration_s)
+        return messages.TransferState(duration_ms, self._server.fanout.tenants_change_count)
 
     def data_received(self, data: bytes) -> None:
         gap_s = self._loop.time() - self.last_received_s
         if self._partial_frame and gap_s <= _MAX_TRANSFER_GAP_S:
-            self.transfer_duration_s += gap_s
+            self._transfer_duration_s += gap_s
         super().data_received(data)
 
     def handle_open(self) -> None:
