@@ -6,6 +6,7 @@ import os
 import random
 import sys
 import time
+from collections.abc import Callable
 from typing import Final
 
 from msgspec.structs import replace
@@ -104,12 +105,18 @@ class Node:
         self._use_count = 0
         self._pause_start_s = 0.0
 
-    async def run(self) -> None:
-        """Serve until cancelled, or until this node has left the network."""
+    async def run(
+        self, add_signal_handler: Callable[[int, Callable[[], None]], None] | None = None
+    ) -> None:
+        """Serve until cancelled, or until this node has left the network.
+
+        `add_signal_handler` replaces the event loop's method of that name.
+        """
         loop = asyncio.get_running_loop()
         self._finished: asyncio.Future[None] = loop.create_future()
-        loop.add_signal_handler(LEAVE_SIGNAL, self.leave_network)
-        loop.add_signal_handler(STATUS_SIGNAL, self._write_status)
+        add_signal_handler = add_signal_handler or loop.add_signal_handler
+        add_signal_handler(LEAVE_SIGNAL, self.leave_network)
+        add_signal_handler(STATUS_SIGNAL, self._write_status)
         os.nice(self.config.niceness)
         if sys.platform == "linux" and self.config.niceness > 0:
             # A node that wakes up then waits for its turn instead of preempting another process.
