@@ -1,6 +1,7 @@
 """The order in which `apply` and `join` start processes. Threads stand for the machines."""
 
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import msgspec
@@ -9,7 +10,10 @@ from msgspec.structs import replace
 
 from tests.deploy.test_moves import build_inventory, plan_rollout
 from tests.support.waiting import wait_until
-from venire.deploy import joining
+from venire.deploy import joining, rollout
+from venire.deploy.enrollment import Assignment, Mailbox, ProcessAssignment
+from venire.files import write_json
+from venire.restart_approval import consume_restart_approval
 
 
 def create_client(mailbox):
@@ -42,11 +46,11 @@ def test_stopped_voter_beside_a_running_process_starts_before_any_restart(
         name = msgspec.toml.decode(path.read_text())["name"]
         return name != stopped_name or name in started_names
 
-    def start_processes(setup, roles, *, uses_systemd):
+    def start_processes(setup, roles, approved_roles, *, uses_systemd):
         names = {item.role: item.name for item in setup._assignment.processes}
         started_names.extend(names[item] for item in roles)
 
-    for name in ("decode_genesis", "load_config"):
+    for name in ("decode_genesis", "load_config", "consume_restart_approval"):
         monkeypatch.setattr(joining, name, MagicMock())
     monkeypatch.setattr(joining, "is_process_ready", is_process_ready)
     monkeypatch.setattr(joining, "EnrollmentClient", create_client)
@@ -68,3 +72,75 @@ def test_stopped_voter_beside_a_running_process_starts_before_any_restart(
         future.result()
     assert started_names[0] == stopped_name
     assert sorted(started_names) == sorted(item.name for item in inventory.iterate_processes())
+
+
+def join_signer(directory, monkeypatch, *, is_pending, start_file=b"", defers_restart=False):
+    """Run the `join` of a running signer. Return whether each restart had an approval."""
+    process = ProcessAssignment("signer", "signer-0", "", "", False, defers_restart)
+    assignment = Assignment(
+        ca_pem="", processes=[process], has_ceremony=False, gateway_urls=[], has_public_https=False
+    )
+    mailbox = Mailbox()
+    mailbox.sent = {"assignment": msgspec.json.encode(assignment), "start": start_file}
+    mailbox.sent |= {"genesis": b"", "in-force": b""}
+    (directory / "signer").mkdir(exist_ok=True)
+    (directory / "signer/config.toml").write_text('name = "signer-0"')
+    if is_pending:
+        (directory / "signer/restart-pending").touch()
+    approvals = []
+    for name, value in {
+        "decode_genesis": MagicMock(),
+        "load_config": lambda *_: MagicMock(data_directory=directory),
+        "is_process_ready": lambda *_: True,
+        "restart_unit": lambda _: approvals.append(consume_restart_approval(directory)),
+        "EnrollmentClient": create_client,
+    }.items():
+        monkeypatch.setattr(joining, name, value)
+    for name in ("_install_certificate", "_write_files"):
+        monkeypatch.setattr(joining.MachineSetup, name, MagicMock())
+    joining.MachineSetup(mailbox, directory, print).run(print, uses_systemd=True)
+    return approvals
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_approval_covers_only_the_restart_of_its_own_rollout(tmp_path, monkeypatch, is_pending):
+    approvals = join_signer(tmp_path, monkeypatch, is_pending=is_pending, start_file=b"signer")
+    assert approvals == [True] * is_pending
+    assert not consume_restart_approval(tmp_path)
+
+
+def test_deferred_restart_happens_in_the_next_rollout(tmp_path, monkeypatch):
+    assert join_signer(tmp_path, monkeypatch, is_pending=True, defers_restart=True) == []
+    assert join_signer(tmp_path, monkeypatch, is_pending=False) == [False]
+
+
+@pytest.mark.parametrize("keeps_setting", [False, True])
+def test_lost_signers_are_replaced_after_an_interrupted_change(
+    tmp_path, monkeypatch, keeps_setting
+):
+    applied, lost_names = build_inventory(), ["signer-3", "signer-4"]
+    attempted = replace(applied, settings={"signer": {"verifier_count": 2}})
+    write_json(tmp_path / "incomplete-apply.json", {"version": 1, "inventories": [attempted]})
+    machines = {
+        name: replace(machine, signer=f"new-{name}") if name in lost_names else machine
+        for name, machine in applied.machines.items()
+    }
+    inventory = replace(attempted if keeps_setting else applied, machines=machines)
+    plan = plan_rollout(tmp_path, monkeypatch, applied, inventory, lost_names)
+    assert plan.deferred_names == {"signer-0", "signer-1", "signer-2"}
+    monkeypatch.setattr(rollout, "EnrollmentServer", MagicMock())
+    for name in (
+        "_wait_for_file",
+        "_relay_ceremony",
+        "_write_client_config",
+        "_change_policy",
+    ):
+        monkeypatch.setattr(plan, name, MagicMock())
+    plan.run("127.0.0.1:1")
+    plan._policy.signers = [
+        SimpleNamespace(name=name, peer_address=address)
+        for name, address in inventory.get_addresses("signer").items()
+    ]
+    next_plan = rollout.Rollout(inventory, plan._operator, print)
+    assert next_plan.list_machine_names() == plan.deferred_names
+    assert not next_plan.deferred_names

@@ -46,6 +46,8 @@ class ProcessAssignment(msgspec.Struct, frozen=True):
     config: str
     peer_address: str
     renews_certificate: bool
+    # If the process is running, it keeps its present configuration until a later rollout.
+    defers_restart: bool = False
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import os
 import shutil
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
@@ -22,7 +22,7 @@ from venire.files import create_directory, write_file_atomically
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.log.config import LogMemberConfig
 from venire.protocol.policy import Genesis, decode_genesis
-from venire.restart_approval import write_restart_approval
+from venire.restart_approval import consume_restart_approval, write_restart_approval
 from venire.signer.config import SignerConfig, load_signer_keys
 
 _PROBE_INTERVAL_S: Final = 0.1
@@ -78,13 +78,15 @@ class MachineSetup:
             started_roles = self._start_stopped_voters(roles, uses_systemd=uses_systemd)
             self._client.send_file("started")
         approved_roles = self._client.receive_file("start").decode().split()
-        with _switch_to_owner(self._directory):
-            for process in processes:
-                if process.role in approved_roles:
-                    self._approve_restart(process.role)
-        remaining_roles = [role for role in roles if role not in started_roles]
-        self._start_processes(remaining_roles, uses_systemd=uses_systemd)
+        deferred_roles = self._running_roles & {
+            process.role for process in processes if process.defers_restart
+        }
+        remaining_roles = [role for role in roles if role not in {*started_roles, *deferred_roles}]
+        self._start_processes(remaining_roles, approved_roles, uses_systemd=uses_systemd)
         self._wait_until_ready(roles)
+        # An approval that a running process has not used would disable the check of a later start.
+        for role in {"log", "signer"}.intersection(roles):
+            consume_restart_approval(self._get_approval_directory(role))
         self._client.send_file("ready")
         self._client.receive_file("in-force")
         with _switch_to_owner(self._directory):
@@ -185,12 +187,15 @@ class MachineSetup:
                 write_file_atomically(directory / "previous-config.toml", previous_content)
             write_file_atomically(path, content)
 
-    def _approve_restart(self, role: str) -> None:
+    def _get_approval_directory(self, role: str) -> Path:
         path = self._directory / role / "config.toml"
         if role == "log":
-            write_restart_approval(load_config(LogMemberConfig, path).state_directory)
-        else:
-            write_restart_approval(load_config(SignerConfig, path).data_directory)
+            return load_config(LogMemberConfig, path).state_directory
+        return load_config(SignerConfig, path).data_directory
+
+    def _approve_restart(self, role: str) -> None:
+        with _switch_to_owner(self._directory):
+            write_restart_approval(self._get_approval_directory(role))
         self._report(f"Too few machines remain to confirm that the {role}'s disk is current.")
 
     def _start_stopped_voters(self, roles: Iterable[str], *, uses_systemd: bool) -> list[str]:
@@ -204,17 +209,21 @@ class MachineSetup:
             if self._running_roles and role in {"log", "signer"} - self._running_roles
             if not is_process_ready(role, self._directory / role / "config.toml")
         ]
-        self._start_processes(stopped_roles, uses_systemd=uses_systemd)
+        self._start_processes(stopped_roles, (), uses_systemd=uses_systemd)
         # A log member needs a quorum of the others to catch up, so none may restart before.
         self._wait_until_ready({"log"}.intersection(stopped_roles))
         return stopped_roles
 
-    def _start_processes(self, roles: Iterable[str], *, uses_systemd: bool) -> None:
+    def _start_processes(
+        self, roles: Iterable[str], approved_roles: Collection[str], *, uses_systemd: bool
+    ) -> None:
         for role in roles:
             path = self._directory / role / "config.toml"
             marker_path = path.with_name("restart-pending")
             was_ready = is_process_ready(role, path)
             if marker_path.exists() or not was_ready:
+                if role in approved_roles:
+                    self._approve_restart(role)
                 if uses_systemd:
                     restart_unit(role)
                     self._report(f"Started venire@{role}. Waiting until it is ready.")

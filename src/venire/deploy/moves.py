@@ -41,7 +41,8 @@ def check_signer_moves(
     policy: Policy,
     statuses: Sequence[GatewayStatus],
     restarted_names: Set[str],
-) -> None:
+) -> set[str]:
+    """Return the signers that cannot restart until the others have moved or been replaced."""
     addresses = inventory.get_addresses("signer")
     staying_names = {
         spec.name
@@ -68,6 +69,7 @@ def check_signer_moves(
             "First apply only the signers' moves or replacements, and then the other changes, "
             "such as a log member's address."
         )
+    return staying_names if absent_names and not is_confirmable else set()
 
 
 def check_gateway_moves(

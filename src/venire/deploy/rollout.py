@@ -3,7 +3,7 @@
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 from typing import Final, Literal
 
@@ -34,6 +34,7 @@ from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json, write_file_atomically, write_json
 from venire.gateway.secret_file import read_secrets, seal_secrets
+from venire.protocol.api import GatewayStatus
 from venire.protocol.policy import Policy
 from venire.protocol.threshold import compute_threshold
 
@@ -49,6 +50,8 @@ class _Attempts(msgspec.Struct, frozen=True, kw_only=True):
     renewed_machines: frozenset[str] = frozenset()
     # Signers may hold shares that no policy lists.
     has_resharing: bool = False
+    # Signers that have the applied inventory's files, but may run with earlier ones.
+    deferred_names: frozenset[str] = frozenset()
 
 
 def apply_inventory(
@@ -78,6 +81,9 @@ def apply_inventory(
             f"the signer on {', '.join(keyless_machines)} has no keys; repeat the command with "
             "--reshare"
         )
+    if rollout.deferred_names:
+        report(f"Next, {', '.join(sorted(rollout.deferred_names))} may need a restart.")
+        Rollout(inventory, operator, report).run(listen_address)
     report(f"The network matches the inventory. Back up {operator.ca_path.parent} privately.")
 
 
@@ -116,6 +122,8 @@ class Rollout:
             check_log_moves(inventory, self._list_previous_inventories())
         self._renewed_machines = self._attempts.renewed_machines.union(renewed_machines)
         self._has_ceremony = False
+        # Signers that may need a restart, which the others cannot confirm during this rollout.
+        self.deferred_names: frozenset[str] = frozenset()
         self._removed_processes: list[Process] = []
         if has_new_authority:
             self._plan_authority_change()
@@ -155,7 +163,11 @@ class Rollout:
         keyless = [name for name, box in self._mailboxes.items() if "lacks-keys" in box.received]
         if not self._has_new_authority:
             write_json(self._applied_path, self._inventory)
-            self._attempts_path.unlink(missing_ok=True)
+            if self.deferred_names:
+                attempts = _Attempts(version=1, deferred_names=self.deferred_names)
+                write_json(self._attempts_path, attempts)
+            else:
+                self._attempts_path.unlink(missing_ok=True)
         elif keyless:  # The next rollout reshares, even if it belongs to a later command.
             write_json(self._attempts_path, replace(self._attempts, has_resharing=True))
         self._operator.pending_authority_path.unlink(missing_ok=True)
@@ -199,9 +211,7 @@ class Rollout:
                         raise
                     self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
                     return
-                signers = inventory.iterate_processes("signer")
-                restarted_names = {item.name for item in signers if self._has_new_config(item)}
-                check_signer_moves(inventory, self._policy, statuses, restarted_names)
+                self._plan_signer_restarts(self._policy, statuses)
                 check_gateway_moves(inventory, self._policy, statuses)
         addresses, listed = inventory.get_addresses("signer"), self._policy and self._policy.signers
         self._has_ceremony = (
@@ -222,6 +232,16 @@ class Rollout:
         if self._applied and self._policy and has_gateway:
             load_checked_keyring(self._operator.gateway_secret_path, network, self._policy)
 
+    def _plan_signer_restarts(self, policy: Policy, statuses: Sequence[GatewayStatus]) -> None:
+        """Refuse a new change that needs an impossible restart, and defer an interrupted one's.
+
+        After an interruption, a signer may have either configuration, so no inventory avoids it.
+        """
+        signers = list(filter(self._has_new_config, self._inventory.iterate_processes("signer")))
+        names = {item.name for item in signers if not any(self._compare_configs(item))}
+        blocked_names = check_signer_moves(self._inventory, policy, statuses, names)
+        self.deferred_names = frozenset(item.name for item in signers if item.name in blocked_names)
+
     def _list_previous_inventories(self) -> list[Inventory]:
         """Each machine may have the files of any of these."""
         return list(filter(None, (self._applied, *self._attempts.inventories)))
@@ -236,6 +256,7 @@ class Rollout:
             inventories=(*others, self._inventory),
             renewed_machines=self._renewed_machines,
             has_resharing=self._attempts.has_resharing or has_resharing,
+            deferred_names=self._attempts.deferred_names,
         )
         write_json(self._attempts_path, attempts)
 
@@ -277,11 +298,16 @@ class Rollout:
         return self._has_new_config(process)
 
     def _has_new_config(self, process: Process) -> bool:
+        is_deferred = process.name in self._attempts.deferred_names
+        return is_deferred or not all(self._compare_configs(process))
+
+    def _compare_configs(self, process: Process) -> list[bool]:
+        """Return for each previous inventory whether it configures `process` as this one does."""
         config = self._inventory.build_config(process)
-        return not all(
-            (old := _find_process(item, process)) and item.build_config(old) == config
+        return [
+            (old := _find_process(item, process)) is not None and item.build_config(old) == config
             for item in self._list_previous_inventories()
-        )
+        ]
 
     def _write_client_config(self) -> None:
         path = self._directory / "client.json"
@@ -304,6 +330,7 @@ class Rollout:
                     self._inventory.build_config(process),
                     process.machine.get_address(process.role),
                     renews_certificate=self._renews_certificate(process),
+                    defers_restart=process.name in self.deferred_names,
                 )
                 for process in self._processes
                 if process.machine_name == machine_name
