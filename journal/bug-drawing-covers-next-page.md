@@ -14,3 +14,5 @@
 (`tests/review/test_word_layout.py::test_drawing_does_not_cover_a_displaced_paragraph`).
 
 **Cost.** None known.
+
+A model's test, `t5/word_covered_table_is_sent`, showed the same cause for a cover over a table.

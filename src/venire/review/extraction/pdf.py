@@ -7,6 +7,7 @@ import pypdfium2
 
 from venire.review.errors import DocumentError
 from venire.review.extraction.pagination import Page, is_inside_sentence, separate_running_lines
+from venire.review.extraction.pdf_margins import find_page_labels
 from venire.review.extraction.pdf_page import PageContent, read_page
 from venire.review.extraction.pdf_streams import (
     disable_standard_font_mappings,
@@ -31,8 +32,12 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
             message = "the file is password-protected: save a copy without a password"
             raise DocumentError(message) from error
         raise DocumentError(f"the file is damaged, encrypted or not a PDF: {error}") from error
+    page_labels = find_page_labels([item.margin_lines for item in contents])
     pages, running_lines = separate_running_lines(
-        [item.text.splitlines() for item in contents],
+        [
+            [line for line in item.text.splitlines() if line not in labels]
+            for item, labels in zip(contents, page_labels, strict=True)
+        ],
         {line for item in contents for line in item.margin_lines},
     )
     if not any(pages) and (not running_lines or any(item.has_image for item in contents)):

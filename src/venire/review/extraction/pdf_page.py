@@ -19,6 +19,7 @@ from venire.review.extraction.pdf_layout import (
     format_text,
     is_in_margin,
 )
+from venire.review.extraction.pdf_margins import remove_line_numbers
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
 from venire.review.extraction.pdf_tables import Tables
 from venire.review.extraction.pdf_visibility import VisibleText
@@ -67,6 +68,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         paths = visible_text.objects[raw.FPDF_PAGEOBJ_PATH]
         subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
         page_bounds = page.get_bbox()
+        lines = remove_line_numbers(lines, page_bounds)
         lines = tables.mark_empty_cells(lines, subpaths, annotations.fields, page_bounds)
         addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
 

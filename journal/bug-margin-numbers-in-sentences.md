@@ -1,0 +1,14 @@
+# Roman page numbers and line numbers were certified inside sentences
+
+**Found by** an independent tester, a model, with `t5/pdf_numbers_enter_sentences`.
+
+**Symptom.** A sentence that crossed a PDF's pages read "and i shall bear", or held all of a page's line numbers.
+
+**Cause.** Only digits counted as page numbers, and line numbers were read as text.
+
+**Fix.** A Roman numeral or a label such as "A-2" in the top or bottom margin is dropped if an adjacent page continues it. Evenly
+rising numbers left of all other text are dropped if they are stored as one block, or if sentences run through their lines.
+
+**Test.** `tests/review/test_pdf_margins.py`.
+
+**Cost.** A page's only line number stays, and so do those of a rotated page or in the right margin.

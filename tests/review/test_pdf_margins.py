@@ -1,0 +1,49 @@
+"""Page labels and line numbers stay out of the sentences of a PDF."""
+
+import textwrap
+
+import pytest
+from reportlab.pdfgen.canvas import Canvas
+
+from tests.review.documents import CLAUSES
+from tests.review.test_pdf_layout import list_clauses
+
+LINES = textwrap.wrap(" ".join(CLAUSES[-3:-1]).lower().capitalize(), 60, break_on_hyphens=False)
+
+
+def read_pages(pages, *, labels=("", ""), step=0, is_interleaved=False):
+    """Number every `step`th line, if `step` is positive."""
+    canvas = Canvas(None)
+    for lines, label in zip(pages, labels, strict=True):
+        texts = [(90, 700 - 14 * index, line) for index, line in enumerate(lines)]
+        indices = range(step - 1, len(lines), step) if step else ()
+        texts += [(60, 700 - 14 * index, str(index + 1)) for index in indices]
+        if is_interleaved:
+            texts.sort(key=lambda item: (-item[1], item[0]))
+        for item in [*texts, (300, 40, label)]:
+            canvas.drawString(*item)
+        canvas.showPage()
+    return " ".join(list_clauses(canvas.getpdfdata()))
+
+
+@pytest.mark.parametrize("labels", [("i", "ii"), ("- IX -", "- X -"), ("A-1", "A-2")])
+def test_page_label_is_omitted(labels):
+    assert read_pages([LINES[:2], LINES[2:]], labels=labels) == " ".join(LINES)
+
+
+@pytest.mark.parametrize("labels", [("A-1", "B-2"), ("Draft", "I")])
+def test_labels_that_count_no_pages_are_kept(labels):
+    text = read_pages([["Fees apply."], ["Tax too."]], labels=labels)
+    assert text == "Fees apply. {} Tax too. {}".format(*labels)
+
+
+@pytest.mark.parametrize("is_interleaved", [False, True])
+@pytest.mark.parametrize("step", [1, 2])
+def test_line_numbers_are_omitted(step, is_interleaved):
+    text = read_pages([LINES], labels=[""], step=step, is_interleaved=is_interleaved)
+    assert text == " ".join(LINES)
+
+
+def test_numbers_of_rows_are_kept():
+    text = read_pages([["pump", "valve", "hose"]], labels=[""], step=1, is_interleaved=True)
+    assert text == "1 pump 2 valve 3 hose"
