@@ -134,3 +134,12 @@ def test_stopped_network_permits_only_a_renewal(tmp_path, monkeypatch):
     assert plan.list_machine_names() == {"log-0"}
     with pytest.raises(UnavailableError):
         plan_rollout(tmp_path / "second", monkeypatch, *arguments, **options, reshares_key=True)
+
+
+def test_change_of_a_stopped_network_names_the_remedy(tmp_path, monkeypatch, capsys):
+    inventory = build_inventory()
+    with pytest.raises(UnavailableError):
+        plan_rollout(
+            tmp_path, monkeypatch, inventory, inventory, inventory.machines, reshares_key=True
+        )
+    assert "--trust-data" in capsys.readouterr().out

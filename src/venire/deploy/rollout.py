@@ -208,6 +208,11 @@ class Rollout:
                     if has_resharing or not (
                         self._applied and is_unchanged and self._renewed_machines
                     ):
+                        self._report(
+                            "This change needs a running network. If a signer or log member "
+                            "waits for others that are lost permanently, first run it with "
+                            "--trust-data, unless its disk was restored from a copy."
+                        )
                         raise
                     self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
                     return
