@@ -1,16 +1,24 @@
-# With half of the ledger gateways down, no node can return (open)
+# With half of the ledger gateways down, no node could return or leave (partly open)
 
-Admitted in [one-gateway.md](one-gateway.md). A node signs a use count, and believes that it has
+Admitted in [one-gateway.md](one-gateway.md). A node signed a use count, and believed that it had
 left, only on the word of a majority of the ledger gateways.
 
-**Why it is open.** The policy proof of [bug-node-majority-list.md](bug-node-majority-list.md) does
-not extend to this. No header commits to an invite's use count in a form that a node could check,
-and `roster_root` is a flat hash, so an absence can be shown only with the whole roster. Counting
-only reachable gateways would let one gateway collect signatures for future counts. Neither was
-built.
+**Fix.** A use count never falls, so one that a majority has confirmed stays safe to sign. A final
+status now carries the count, and the node keeps it in its status file and signs it until a majority
+has reported again. A node that has been leaving for 5 s asks for the roster. It believes one
+gateway if a signed header, at least one epoch duration later than its request, pins a roster
+without its key. A node that has not asked to leave ignores such a proof.
 
-**What changed.** `venire node leave` now exits with 1 after 120 s instead of waiting for ever.
+**Open.** A node cannot return without a majority if it does not know the present count: it left
+during that outage or with an earlier release, or it lost its status file. No header commits to a
+count in a form that a node could check. Adding 1 after a proven absence is unsafe, because the node
+may already have been absent, and a gateway would then hold a signature for a future count. It would
+need a proof of presence before every leave, which costs a roster per leave and was not built.
 
-**Tests.** `test_node_returns_while_half_of_the_ledger_gateways_are_down` in
-`tests/node/test_gateway_outages.py` is expected to fail. `tests/node/test_leave_command.py` covers
-the timeout.
+**Cost.** Two trailing fields, which earlier releases ignore. A roster takes 400 kB at 4,000
+members, and a gateway sends at most four a second. If a node's clock is slow, by at most 5 minutes,
+and it joined within that time, one gateway can confirm its departure with an earlier roster.
+
+**Tests.** `tests/node/test_gateway_outages.py`, where
+`test_node_that_left_while_half_of_the_ledger_gateways_are_down_returns` is expected to fail.
+`tests/node/test_leave_command.py` covers the timeout of `venire node leave`.

@@ -10,8 +10,15 @@ from venire.files import read_json
 from venire.node import node
 from venire.node.config import Identity
 from venire.node.signals import LEAVE_SIGNAL
+from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
-from venire.protocol.policy_proof import MAX_PROOF_AGE_MS, encode_policy_proof, verify_policy_proof
+from venire.protocol.messages import MembershipUpdate
+from venire.protocol.policy_proof import (
+    MAX_PROOF_AGE_MS,
+    encode_policy_proof,
+    verify_absence,
+    verify_policy_proof,
+)
 
 
 def leave_network(cluster, machine):
@@ -61,12 +68,66 @@ def test_retired_gateways_do_not_count(remaining_count):
         assert list(stored) == names[:remaining_count]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a majority can confirm an invite's use count"
-)
 def test_node_returns_while_half_of_the_ledger_gateways_are_down():
     with SimulatedCluster(gateway_count=2) as cluster:
         return_and_leave(cluster, stopped_names=["gateway-1"])
+
+
+def stop_half_of_the_gateways(cluster):
+    """Return the first of ten members."""
+    machine, *_ = [cluster.add_node() for _ in range(10)]
+    cluster.loop.run_for(0)
+    wait_for_roster_size(cluster, 10)
+    cluster.machines["gateway-1"].process.crash()
+    return machine
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a majority can confirm a new use count"
+)
+def test_node_that_left_while_half_of_the_ledger_gateways_are_down_returns():
+    with SimulatedCluster(gateway_count=2) as cluster:
+        machine = stop_half_of_the_gateways(cluster)
+        leave_network(cluster, machine)
+        cluster.start_machine(machine)
+        wait_for_roster_size(cluster, 10)
+
+
+def test_true_absence_ends_no_node_that_is_not_leaving():
+    def reject_node(source, destination, update):
+        ledger = cluster.gateways[source].follower.ledger
+        return [replace(update, status="left", roster=ledger.membership.epoch.keys_by_index)]
+
+    with SimulatedCluster(gateway_count=2) as cluster:
+        stop_half_of_the_gateways(cluster)
+        cluster.loop.intercept_messages(MembershipUpdate, reject_node)
+        machine = cluster.add_node()
+        cluster.loop.run_for(10)
+        assert machine.process.is_alive
+        assert cluster.loop.errors == []
+
+
+@pytest.mark.parametrize("fault", [None, "member", "omitted", "shifted", "early", "header"])
+def test_only_a_signed_roster_after_the_request_proves_an_absence(fault):
+    network = InMemoryNetwork(node_count=2)
+    header, epoch = network.ledger.header, network.ledger.membership.epoch
+    signature, keys = network.ledger.tables.signatures[header.round], epoch.keys_by_index
+    public_key = keys[0] if fault in ("member", "omitted", "shifted", "header") else bytes(96)
+    if fault in ("omitted", "header"):
+        keys = (b"", *keys[1:])
+    if fault == "shifted":
+        keys = (keys[0] + keys[1][:1], keys[1][1:], *keys[2:])
+    if fault == "header":
+        header = replace(header, roster_root=Epoch(0, keys, epoch.policy).roster_root)
+    is_absent = verify_absence(
+        encode_policy_proof(network.genesis, SignedHeader(header, signature), epoch.policy),
+        keys,
+        public_key=public_key,
+        network_id=network.keys.network_id,
+        since_ms=header.time_ms - epoch.policy.epoch_duration_ms + (fault == "early"),
+        time_ms=header.time_ms,
+    )
+    assert is_absent == (fault is None)
 
 
 def test_gateway_list_is_stored_after_a_failed_write(cluster, monkeypatch):

@@ -18,6 +18,7 @@ from venire.protocol.header import SignedHeader
 from venire.protocol.messages import MembershipUpdate
 from venire.protocol.policy_proof import encode_policy_proof
 from venire.runtime import BackgroundTasks
+from venire.transport.rates import TokenBucket
 
 _LinkMessage: TypeAlias = messages.Hello | messages.Ready | messages.Rejoin | messages.Depart | None
 
@@ -26,6 +27,8 @@ _LinkMessage: TypeAlias = messages.Hello | messages.Ready | messages.Rejoin | me
 _APPEND_RETRY_MS: Final = 3_000
 _MAX_CONCURRENT_APPEND_COUNT: Final = 16
 _POLL_INTERVAL_S: Final = 0.5
+# Enough for 200 departures a minute. With 4,000 members, a roster takes 400 kB.
+_ROSTERS_PER_SECOND: Final = 4
 _DEPARTURE_UPDATES: Final = {
     "left": MembershipUpdate("left", "it left the network"),
     "revoked": MembershipUpdate("left", "its invite was revoked, reissued or ended by an eviction"),
@@ -122,6 +125,9 @@ class LedgerRegistrar(Registrar):
         # keys, so each invite keeps only its latest, unless the earlier one has joined.
         self._joining_links: dict[bytes, Link] = {}
         self._append_slots = asyncio.Semaphore(_MAX_CONCURRENT_APPEND_COUNT)
+        self._roster_budget = TokenBucket(
+            tokens_per_second=_ROSTERS_PER_SECOND, capacity=_ROSTERS_PER_SECOND
+        )
         # A wave of joins occupies one verifier process, and leaves the others to the votes.
         self._verification_lock = asyncio.Lock()
 
@@ -133,7 +139,7 @@ class LedgerRegistrar(Registrar):
         if isinstance(message, messages.Rejoin):
             link.join = replace(link.join, **asdict(message))
         elif isinstance(message, messages.Depart) and message.leave.public_key == public_key:
-            link.leave = message.leave
+            link.leave, link.needs_roster = message.leave, message.needs_roster
         self._schedule_append(link)
 
     async def run(self) -> None:
@@ -197,7 +203,9 @@ class LedgerRegistrar(Registrar):
             link.membership = membership
             self._send_membership(link, membership)
         if membership.status in messages.FINAL_STATUSES:
-            link.close()
+            # A roster can take longer than the timeout of `close`, so its receiver disconnects.
+            if not link.needs_roster:
+                link.close()
             return
         if membership.status == "active" and link.leave is None:
             self._pending_links.pop(public_key, None)
@@ -209,10 +217,22 @@ class LedgerRegistrar(Registrar):
 
     def _send_membership(self, link: Link, update: MembershipUpdate) -> None:
         ledger, header = self._ledger, self._follower.signed_header
+        is_final = update.status in messages.FINAL_STATUSES
         if signature := ledger.tables.signatures.get(header.round):
-            policy = ledger.epochs.get_epoch(header.epoch).policy
-            proof = encode_policy_proof(ledger.genesis, SignedHeader(header, signature), policy)
+            epoch, signed_header = (
+                ledger.epochs.get_epoch(header.epoch),
+                SignedHeader(header, signature),
+            )
+            proof = encode_policy_proof(ledger.genesis, signed_header, epoch.policy)
             update = replace(update, policy_proof=proof)
+            if (
+                is_final
+                and link.needs_roster
+                and self._roster_budget.take_token(read_clock_ms() / 1000)
+            ):
+                update = replace(update, roster=epoch.keys_by_index)
+        if is_final:
+            link.needs_roster = bool(update.roster)
         deliver_message(update, [link])
 
     def _find_missing_entry(self, link: Link) -> Join | Leave | None:
@@ -252,7 +272,7 @@ class LedgerRegistrar(Registrar):
             error = ledger.membership.find_invite_error(join, ledger.time_ms)
             departure = ledger.tables.departures.get(join.public_key)
             if departure and (error or link.leave):
-                update = _DEPARTURE_UPDATES[departure.reason]
+                update = replace(_DEPARTURE_UPDATES[departure.reason], use_count=use_count)
                 can_explain = departure.reason == "left" and error and not link.leave
                 return replace(update, reason=error) if can_explain else update
             if error:

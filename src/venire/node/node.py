@@ -28,6 +28,7 @@ from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave, sign_rejoin
 from venire.protocol.encoding import format_key
+from venire.protocol.policy_proof import verify_absence
 from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobConnection, BlobServer
 from venire.transport.blobs import CacheDescription, format_blob_path
@@ -45,6 +46,8 @@ _PAUSE_GRACE_S: Final = 2.0
 # Anyone can use a cache's port, so its grace time ends at a debt that gateways' tasks do not reach.
 _MAX_CACHE_DEBT_S: Final = 10.0
 _LIMIT_CHECK_INTERVAL_S: Final = 0.5
+# After this, a leaving node asks each gateway for the roster, which proves its absence.
+_DEPARTURE_TIMEOUT_MS: Final = 5_000
 # What a cache without a bandwidth limit offers to gateways.
 _DEFAULT_CACHE_UPLOAD_MBIT_S: Final = 50.0
 
@@ -62,8 +65,11 @@ class Node:
             config.data_directory / "models", memory_limit_bytes=config.compute_memory_limit()
         )
         self.engines = self._engine_set.engines
+        report = read_status(config.data_directory) or StatusReport()
+        is_same_invite = report.invite_key == self.identity.join.invite.invite_key
         self.report = replace(
-            read_status(config.data_directory) or StatusReport(),
+            report,
+            use_count=report.use_count if is_same_invite else 0,
             public_key=self.identity.join.public_key,
             invite_key=self.identity.join.invite.invite_key,
             pid=os.getpid(),
@@ -102,7 +108,7 @@ class Node:
         )
         self._is_leaving = False
         self._membership_reports = MembershipReports()
-        self._use_count = 0
+        self._leave_time_ms = 0.0
         self._pause_start_s = 0.0
 
     async def run(
@@ -149,16 +155,19 @@ class Node:
 
     def leave_network(self) -> None:
         """Ask to leave. The node keeps serving until the roster no longer lists it."""
-        self._is_leaving = True
+        self._is_leaving, self._leave_time_ms = True, time.time() * 1000
         for session in self._sessions:
             self._request_membership_change(session)
 
     def _request_membership_change(self, session: Session) -> None:
-        identity, use_count = self.identity, self._use_count
+        if self._finished.done():
+            return
+        identity, use_count = self.identity, self.report.use_count
         update = self._membership_reports.updates.get(session.gateway_name)
         if self._is_leaving:
             leave = sign_leave(self.secret_key, network_id=identity.network_id, use_count=use_count)
-            session.send_message(messages.Depart(leave))
+            needs_roster = time.time() * 1000 > self._leave_time_ms + _DEPARTURE_TIMEOUT_MS
+            session.send_message(messages.Depart(leave, needs_roster))
         elif update and update.status == "joining" and use_count:
             join = sign_rejoin(
                 self.secret_key, identity.join, network_id=identity.network_id, use_count=use_count
@@ -262,13 +271,27 @@ class Node:
         is_new = reports.record_update(name, update, network_id=self.identity.network_id)
         if is_new and update.status in messages.FINAL_STATUSES:
             logger.warning("rejected by a gateway", extra={"gateway": name, "cause": update.reason})
-        membership = reports.compute_membership(self.identity.gateways)
+        use_count = self.report.use_count
+        membership = reports.compute_membership(self.identity.gateways, stored_use_count=use_count)
+        if update.roster:
+            session.abort()
+            if membership.status not in messages.FINAL_STATUSES and self._proves_departure(update):
+                membership = replace(membership, status="left", reason="it left the network")
+        self.report.use_count = membership.use_count
         self._set_membership(membership)
-        is_new_count = membership.use_count != self._use_count
-        self._use_count = membership.use_count
         for recipient in self._sessions:
-            if is_new_count or recipient is session:
+            if membership.use_count != use_count or recipient is session:
                 self._request_membership_change(recipient)
+
+    def _proves_departure(self, update: messages.MembershipUpdate) -> bool:
+        return self._is_leaving and verify_absence(
+            update.policy_proof,
+            update.roster,
+            public_key=self.identity.join.public_key,
+            network_id=self.identity.network_id,
+            since_ms=self._leave_time_ms,
+            time_ms=time.time() * 1000,
+        )
 
     def _set_membership(self, membership: messages.MembershipUpdate) -> None:
         report = self.report

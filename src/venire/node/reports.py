@@ -46,7 +46,8 @@ class MembershipReports:
             self._min_sequence = policy.sequence + 1
             self._proven_names = frozenset(spec.name for spec in policy.gateways)
             self.light_names = {spec.name for spec in policy.gateways if not spec.has_ledger}
-        previous, self.updates[name] = self.updates.get(name), replace(update, policy_proof=b"")
+        previous = self.updates.get(name)
+        self.updates[name] = replace(update, policy_proof=b"", roster=())
         return previous != self.updates[name]
 
     def replace_gateways(self, *, old_names: Iterable[str], new_names: Collection[str]) -> None:
@@ -55,20 +56,26 @@ class MembershipReports:
             self.updates.pop(name, None)
         self._proven_names = frozenset()
 
-    def compute_membership(self, stored_names: Collection[str]) -> MembershipUpdate:
+    def compute_membership(
+        self, stored_names: Collection[str], *, stored_use_count: int
+    ) -> MembershipUpdate:
         """Return a final status only if a majority reports one.
 
-        The `use_count` is the highest that a majority has reached. A signature of a later one
-        would let a gateway rejoin or remove the node in the future.
+        The `use_count` is the highest that a majority has reached, or `stored_use_count` until a
+        majority has reported. A signature of a later one would let a gateway rejoin or remove the
+        node in the future.
         """
         updates = [update for name, update in self.updates.items() if name not in self.light_names]
         names = self.updates.keys() | self.list_gateway_names(stored_names)
         majority_count = len(names - self.light_names) // 2 + 1
         final_updates = [update for update in updates if update.status in FINAL_STATUSES]
         if len(final_updates) >= majority_count:
-            return mode(final_updates)
-        use_counts = sorted(update.use_count for update in updates)
-        use_count = use_counts[-majority_count] if len(use_counts) >= majority_count else 0
+            use_count = sorted(update.use_count for update in final_updates)[-majority_count]
+            return mode(replace(update, use_count=use_count) for update in final_updates)
+        # The count of a final status is that of the next membership, so no leave may sign it.
+        use_counts = sorted(0 if item in final_updates else item.use_count for item in updates)
+        has_majority = len(updates) >= majority_count
+        use_count = use_counts[-majority_count] if has_majority else stored_use_count
         # One report suffices here, or a gateway could lift the limits that a joining node ignores.
         members = (item for item in updates if item.status in ("active", "suspended"))
         return replace(next(members, MembershipUpdate("joining")), use_count=use_count)

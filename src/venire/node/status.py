@@ -18,6 +18,8 @@ class StatusReport(msgspec.Struct, kw_only=True):
     status: NodeStatus = "joining"
     reason: str = ""
     return_time_ms: int = 0
+    # The invite's, as a majority of the gateways last reported it. It can only have risen since.
+    use_count: int = 0
     connected_gateways: list[str] = []
     claim_count: int = 0
     vote_count: int = 0

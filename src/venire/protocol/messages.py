@@ -177,6 +177,8 @@ class MembershipUpdate(Message, frozen=True):
     use_count: Uint = 0  # What a `Rejoin` or a `Depart` must sign.
     # Shows which gateways form the node's majority. See `venire.protocol.policy_proof`.
     policy_proof: bytes = b""
+    # The `keys_by_index` of that proof's epoch, if the status is final and a `Depart` needs them.
+    roster: tuple[bytes, ...] = ()
 
 
 class Rejoin(Message, frozen=True):
@@ -188,6 +190,7 @@ class Rejoin(Message, frozen=True):
 
 class Depart(Message, frozen=True):
     leave: Leave
+    needs_roster: bool = False  # Whether a majority has failed to confirm the departure in time.
 
 
 class Task(Message, frozen=True, kw_only=True):

@@ -26,6 +26,7 @@ class Link:
     model_ids: tuple[bytes, ...] = ()
     membership: messages.MembershipUpdate | None = None
     leave: Leave | None = None
+    needs_roster: bool = False
     append_time_ms: float = 0.0
 
     def close(self) -> None:
