@@ -16,6 +16,15 @@ cautious that an idle network would answer 429 for work that it can do.
 **Tests.** In `tests/gateway/test_admission.py`: `test_bulk_items_beyond_the_capacity_get_429_instead_of_refusals` and
 `test_disconnect_binds_the_bulk_items_behind_a_backlog`.
 
+**Runs.** The script ran once per cell, on two cores that the whole cluster shared. The counts are refusals, resubmissions included.
+
+| Deadline | 0.3.0 | Fixed | Also counting running batches as backlog (dropped) |
+| --- | --- | --- | --- |
+| 2 s | 463 | 369 | 517 |
+| 1.5 s | 3,809, and `infer_many` failed | 4,099; 47 texts had no answer | 3,312; 177 had none |
+
+So the script still exits with 1 at 1.5 s on such cores, as it does with 0.3.0.
+
 **Cost.** While its call waits, a `GET` of such an item gives 404, and a crash of its gateway drops it. It was not acknowledged.
 
 **Fix of the failure.** After a 429, a chunk's timeout counts from the last result of any chunk of its job

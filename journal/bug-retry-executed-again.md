@@ -15,8 +15,14 @@ the source. A retry without a lookup is executed, as before.
 **Cost.** One more round trip to the source for each submission, and one key lookup there.
 
 **Still open.** A waiting request is bound only with its settlement, so its retry at a second gateway is
-executed there too. Both get the same outcome. Binding it with its `Commit` would let the other gateways
-drop it before their checks, but was rejected without a trial: overload after the commit would then
-refuse the ID instead of answering 429, and a hedged call would wait for a takeover instead of running.
+executed there too. Both get the same outcome. Binding it with its `Commit` lets the other gateways
+drop it before their checks. That was tried in the simulator, and passes the test, but breaks two promises:
+
+| Case | Bound at the settlement | Bound at the commit |
+| --- | --- | --- |
+| A hedge, while the first gateway's checks are lost | Certified in 0.04 s | 2.64 s, after a takeover; the bound is 1.5 s |
+| 1,000 bulk items of 1.5 s, at one commit a second | At most 50 refused | 756 refused instead of getting 429 |
+
+The second gateway cannot tell a needless retry from a hedge of a stalled one without waiting, so the change was dropped.
 `test_retries_that_precede_the_binding_are_checked_by_one_gateway` in `tests/gateway/test_takeover.py` is
 the original test, and is expected to fail.

@@ -25,7 +25,8 @@ change another's totals. Keeping the sizes in the entry itself needs a new rules
 
 **Tests.** `tests/gateway/test_usage.py`, whose `test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts` is expected to fail.
 
-**Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`.
+**Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`. A cluster of 0.3.0 with three light gateways was
+also upgraded gateway by gateway, and two were then killed. Once the ledger gateways were upgraded, all six reported the exact totals.
 
 **Cost.** About 3 bytes per request in the payload. Each ledger gateway decrypts one preamble, and writes and deletes one row, per `Accept`.
 After the upgrade or a lost disk, it scans all payloads once, within its CPU budget, and publishes only after that.
