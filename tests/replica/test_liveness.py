@@ -68,3 +68,26 @@ async def test_peer_is_silent_only_for_the_time_in_which_it_was_polled():
         for _ in range(4):
             peer.send_poll(0)
     assert peer.get_silence_s() > peers.STATUS_TIMEOUT_S
+
+
+REPEATED_JOB_SCRIPT = """
+import asyncio, os, signal
+from venire.replica.processes import ProcessPool
+
+async def check_pool():
+    task, discarded_pids = asyncio.create_task(pool.run()), asyncio.Queue()
+    paused_pid, other_pid = await asyncio.gather(pool.submit(os.getpid), pool.submit(os.getpid))
+    os.kill(paused_pid, signal.SIGSTOP)
+    try:
+        assert await pool.submit(os.getpid, discard_result=discarded_pids.put_nowait) == other_pid
+    finally:
+        os.kill(paused_pid, signal.SIGCONT)
+    assert await asyncio.wait_for(discarded_pids.get(), 30) == paused_pid
+
+pool = ProcessPool(2)
+asyncio.run(check_pool())
+"""
+
+
+def test_second_result_of_a_repeated_job_is_discarded():
+    subprocess.run([sys.executable, "-c", REPEATED_JOB_SCRIPT], check=True, timeout=60)

@@ -53,7 +53,7 @@ class _Pool:
     def is_stalled(self):
         return False
 
-    def submit(self, function, *arguments):
+    def submit(self, function, *arguments, discard_result=None):
         def run_job():
             if not future.done():
                 future.set_result(function(*arguments))

@@ -144,7 +144,8 @@ def _build_options(family_name: str, cache: Cache) -> Options:
 def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | None]) -> Path:
     staging_directory.mkdir(exist_ok=True)
     directory = Path(tempfile.mkdtemp(dir=staging_directory))
-    with _ErrorTranslator(directory, is_read_only=True):
+    with ExitStack() as cleanup, _ErrorTranslator(directory, is_read_only=True):
+        cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
         for code, keys in groupby(sorted(rows), itemgetter(0)):
             # One file per table overlaps no stored file, so it needs no flush or compaction.
             name = _FAMILY_NAMES.get(bytes([code]), _DEFAULT_FAMILY_NAME)
@@ -153,6 +154,7 @@ def _write_table_files(staging_directory: Path, rows: Mapping[bytes, bytes | Non
             for key in keys:
                 writer[key] = rows[key]
             writer.finish()
+        cleanup.pop_all()
     return directory
 
 

@@ -171,6 +171,7 @@ class CatchUp:
             fetch.frames,
             receiver.ledger.genesis.beacon_key,
             receiver.store.stage_rows if is_bulk else None,
+            discard_result=self._discard_staged_rows,
         ):
             fetch.staged = result if isinstance(result, StagedRange) else None
             fetch.is_complete = True
@@ -180,6 +181,11 @@ class CatchUp:
             self._fetches.remove(fetch)
         self._sources[fetch.peer_name].is_busy = False
         self._start_fetches()
+
+    def _discard_staged_rows(self, result: StagedRange | bool | None) -> None:
+        """No erasure reaches the payloads in staged files."""
+        if isinstance(result, StagedRange):
+            self._receiver.store.discard_rows(result.staged_rows)
 
     async def _download_rounds(self, fetch: _Fetch, peer: OutboundPeer) -> None:
         source = self._sources[fetch.peer_name]
@@ -211,8 +217,7 @@ class CatchUp:
                 known_count = self._receiver.signed_header.round + 1 - fetch.round_numbers.start
                 if fetch.is_complete and known_count >= 0:
                     await self._apply_fetch(fetch, known_count)
-                    if fetch.staged:
-                        self._receiver.store.discard_rows(fetch.staged.staged_rows)
+                    self._discard_staged_rows(fetch.staged)
                     self._fetches.remove(fetch)
                     self._start_fetches()
                     await asyncio.sleep(0)

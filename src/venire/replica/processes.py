@@ -22,7 +22,8 @@ from venire.transport.framing import FrameConnection
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
-_Job: TypeAlias = tuple[list[bytes], asyncio.Future[Any]]
+_Discard: TypeAlias = Callable[[Any], None] | None
+_Job: TypeAlias = tuple[list[bytes], asyncio.Future[Any], _Discard]
 
 # Both ends of a child's socket are trusted, so this only turns a defect into an error.
 MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
@@ -95,7 +96,7 @@ class _Child(FrameConnection):
         self.job_tick_count = 0
 
     def start_job(self, job: _Job) -> None:
-        parts, _ = self.job = job
+        parts, *_ = self.job = job
         self.job_tick_count = 0
         if self.is_open:
             self.transport.writelines([sum(map(len, parts)).to_bytes(4), *parts])
@@ -105,8 +106,12 @@ class _Child(FrameConnection):
 
     def handle_frame(self, payload: bytes | memoryview) -> None:
         job, self.job = self.job, None
-        if job is not None and not (future := job[1]).done():
-            future.set_result(pickle.loads(payload))
+        if job is not None:
+            _, future, discard_result = job
+            if not future.done():
+                future.set_result(pickle.loads(payload))
+            elif discard_result:
+                discard_result(pickle.loads(payload))
         self._handle_idle()
 
 
@@ -141,10 +146,13 @@ class ProcessPool:
         return sum(not child.is_responsive() for child in self._children) == len(self._sockets)
 
     def submit(
-        self, function: Callable[..., Result], *arguments: Any
+        self, function: Callable[..., Result], *arguments: Any, discard_result: _Discard = None
     ) -> asyncio.Future[Result | None]:
-        """The result is None if `function` raises an exception, which the child logs."""
-        return self._enqueue_job(self._jobs, function, arguments)
+        """The result is None if `function` raises an exception, which the child logs.
+
+        A slow job runs more than once. `discard_result` gets each result but the future's.
+        """
+        return self._enqueue_job(self._jobs, function, arguments, discard_result)
 
     def broadcast(self, function: Callable[..., None], *arguments: Any) -> None:
         """Run an optional `function` in every process, whenever that has nothing else to do."""
@@ -160,19 +168,23 @@ class ProcessPool:
             self._jobs.appendleft(child.job)
 
     def _enqueue_job(
-        self, jobs: deque[_Job], function: Callable[..., Result], arguments: tuple[Any, ...]
+        self,
+        jobs: deque[_Job],
+        function: Callable[..., Result],
+        arguments: tuple[Any, ...],
+        discard_result: _Discard = None,
     ) -> asyncio.Future[Result]:
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         # A pickler passes large byte strings to `write` without copying them.
         parts: list[bytes] = []
         pickle.dump((function, arguments), SimpleNamespace(write=parts.append))
-        jobs.append((parts, future))
+        jobs.append((parts, future, discard_result))
         self._dispatch_jobs()
         return future
 
     def _dispatch_jobs(self) -> None:
         for child in self._children:
             while child.job is None and (jobs := self._jobs or child.own_jobs):
-                _, future = job = jobs.popleft()
+                _, future, _ = job = jobs.popleft()
                 if not future.done():
                     child.start_job(job)
