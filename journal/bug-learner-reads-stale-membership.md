@@ -15,4 +15,4 @@ isolated member would have left three voters.
 
 **Tests.** `tests/log/test_stale_member_list.py`.
 
-**Cost.** The launcher knows three records of etcd's WAL format. It was run with 3.4.23 only.
+**Cost.** The launcher knows three records of etcd's WAL format. It was run with 3.4.23 and 3.5.16, and not with 3.6.

@@ -14,7 +14,10 @@ slowly, the next peer is asked after 2 s, and both transfers continue.
 
 **A regression.** An independent tester, a model, showed with `v5/slow_write_lands_after_erase` that such a write
 could then store a text long after `admin erase` had returned. A change of tenants now restores the original
-deadlines, at the member and at the client. The test is `test_change_of_tenants_ends_a_slow_write`.
+deadlines, at the member and at the client. The test is `test_change_of_tenants_ends_a_slow_write`. The script still
+failed in one of two runs, with timing that fits a second cause: a write that was repeated on a new connection, before
+its first heartbeat, had no deadline at all. It now waits up to 50 ms for that heartbeat, which
+`test_append_on_a_new_connection_waits_for_the_clock_of_its_member` in `tests/log/test_lifetimes.py` shows.
 
 **Tests.** `tests/log/test_slow_links.py`, and `test_payload_gap_is_filled_by_a_slow_transfer` in
 `tests/replica/test_slow_links.py`.

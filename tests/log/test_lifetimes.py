@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+from unittest.mock import MagicMock
 
 import psutil
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records
 from tests.support.waiting import wait_until_async
 from venire.log import messages, writers
+from venire.log.connections import CallConnection
 from venire.log.embedded.backend import EmbeddedBackend
 from venire.log.embedded.store import LogStore
 from venire.log.etcd.backend import EtcdBackend
@@ -19,6 +21,7 @@ from venire.log.etcd.local import LocalEtcd
 from venire.log.failover import MemberPool
 from venire.log.interface import LogError, LogUnavailableError
 from venire.log.messages import EXPIRING_WRITER_PREFIX, WriteId
+from venire.log.transfer_timeouts import TransferTimeouts
 from venire.protocol.entries import ChangeTenants, encode_record
 from venire.runtime import cancel_tasks
 
@@ -177,3 +180,16 @@ async def test_counter_of_an_earlier_release_is_collected(tmp_path):
     with contextlib.closing(open_store(tmp_path)) as store:
         store.append_records([(WriteId(bytes(16), 0), [b"record"])])
         assert list(await EmbeddedBackend(store).read_writer_counters()) == [bytes(16)]
+
+
+async def test_append_on_a_new_connection_waits_for_the_clock_of_its_member():
+    """Without a deadline, a write that is repeated over a slow link is applied however late."""
+    connection = CallConnection(MagicMock(digest=b""), print, print, print, TransferTimeouts())
+    sent_messages = []
+    connection.is_open, connection.send_message = True, sent_messages.append
+    async with asyncio.timeout(TIMEOUT_S) as expiry:
+        connection.send_request(messages.Append(0, WriteId(b"writer", 0), [b"record"]), expiry)
+        for _ in range(2):
+            connection.handle_message(messages.Heartbeat(0, b"", "", monotonic_ms=1_000))
+    [append] = sent_messages
+    assert 1_000 < append.expiry_ms <= 1_001 + 1_000 * TIMEOUT_S

@@ -46,6 +46,8 @@ class CallConnection(LogConnection[MemberMessage]):
         self.member_name = ""
         self.has_heartbeat = False
         self._heartbeat_s = 0.0
+        # Only a heartbeat tells the member's clock, on which their deadlines are expressed.
+        self._deferred_appends: list[tuple[messages.Append, asyncio.Timeout | None]] = []
 
     @property
     def is_silent(self) -> bool:
@@ -53,6 +55,10 @@ class CallConnection(LogConnection[MemberMessage]):
 
     def send_request(self, request: messages.Request, expiry: asyncio.Timeout | None) -> None:
         """An append carries its deadline, because a socket or a paused member can delay it."""
+        if isinstance(request, messages.Append) and not self.has_heartbeat:
+            if self.is_open:
+                self._deferred_appends.append((request, expiry))
+            return
         member_ms, deadline_s = self.heartbeat.monotonic_ms, expiry.when() if expiry else None
         if isinstance(request, messages.Append) and not (deadline_s is None or member_ms is None):
             expiry_ms = member_ms + int(1000 * (deadline_s - self._heartbeat_s))
@@ -84,6 +90,8 @@ class CallConnection(LogConnection[MemberMessage]):
                 self._timeouts.handle_states(self.heartbeat.transfer, message.transfer)
                 self.heartbeat, self._silent_check_count = message, 0
                 self.has_heartbeat, self._heartbeat_s = True, self._loop.time()
+                while self._deferred_appends:
+                    self.send_request(*self._deferred_appends.pop(0))
                 if message.requests_progress:
                     self._report_progress()
                 is_different = message.revocations_digest != self._revocations.digest
