@@ -9,8 +9,7 @@
 **Fix.** The client reads the request first, and follows the chain in both directions while the earlier ID is refused and the
 texts are equal. It erases the farthest copy first, so that a repetition after a failure finds the rest.
 
-**Tests.** `test_client_erases_the_copies_of_a_resubmitted_text` and `test_client_keeps_another_text_under_the_id_of_a_resubmission`
-in `tests/api/test_requests.py`.
+**Test.** `tests/system/test_resubmissions.py`.
 
 **Cost.** One more read per erasure. A `DELETE` over HTTP still erases one ID. An ID of over 250 bytes is hashed for its resubmission,
 so only the original ID finds both.

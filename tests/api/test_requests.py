@@ -155,27 +155,6 @@ def test_path_that_a_proxy_may_have_made_of_a_bound_id_erases_nothing(caller, pr
     assert caller.send_request("DELETE", f"/v1/requests/?request_id={kept_id}").status == 204
 
 
-@pytest.mark.parametrize("suffix", ["", "~retry", "~retry~retry"])
-def test_client_erases_the_copies_of_a_resubmitted_text(caller, shared_cluster, suffix):
-    first_id = generate_id()
-    request_ids = [first_id + "~retry" * count for count in range(4)]
-    for request_id, deadline_ms in zip(request_ids, (1, 1, 30_000, 30_000), strict=True):
-        reply = caller.submit_text(request_id, deadline_ms=deadline_ms).decode_json()
-        assert reply["status"] == ("refused" if deadline_ms == 1 else "certified")
-    with Client.from_config(shared_cluster.config_path) as client:
-        client.erase_request(first_id + suffix)
-    assert [caller.read_reply(item).status for item in request_ids] == [410, 410, 410, 200]
-
-
-def test_client_keeps_another_text_under_the_id_of_a_resubmission(caller, shared_cluster):
-    request_id = generate_id()
-    assert caller.submit_text(request_id, deadline_ms=1).decode_json()["status"] == "refused"
-    caller.submit_text(f"{request_id}~retry", "Another text.")
-    with Client.from_config(shared_cluster.config_path) as client:
-        client.erase_request(request_id)
-    assert caller.read_reply(f"{request_id}~retry").status == 200
-
-
 @pytest.mark.parametrize(
     ("target", "detail"),
     [
