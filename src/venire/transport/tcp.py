@@ -7,7 +7,7 @@ import sys
 from contextlib import ExitStack, suppress
 from typing import Final
 
-from venire.transport.resolver import resolve_host
+from venire.transport.resolver import Address, resolve_host
 
 # The kernel doubles its interval between SYNs, so a new attempt finds a repaired path sooner.
 _CONNECT_TIMEOUT_S: Final = 4.0
@@ -28,27 +28,32 @@ def select_congestion_control(tcp_socket: socket.socket) -> None:
 
 async def connect_tcp(protocol: asyncio.Protocol, host: str, port: int) -> None:
     """Connect `protocol` to the first address of `host` that accepts, or raise OSError."""
-    loop = asyncio.get_running_loop()
-    results = await resolve_host(host, port)
-    for index, (family, address) in enumerate(results):
-        try:
-            with ExitStack() as stack:
-                tcp_socket = stack.enter_context(
-                    socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
-                )
-                select_congestion_control(tcp_socket)
-                tcp_socket.setblocking(False)
-                # uvloop's `sock_connect` resolves the address again, which starts a thread pool.
-                with suppress(BlockingIOError):
-                    tcp_socket.connect(address)
-                await _wait_until_connected(tcp_socket)
-                stack.pop_all()
-        except OSError:
-            if index == len(results) - 1:
-                raise
-        else:
-            await loop.create_connection(lambda: protocol, sock=tcp_socket)
-            return
+    tcp_socket = await open_tcp_socket(host, port)
+    await asyncio.get_running_loop().create_connection(lambda: protocol, sock=tcp_socket)
+
+
+async def open_tcp_socket(host: str, port: int) -> socket.socket:
+    """Like `connect_tcp`, for the `sock` parameter of asyncio, whose own lookups share a pool."""
+    *addresses, last_address = await resolve_host(host, port)
+    for address in addresses:
+        with suppress(OSError):
+            return await _connect_socket(address)
+    return await _connect_socket(last_address)
+
+
+async def _connect_socket(address: Address) -> socket.socket:
+    with ExitStack() as stack:
+        tcp_socket = stack.enter_context(
+            socket.socket(address.family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+        )
+        select_congestion_control(tcp_socket)
+        tcp_socket.setblocking(False)
+        # uvloop's `sock_connect` resolves the address again, which starts a thread pool.
+        with suppress(BlockingIOError):
+            tcp_socket.connect(address.socket_address)
+        await _wait_until_connected(tcp_socket)
+        stack.pop_all()
+    return tcp_socket
 
 
 async def _wait_until_connected(tcp_socket: socket.socket) -> None:

@@ -14,6 +14,7 @@ import msgspec
 
 from venire.log.config import LogMemberConfig, LogPeer
 from venire.transport.dialing import parse_address
+from venire.transport.tcp import open_tcp_socket
 from venire.transport.tls import (
     create_client_context,
     create_server_context,
@@ -51,7 +52,7 @@ async def wait_for_new_peers(config: LogMemberConfig) -> None:
 
     async def exchange_greeting(peer: LogPeer) -> None:
         reader, writer = await asyncio.open_connection(
-            *parse_address(peer.peer_address),
+            sock=await open_tcp_socket(*parse_address(peer.peer_address)),
             ssl=client_context,
             server_hostname=format_identity("log", peer.name),
         )

@@ -10,10 +10,12 @@ from grpclib.client import Channel, Stream
 from grpclib.config import Configuration
 from grpclib.const import Cardinality
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
+from grpclib.protocol import H2Protocol
 from h2.exceptions import H2Error, NoAvailableStreamIDError
 
 from venire.log.config import LOG_IDENTITY
 from venire.transport.dialing import parse_address
+from venire.transport.tcp import open_tcp_socket
 from venire.transport.tls import TlsError, TlsFiles, create_client_context
 
 ResultT = TypeVar("ResultT")
@@ -30,7 +32,6 @@ _METHODS: Final = {
     for method in service.methods
 }
 _CONFIGURATION: Final = Configuration(
-    ssl_target_name_override=LOG_IDENTITY,
     # The stream window bounds the unread data of a watch. The connection window is much larger,
     # so that a watch with a slow consumer does not block the other calls.
     http2_stream_window_size=4 << 20,
@@ -64,12 +65,26 @@ def start_call(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]
     return task
 
 
+class _Channel(Channel):
+    """grpclib has no parameter for a resolver or a socket."""
+
+    async def _create_connection(self) -> H2Protocol:
+        assert self._host is not None and self._port is not None
+        _, protocol = await self._loop.create_connection(
+            self._protocol_factory,
+            sock=await open_tcp_socket(self._host, self._port),
+            ssl=self._ssl,
+            server_hostname=LOG_IDENTITY,
+        )
+        return protocol
+
+
 class MemberChannel:
     """Connects on first use, and again after a failure or `close`."""
 
     def __init__(self, address: str, context: ssl.SSLContext) -> None:
         self.address = address
-        self._channel = Channel(*parse_address(address), ssl=context, config=_CONFIGURATION)
+        self._channel = _Channel(*parse_address(address), ssl=context, config=_CONFIGURATION)
 
     async def send_request(self, request: Any) -> Any:
         """Call the unary method that takes the type of `request`."""

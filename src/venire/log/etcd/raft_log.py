@@ -20,6 +20,7 @@ from venire.log.etcd.command import build_isolated_command
 from venire.log.interface import LogError
 from venire.transport.dialing import parse_address
 from venire.transport.revocation import RevocationSet
+from venire.transport.tcp import open_tcp_socket
 from venire.transport.tls import create_client_context, create_server_context, format_identity
 
 logger = logging.getLogger(__name__)
@@ -108,8 +109,8 @@ async def fetch_log_end(config: LogMemberConfig, peer: LogPeer) -> RaftLogEnd | 
     """Return None if `peer` is running its etcd. Raises OSError if it is unreachable."""
     async with asyncio.timeout(_EXCHANGE_TIMEOUT_S):
         reader, writer = await asyncio.open_connection(
-            *parse_address(peer.etcd_address),
             ssl=create_client_context(config.tls),
+            sock=await open_tcp_socket(*parse_address(peer.etcd_address)),
             server_hostname=format_identity("log", peer.name),
         )
         with contextlib.closing(writer), contextlib.suppress(EOFError):

@@ -133,11 +133,17 @@ async def fetch_member_list(config: LogMemberConfig, peer: LogPeer) -> bytes:
     # Importing aiohttp is slow, and most starts do not need it.
     import aiohttp
 
+    from venire.transport.http_resolver import HttpResolver
+
     timeout = aiohttp.ClientTimeout(total=5 * config.election_timeout_ms / 1000)
     url, context = f"{get_peer_url(peer)}/members", create_client_context(config.tls)
     try:
         async with (
-            aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session,
+            aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(resolver=HttpResolver()),
+                timeout=timeout,
+                raise_for_status=True,
+            ) as session,
             session.get(url, ssl=context, server_hostname=LOG_IDENTITY) as response,
         ):
             return await response.read()
