@@ -30,6 +30,7 @@ def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_p
     keyring = Keyring(read_secrets(operator.gateway_secret_path)[0])
     header, binding_times_ms, swept_rounds = SimpleNamespace(round=0, time_ms=1_000), [], []
     network.genesis.policy.rules_version = 3
+    network.fetch_policy.return_value.secret_generation = 0
     network.fetch_latest_header.return_value = header
     network.fetch_tenants.return_value = ChangeTenants(
         previous_hash=bytes(32),
@@ -41,7 +42,7 @@ def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_p
         wait_out_leases=wait_out_leases,
         fetch_progress=fetch_progress,
     )
-    monkeypatch.setattr("venire.deploy.tenants.load_checked_keyring", lambda *_: keyring)
+    monkeypatch.setattr("venire.deploy.tenants.load_record_keyring", lambda *_: keyring)
     monkeypatch.setattr("venire.deploy.tenants._POLL_INTERVAL_S", 0)
     TenantAdministrator(operator, network).erase_tenant("acme")
     [tenant] = decrypt_tenants(network.fetch_tenants().value, keyring)
