@@ -12,3 +12,7 @@ server still refuses to start.
 **Test.** `tests/client/test_revocations.py::test_stored_revocations_do_not_stop_the_client_of_another_user`.
 
 **Cost.** None.
+
+**Servers.** That mode also reached the servers' key directories, so `test_secrets_are_private_and_never_logged` failed whenever
+the fuzzer had happened to send a valid CRL. The file is now public only beside a `ca.pem` that others can read
+(`test_revocations_beside_a_private_ca_file_are_private`).

@@ -90,3 +90,13 @@ async def test_stored_revocations_do_not_stop_the_client_of_another_user(tmp_pat
     await create_session(ca_path=ca_path, gateway_urls=["https://gateway.invalid"]).close()
     with pytest.raises(PermissionError):
         RevocationSet(ca_path)
+
+
+def test_revocations_beside_a_private_ca_file_are_private(tmp_path):
+    authority, ca_path = create_authority(), tmp_path / "ca.pem"
+    ca_path.write_text(authority.certificate_pem)
+    ca_path.chmod(0o600)
+    stored = RevocationSet(ca_path)
+    stored.merge_pem(issue_crl(authority, [7]))
+    stored.synchronize_file()
+    assert (tmp_path / "revocations.pem").stat().st_mode & 0o777 == 0o600

@@ -120,7 +120,8 @@ class RevocationSet:
         if self._crls_by_serial.keys() - {_parse_crl(text)[0] for text in _split_crls(pem)}:
             pem = self.encode_pem()
             # The CRLs are public, and other users' clients may share `ca_path`.
-            write_file_atomically(self._path, pem.encode(), mode=0o644)
+            is_shared = self._ca_path.stat().st_mode & 0o044
+            write_file_atomically(self._path, pem.encode(), mode=0o644 if is_shared else 0o600)
         self._synchronized_state = (pem, self.digest)
 
     async def follow_file(self) -> None:
