@@ -12,6 +12,10 @@ disagree, and stored answers could not be recomputed. Arithmetic version 2 separ
 shipped file has the same weights under that version, and so a new ID. Nodes derive the earlier model from it and share the packed
 weights, so an existing network needs no download and no more memory.
 
+A model's test of this fix, `v5/model_run_differs_from_upgraded_network`, found that no command could run or install the earlier
+model any more. `model run --model` and `admin model install` now take its ID. That script still exits with 1, because it passes
+none: without a network, the command cannot know which model is meant.
+
 **Tests.** `tests/model/test_white_space.py`. It compares the earlier model's outputs with a digest from release 0.3.0.
 
 **Script.** `review/model_run_input_lines`.

@@ -1,9 +1,12 @@
+import json
 import sys
 import unicodedata
 from hashlib import sha256
 
 import pytest
+from click.testing import CliRunner
 
+from venire.cli.main import main
 from venire.model.engine import Engine
 from venire.model.features import extract_buckets
 from venire.model.reference import ReferenceEngine
@@ -50,3 +53,16 @@ def test_node_keeps_the_outputs_of_the_earlier_shipped_model(model, engine_set):
 def test_file_of_arithmetic_version_1_keeps_its_id(engine_set, tmp_path):
     save_model(engine_set.engines[EARLIER_SHIPPED_MODEL_ID].model, tmp_path / "a.model")
     assert load_model(tmp_path / "a.model").model_id == EARLIER_SHIPPED_MODEL_ID
+
+
+def test_commands_take_the_id_of_the_earlier_shipped_model(tmp_path):
+    def run_command(arguments):
+        return CliRunner().invoke(main, arguments, catch_exceptions=False)
+
+    (path := tmp_path / "a.jsonl").write_text(json.dumps({"text": LAW.replace(" ", "\u2002")}))
+    model_id = EARLIER_SHIPPED_MODEL_ID.hex()
+    results = [run_command(f"model run {path} {option}") for option in ("", f"--model {model_id}")]
+    assert [json.loads(result.stdout)["category"] for result in results] == ["governing_law", None]
+    result = run_command(f"admin model install {model_id} --model-directory {tmp_path}")
+    assert result.stdout.split() == [model_id]
+    assert "no shipped model" in run_command(f"model run {path} --model {'0' * 64}").stderr

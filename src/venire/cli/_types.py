@@ -1,6 +1,7 @@
 """Parameter types that several commands share."""
 
 import math
+import re
 from pathlib import Path
 from typing import Any, Final
 
@@ -10,6 +11,18 @@ FILE: Final = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY: Final = click.Path(file_okay=False, path_type=Path)
 EXISTING_FILE: Final = click.Path(exists=True, dir_okay=False, path_type=Path)
 EXISTING_DIRECTORY: Final = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+class ModelSource(click.Path):
+    """An existing model file, or a model ID in hexadecimal, which is converted to bytes."""
+
+    def __init__(self) -> None:
+        super().__init__(exists=True, dir_okay=False, path_type=Path)
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if re.fullmatch("[0-9a-fA-F]{64}", str(value)) and not Path(value).exists():
+            return bytes.fromhex(value)
+        return super().convert(value, param, ctx)
 
 
 class FiniteFloatRange(click.FloatRange):

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Final
 import click
 import msgspec
 
-from venire.cli._types import EXISTING_FILE, FILE, FiniteFloatRange
+from venire.cli._types import EXISTING_FILE, FILE, FiniteFloatRange, ModelSource
 from venire.errors import VenireError
 from venire.model.datasets import (
     Example,
@@ -44,21 +44,21 @@ def command() -> None:
 )
 @click.option(
     "--model",
-    "model_path",
-    type=EXISTING_FILE,
-    help="A model file.",
+    "model_source",
+    type=ModelSource(),
+    help="A model file, or the ID of a model that this or an earlier release shipped.",
     show_default="the shipped clause classifier",
 )
-def run_model(texts_path: Path, use_reference: bool, model_path: Path | None) -> None:
+def run_model(texts_path: Path, use_reference: bool, model_source: Path | bytes | None) -> None:
     """Print one JSON line for each text: the output that a network would certify.
 
     TEXTS is JSON Lines with a "text" member, or a .csv or .tsv file with a "text" column.
     """
     from venire.model.interface import BaseEngine
     from venire.model.reference import ReferenceEngine
-    from venire.model.weights import DEFAULT_MODEL_PATH, load_model
+    from venire.model.weights import resolve_model
 
-    model = load_model(model_path or DEFAULT_MODEL_PATH)
+    model = resolve_model(model_source)
     engine: BaseEngine
     if use_reference:
         engine = ReferenceEngine(model)

@@ -238,6 +238,16 @@ def load_model(path: Path = DEFAULT_MODEL_PATH) -> Model:
         raise InvalidModelError(f"{path}: {error}") from error
 
 
+def resolve_model(source: Path | bytes | None) -> Model:
+    """Return the model in a file or the shipped one with an ID, by default the current one."""
+    if not isinstance(source, bytes):
+        return load_model(source or DEFAULT_MODEL_PATH)
+    for model in (shipped := load_model(), derive_earlier_model(shipped)):
+        if model.model_id == source:
+            return model
+    raise InvalidModelError(f"no shipped model has the ID {source.hex()}: pass the model's file")
+
+
 @cache
 def read_shipped_model_id() -> bytes:
     return load_model().model_id

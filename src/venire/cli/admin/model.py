@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from venire.cli._types import DIRECTORY, EXISTING_FILE
+from venire.cli._types import DIRECTORY, EXISTING_FILE, ModelSource
 from venire.cli.admin import _options
 from venire.protocol.policy import Policy
 
@@ -19,18 +19,21 @@ def command() -> None:
 
 
 @command.command("install")
-@click.argument("model_path", metavar="[MODEL]", type=EXISTING_FILE, required=False)
+@click.argument("model_source", metavar="[MODEL]", type=ModelSource(), required=False)
 @click.option(
     "--model-directory",
     required=True,
     type=DIRECTORY,
     help="The gateway's model_directory.",
 )
-def install_model(model_path: Path | None, model_directory: Path) -> None:
-    """Store a model, by default the shipped one, on a gateway's machine, and print its ID."""
+def install_model(model_source: Path | bytes | None, model_directory: Path) -> None:
+    """Store a model, by default the shipped one, on a gateway's machine, and print its ID.
+
+    MODEL is a file, or the ID of a model that this or an earlier release shipped.
+    """
     from venire.model import weights
 
-    model = weights.load_model(model_path or weights.DEFAULT_MODEL_PATH)
+    model = weights.resolve_model(model_source)
     weights.install_model(model, model_directory)
     click.echo(model.model_id.hex())
 
