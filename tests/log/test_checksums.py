@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import sqlite3
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,6 +15,8 @@ from venire.log.embedded.store import LogStore
 from venire.log.etcd.channel import messages
 from venire.log.etcd.layout import RECORD_KEY, encode_batch
 from venire.log.interface import LogTrimmedError
+from venire.runtime import cancel_tasks
+from venire.signer.signer import Signer
 
 PAYLOADS = [b"first", b"stored record 0", b"last"]
 VERSION_1_DATABASE = """
@@ -98,3 +101,22 @@ async def test_batches_of_members_without_checksums_are_read(tmp_path):
         expected = [data for payload in PAYLOADS for data in (b"old", payload)]
         assert [record.data for record in live_records] == expected
         assert await read_records(cluster.open_client()) == live_records
+
+
+async def test_signer_does_not_need_its_last_applied_record_again():
+    async def subscribe(after_position):
+        if after_position < 7:
+            raise LogTrimmedError(after_position=after_position, trimmed_position=7)
+        yield [after_position + 1]
+        await asyncio.Event().wait()
+
+    batches = asyncio.Queue()
+    signer = SimpleNamespace(
+        log=SimpleNamespace(subscribe=subscribe),
+        ledger=SimpleNamespace(position=7),
+        _get_subscription_position=lambda: Signer._get_subscription_position(signer),
+        _handle_records=batches.put,
+    )
+    task = asyncio.create_task(Signer._follow_log(signer))
+    assert await asyncio.wait_for(batches.get(), TIMEOUT_S) == [8]
+    await cancel_tasks(task)

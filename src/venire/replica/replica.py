@@ -7,7 +7,7 @@ import shutil
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Iterable, Iterator
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from itertools import islice
 from typing import Any, Final, NamedTuple
 
@@ -290,14 +290,18 @@ class Replica(ABC):
         return [signed_policy, self.ledger.membership.get_latest_policy()]
 
     async def _follow_log(self) -> None:
+        trimmed_position = 0
         while True:
-            # After a trim, `_catch_up` brings the ledger to a position that the log still holds.
-            with suppress(LogTrimmedError):
-                async with aclosing(
-                    self.log.subscribe(self._get_subscription_position())
-                ) as batches:
+            position = self._get_subscription_position()
+            # Otherwise `_catch_up` brings the ledger to a position that the log still holds.
+            if trimmed_position <= self.ledger.position:
+                position = max(position, trimmed_position)
+            try:
+                async with aclosing(self.log.subscribe(position)) as batches:
                     async for records in batches:
                         await self._handle_records(records)
+            except LogTrimmedError as error:
+                trimmed_position = error.trimmed_position
             await asyncio.sleep(FETCH_DELAY_S)
 
     async def _follow_beacon(self) -> None:
