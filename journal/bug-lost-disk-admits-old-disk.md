@@ -1,7 +1,8 @@
 # Among five log members, a lost disk admitted an old one
 
 **Found by** a model, by reading, and then shown with real members. An independent tester, also a model,
-found it too, with `t4/empty_member_admits_old_disk`, which now passes.
+found it too, with `t4/empty_member_admits_old_disk`. With signers on the same machines,
+`t4/empty_and_old_machines_give_second_output` got two certified outputs for one ID. Both scripts now pass.
 
 **Symptom.** Three members acknowledged records. One lost its disk, one was restored from a snapshot, and the
 third was down. The restored member and the two lagging ones formed a quorum without those records.
@@ -14,5 +15,9 @@ every member that has data. With three members, nothing changes.
 
 **Tests.** In `tests/log/test_admission.py`, `test_lost_disk_does_not_admit_an_old_disk_among_five_members`
 and `test_three_of_five_members_restart_beside_two_lost_disks`.
+
+**Signers are unchanged.** An empty signer still confirms a restored one. They can sign a second version of a round only
+if the log has lost records too, which now takes two undetected bad disks or a majority. Excluding an empty signer would
+need a durable record of its admission, because it catches up at once, and exceptions for new networks and signers.
 
 **Cost.** After a restart of all five, one lost disk and one member that stays down need `--trust-data`.

@@ -19,6 +19,10 @@ failed in one of two runs, with timing that fits a second cause: a write that wa
 its first heartbeat, had no deadline at all. It now waits up to 50 ms for that heartbeat, which
 `test_append_on_a_new_connection_waits_for_the_clock_of_its_member` in `tests/log/test_lifetimes.py` shows.
 
+**A second regression.** The same tester's `v5/slow_member_is_never_left` showed that a client no longer left a member
+whose link alone was slow. The resend timeout now grows only once every other member is down or has timed out too, so
+a slow uplink carries a large write once per member. The test is `test_client_leaves_a_slow_link_for_a_fast_one`.
+
 **Tests.** `tests/log/test_slow_links.py`, and `test_payload_gap_is_filled_by_a_slow_transfer` in
 `tests/replica/test_slow_links.py`.
 

@@ -96,3 +96,16 @@ async def test_change_of_tenants_ends_a_slow_write(network):
         await asyncio.wait_for(append, TIMEOUT_S)
     await retry_until_available(log.get_end_position)  # It follows the write and its repetitions.
     assert [record.data for record in await read_records(cluster.log)] == [change]
+
+
+async def test_client_leaves_a_slow_link_for_a_fast_one(network):
+    cluster, link, _ = network
+    log = cluster.open_client(addresses=(link.address, cluster.configs[0].listen_address))
+    pool = log._members
+    await wait_until_async(lambda: all(item.connection.has_heartbeat for item in pool._members))
+    for member in pool._members:
+        member.penalty_end_s = 0
+        member.connection.round_trip_ms = 0 if member.address == link.address else 100
+    pool._select_route()
+    await log.append(RECORD)
+    assert link.size_bytes < len(RECORD)

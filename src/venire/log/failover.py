@@ -105,8 +105,14 @@ class MemberPool:
                 member, connection = self._route
                 connection.send_request(request, expiry)
                 events = (reply, self._route_change)
+                # A slow transfer is awaited only if no other member's link may be faster.
+                limit_wait = (
+                    asyncio.timeout_at
+                    if self._has_alternative()
+                    else self.transfer_timeouts.limit_transfer
+                )
                 with suppress(TimeoutError):
-                    async with self.transfer_timeouts.limit_transfer(self._loop.time() + timeout_s):
+                    async with limit_wait(self._loop.time() + timeout_s):
                         await asyncio.wait(events, return_when=asyncio.FIRST_COMPLETED)
                 if not any(event.done() for event in events):
                     member.penalty_end_s = self._loop.time() + _PENALTY_S
@@ -115,6 +121,15 @@ class MemberPool:
             return reply.result()
         finally:
             del self._replies[request.call_id]
+
+    def _has_alternative(self) -> bool:
+        now_s = self._loop.time()
+        return any(
+            member is not self._route[0]
+            and member.connection.is_open
+            and member.penalty_end_s < now_s
+            for member in self._members
+        )
 
     def send_to_unselected(self, request: Request) -> None:
         """Send a request once to every other connected member, and ignore the replies."""
