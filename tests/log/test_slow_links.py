@@ -13,8 +13,8 @@ from venire.protocol.entries import ChangeTenants, encode_record
 from venire.transport.dialing import parse_address
 
 CHUNK_SIZE_BYTES = 16 * 1024
-# A record of the maximum size takes at least 4 s.
-CHUNK_INTERVAL_S = 1 / 16
+# A record of the maximum size takes at least 8 s.
+CHUNK_INTERVAL_S = 1 / 8
 RECORD = bytes(MAX_RECORD_SIZE_BYTES)
 
 
@@ -58,7 +58,7 @@ async def network(tmp_path):
         server = await asyncio.start_server(link.forward_connection, *parse_address(link.address))
         with contextlib.closing(server):
             log = cluster.open_client(
-                addresses=(link.address,), operation_timeout_s=3, attempt_timeout_s=0.4
+                addresses=(link.address,), operation_timeout_s=7, attempt_timeout_s=1.2
             )
             await wait_until_async(lambda: not any(log.find_member_errors().values()))
             yield cluster, link, log
@@ -100,12 +100,15 @@ async def test_change_of_tenants_ends_a_slow_write(network):
 
 async def test_client_leaves_a_slow_link_for_a_fast_one(network):
     cluster, link, _ = network
-    log = cluster.open_client(addresses=(link.address, cluster.configs[0].listen_address))
+    log = cluster.open_client(
+        addresses=(link.address, cluster.configs[0].listen_address), attempt_timeout_s=1.0
+    )
     pool = log._members
     await wait_until_async(lambda: all(item.connection.has_heartbeat for item in pool._members))
     for member in pool._members:
         member.penalty_end_s = 0
         member.connection.round_trip_ms = 0 if member.address == link.address else 100
     pool._select_route()
+    route_change = pool._route_change
     await log.append(RECORD)
-    assert link.size_bytes < len(RECORD)
+    assert route_change.done()
