@@ -1,7 +1,7 @@
 # Redaction sent numbers near "years" and "hours", and some surnames
 
-**Found by** two independent testers, both models, with `v3/redaction_keeps_amounts_and_surnames` and
-`t5/redaction_leaks_before_business_hours`.
+**Found by** three independent testers, all models, with `v3/redaction_keeps_amounts_and_surnames`,
+`t5/redaction_leaks_before_business_hours`, `v6/amount_before_contract_year_is_sent` and `v6/long_period_is_redacted`.
 
 **Symptom.** "250,000 covering both years" was sent whole, and so were an account number before "during banking hours" and the
 surnames Prior and Till. Release 0.3.0 replaced them all.
@@ -9,8 +9,9 @@ surnames Prior and Till. Release 0.3.0 replaced them all.
 **Cause.** Version 4 of the rules protected any number up to two words before a plural unit of time, and every word that can state
 a condition.
 
-**Fix.** A first fix exempted large amounts in the patterns, but the verifiers' rules still overrode it. The rules now allow any
-qualifier only after a number below 100, and never a preposition. A larger number needs a listed qualifier, such as "operating".
+**Fix.** A first fix exempted large amounts in the patterns, but the verifiers' rules still overrode it. A second one listed the
+qualifiers, which removed the number of "10,000 operational hours". The rules now bound the number by its unit: below 100,000 for
+days or shorter units, and below 1,000 for longer ones. A preposition or a determiner is no qualifier, and "Year 1" is a label.
 
 A condition governs the words after it, and a surname follows a given name or a title. Both verifiers now let a name cover Prior,
 Till, Save or Given if a capitalized word precedes it and punctuation, a verb or a legal form follows.
@@ -19,5 +20,5 @@ Till, Save or Given if a capitalized word precedes it and punctuation, a verb or
 `test_surname_that_is_a_condition_word_is_replaced`, and `VERSION_4_DERIVATIONS`, which keep "Acme Prior to" and "30 Days Prior"
 protected.
 
-**Cost.** A period of 1,000 or more with an unlisted qualifier becomes `[AMOUNT]`. A submitter can hide one of the four words in a
+**Cost.** A small amount without a currency is sent if it looks like a period, as in "500 covering business hours". A submitter can hide one of the four words in a
 sentence that capitalizes it like a surname.
