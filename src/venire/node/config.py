@@ -52,7 +52,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
         return parse_size(self.memory_limit)
 
 
-class Identity(Record, frozen=True, kw_only=True):
+class Identity(Record, frozen=True, kw_only=True, omit_defaults=True):
     version: Literal[1]
     network_id: Hash
     ca_pem: str
@@ -60,6 +60,8 @@ class Identity(Record, frozen=True, kw_only=True):
     join: Join
     # Node addresses by gateway name.
     gateways: dict[Name, str]
+    # The ledger admits a key only with the invite that it first joined with.
+    has_joined: bool = False
 
 
 def save_identity(path: Path, identity: Identity) -> None:
@@ -67,7 +69,7 @@ def save_identity(path: Path, identity: Identity) -> None:
 
 
 def load_identity(config: NodeConfig) -> Identity:
-    """Return the stored identity, after binding its key to `config.invite` if that is new.
+    """Return the stored identity, after binding its key to `config.invite` unless it has joined.
 
     The key is durable before any gateway sees it, so a join can be repeated after any crash.
     """
@@ -80,7 +82,7 @@ def load_identity(config: NodeConfig) -> Identity:
     invitation = decode_invitation(config.invite)
     if stored and stored.network_id != invitation.network_id:
         raise ConfigError(f"{path} belongs to another network than the invite")
-    if stored and stored.join.invite == invitation.invite:
+    if stored and (stored.has_joined or stored.join.invite == invitation.invite):
         return stored
     secret_key = int.from_bytes(stored.secret_key) if stored else bls.generate_secret_key()
     identity = Identity(

@@ -28,6 +28,7 @@ from venire.node.status import StatusReport, read_status, write_status
 from venire.protocol import bls, messages
 from venire.protocol.authorization import sign_leave, sign_rejoin
 from venire.protocol.encoding import format_key
+from venire.protocol.invitation import decode_invitation
 from venire.protocol.policy_proof import verify_absence
 from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobConnection, BlobServer
@@ -123,6 +124,9 @@ class Node:
         add_signal_handler = add_signal_handler or loop.add_signal_handler
         add_signal_handler(LEAVE_SIGNAL, self.leave_network)
         add_signal_handler(STATUS_SIGNAL, self._write_status)
+        invite = self.config.invite
+        if invite and decode_invitation(invite).invite != self.identity.join.invite:
+            logger.warning("ignoring the invite, because this key has joined with another")
         os.nice(self.config.niceness)
         if sys.platform == "linux" and self.config.niceness > 0:
             # A node that wakes up then waits for its turn instead of preempting another process.
@@ -308,9 +312,13 @@ class Node:
                 "invite_key": format_key(report.invite_key),
             },
         )
+        is_final = membership.status in messages.FINAL_STATUSES
+        if membership.status != "joining" and not (is_final and self._is_leaving):
+            # If the network refuses the stored invite, the next start may replace it.
+            self.identity = replace(self.identity, has_joined=not is_final)
         self._apply_limits()
         self._write_status()
-        if membership.status in messages.FINAL_STATUSES:
+        if is_final:
             error = MembershipEndedError(f"this node's status is {report.status}: {report.reason}")
             self._finish(None if self._is_leaving else error)
 
