@@ -1,6 +1,7 @@
 """Commands that root runs in the directory of a service's user."""
 
 import os
+from unittest.mock import Mock
 
 import pytest
 
@@ -54,3 +55,25 @@ def test_signer_keys_belong_to_the_service(service_directory, tmp_path):
     run_command(f"admin dkg deal {options} --plan-hash {plan_hash}")
     run_command(f"admin dkg confirm {options}")
     assert list_owners(service_directory) == {(SERVICE_ID, SERVICE_ID)}
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [("log-0", "--trust-data"), ("signer-0", "--trust-data"), ("gateway-0", "")],
+)
+def test_root_cannot_run_a_process_on_the_data_of_the_service(
+    shared_cluster, service_directory, monkeypatch, name, options
+):
+    role, run_process = name.split("-")[0], Mock()
+    for target in ("log.member.run_member", "signer.main.run_signer", "gateway.main.run_gateway"):
+        monkeypatch.setattr(f"venire.{target}", run_process)
+    arguments = f"{role} --config {shared_cluster.layout.get_config_path(name)} {options}"
+    arguments += f" --set data_directory={service_directory}/data"
+    if role == "log":
+        arguments += f" --set state_directory={service_directory}"
+    path = service_directory / ("log-lock" if role == "log" else "data/store")
+    path.mkdir(parents=True)
+    run_command(arguments)
+    os.chown(path, SERVICE_ID, SERVICE_ID)
+    run_command(arguments, expected_error=f"sudo -u '#{SERVICE_ID}'")
+    assert run_process.call_count == 1

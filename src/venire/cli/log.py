@@ -23,7 +23,11 @@ def command(config_path: Path, overrides: tuple[str, ...], trust_data: bool) -> 
     or once it has caught up from them. With 3 members, a start needs both others.
     """
     from venire.config import load_config
+    from venire.deploy.ownership import check_service_user
     from venire.log.config import LogMemberConfig
     from venire.log.member import run_member
+    from venire.log.rollback import LOCK_FILE_NAME
 
-    run_member(load_config(LogMemberConfig, config_path, overrides), trust_data=trust_data)
+    config = load_config(LogMemberConfig, config_path, overrides)
+    check_service_user(config.state_directory / LOCK_FILE_NAME)
+    run_member(config, trust_data=trust_data)

@@ -22,7 +22,11 @@ def command(config_path: Path, overrides: tuple[str, ...], trust_data: bool) -> 
     that it lacks none of their rounds.
     """
     from venire.config import load_config
+    from venire.deploy.ownership import check_service_user
+    from venire.replica.config import STORE_DIRECTORY_NAME
     from venire.signer.config import SignerConfig
     from venire.signer.main import run_signer
 
-    run_signer(load_config(SignerConfig, config_path, overrides), trust_data=trust_data)
+    config = load_config(SignerConfig, config_path, overrides)
+    check_service_user(config.data_directory / STORE_DIRECTORY_NAME)
+    run_signer(config, trust_data=trust_data)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from venire.deploy.errors import DeploymentError
 from venire.files import create_directory
 
 
@@ -23,3 +24,12 @@ def transfer_to_owner(paths: Iterable[Path], directory: Path) -> None:
         for path in paths:
             with suppress(FileNotFoundError):
                 os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
+
+
+def check_service_user(path: Path) -> None:
+    """Raise if root would run a process whose earlier run, as another user, created `path`."""
+    if os.geteuid() == 0 and path.exists() and (user_id := path.stat().st_uid):
+        raise DeploymentError(
+            f"{path} belongs to another user, who could not open the files that root creates; "
+            f"run this command with `sudo -u '#{user_id}'`"
+        )

@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 FORMAT_VERSION: Final = 1
 COUNTER_INTERVAL_S: Final = 1.0
+LOCK_FILE_NAME: Final = "log-lock"
 # The processes of the previous run may take this long to exit.
 _LOCK_TIMEOUT_S: Final = 10.0
 # Format version, ID of the database, counter. It fits one sector, so a write is atomic.
@@ -107,7 +108,7 @@ class RollbackDetector:
 
 
 def _acquire_lock(config: LogMemberConfig) -> None:
-    descriptor = os.open(config.state_directory / "log-lock", os.O_CREAT | os.O_RDWR, 0o600)
+    descriptor = os.open(config.state_directory / LOCK_FILE_NAME, os.O_CREAT | os.O_RDWR, 0o600)
     os.set_inheritable(descriptor, True)
     deadline_s = time.monotonic() + _LOCK_TIMEOUT_S
     while True:

@@ -1,0 +1,16 @@
+# A role that root ran left files that its service could not open
+
+**Found by** an independent test of the operator's tools, which a model wrote and ran, as a lead without a script.
+
+**Symptom.** The manual says to run `venire log --trust-data` by hand. Run as root, it created stamp
+files and etcd files with mode 0600 that the service's user could not open afterwards.
+
+**Cause.** Nothing compared the process's user with the owner of its data. Signers and gateways were alike.
+
+**Fix.** Each of the three commands refuses to run as root if the lock file or store of an earlier run
+belongs to another user, and prints the `sudo` option. Dropping the privileges instead would keep root's
+environment, and with it a home directory whose etcd the user cannot execute.
+
+**Test.** `test_root_cannot_run_a_process_on_the_data_of_the_service` in `tests/system/test_file_owners.py`.
+
+**Cost.** Moving a service from its own user to root needs a `chown` first.
