@@ -1,9 +1,12 @@
 """Wrong wall clocks and outages neither move log time ahead nor let it be used while stale."""
 
+from itertools import permutations
+
 import pytest
 
 from tests.simulation.loop import START_TIME_MS
 from tests.simulation.sockets import read_message_type
+from tests.simulation.storage import LOG_NAME
 from venire.protocol.entries import Commit, Settle, decode_record
 
 DAY_S = 86_400
@@ -73,6 +76,26 @@ def test_log_time_is_right_after_an_outage_that_stopped_the_signers_in_turn(clus
     crash_machines(signers[3:])
     cluster.loop.run_for(30)
     restart_machines(cluster, signers[first_index:] + signers[:first_index])
+    cluster.loop.run_for(5)
+    assert -1 < measure_log_time_error_s(cluster) <= 0
+
+
+@pytest.mark.parametrize("gap_s", [3, 20])
+def test_restarted_signer_adopts_no_log_time_that_flapping_signers_left_behind(cluster, gap_s):
+    def list_log_links(*machines):
+        return [link for item in machines for link in permutations((item.name, LOG_NAME))]
+
+    restarted, first, second, *others = cluster.list_machines("signer")
+    cluster.loop.block_links(list_log_links(first, second, *others))
+    cluster.loop.run_for(30)
+    restart_machines(cluster, [restarted])
+    cluster.loop.run_for(2)
+    for machine in (first, second):
+        cluster.loop.unblock_links(list_log_links(machine))
+        cluster.loop.run_for(2)
+        cluster.loop.block_links(list_log_links(machine))
+        cluster.loop.run_for(gap_s)
+    cluster.loop.unblock_links(list_log_links(first, second))
     cluster.loop.run_for(5)
     assert -1 < measure_log_time_error_s(cluster) <= 0
 

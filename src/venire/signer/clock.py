@@ -41,14 +41,21 @@ def _read_boot_time_s() -> float:
 async def append_clock_readings(replica: Replica, clock_secret: bytes, *, offset_s: float) -> None:
     """Each reading is boot time plus an offset, which starts as `offset_s`."""
     ledger, baseline, log_offset_s = replica.ledger, ReadingBaseline(replica.ledger), -math.inf
+    leading_ms = 0
     while True:
         now_s, time_ms = _read_boot_time_s(), ledger.time_ms
         # Log time is only ever seen late, so its highest offset is the best estimate.
         log_offset_s = max(log_offset_s, time_ms / 1000 - now_s)
-        # The lead is measured within the ledger, so a slow log does not count.
-        lead_ms = baseline.get_new_readings_ms().get(replica.name, 0) - time_ms
-        is_ahead = lead_ms > 1000 * _MAX_DEVIATION_S and baseline.is_log_time_fresh()
-        offset_s = log_offset_s if is_ahead else max(offset_s, log_offset_s)
+        offset_s = max(offset_s, log_offset_s)
+        if baseline.is_log_time_fresh():
+            # Log time may have stopped since the baseline, so a leading reading is wrong only if
+            # it still leads a threshold of the readings that were logged after it.
+            if leading_ms - time_ms > 1000 * TICK_INTERVAL_S:
+                offset_s = log_offset_s
+            # The lead is measured within the ledger, so a slow log does not count.
+            own_ms = baseline.get_new_readings_ms().get(replica.name, 0)
+            leading_ms = own_ms if own_ms - time_ms > 1000 * _MAX_DEVIATION_S else 0
+            baseline = ReadingBaseline(ledger)
         if abs((wall_offset_s := time.time() - now_s) - offset_s) <= _MAX_DEVIATION_S:
             offset_s = wall_offset_s
         time_ms = max(time_ms, int((now_s + offset_s) * 1000))
