@@ -31,6 +31,11 @@ def build_inventory(moved_names=(), counts=COUNTS):
     return Inventory(enrollment_address="127.0.0.1:1", planned_size=4, machines=machines)
 
 
+def change_settings(inventory, machine_name, settings):
+    machine = replace(inventory.machines[machine_name], settings=settings)
+    return replace(inventory, machines=inventory.machines | {machine_name: machine})
+
+
 def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=(), **options):
     gateways, signers = applied.list_gateway_specs(), applied.iterate_processes("signer")
     policy = SimpleNamespace(
@@ -42,11 +47,19 @@ def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=(), *
         list_ledger_gateways=lambda: gateways,
     )
     live_names = applied.machines.keys() - set(stopped_names)
+    log_errors = {
+        name: None if name in live_names else "no response" for name in applied.get_addresses("log")
+    }
     network = MagicMock()
     network.fetch_policy.return_value = policy
     network.fetch_statuses.return_value = [
         SimpleNamespace(
-            name=spec.name, round=1, live_peers=live_names, serving_node_count=4, roster_size=4
+            name=spec.name,
+            round=1,
+            live_peers=live_names,
+            serving_node_count=4,
+            roster_size=4,
+            roles={"log_members": SimpleNamespace(errors=log_errors)},
         )
         for spec in gateways
         if spec.name in live_names
@@ -111,6 +124,47 @@ def test_lost_signers_are_replaced_before_a_log_member_moves(tmp_path, monkeypat
     inventory, error = replace(inventory, machines=machines), "wait for signer-3, signer-4"
     with pytest.raises(DeploymentError, match=error) if moved_names else nullcontext():
         plan_rollout(tmp_path, monkeypatch, build_inventory(), inventory, lost_names)
+
+
+@pytest.mark.parametrize(
+    ("log_count", "stopped_names", "renewed_machines", "expected_error"),
+    [
+        (1, "", "", None),
+        (3, "", "", None),
+        (3, "log-2", "", "log-0 would restart and wait for log-2"),
+        (3, "log-2", "log-2", None),
+        (3, "log-0", "", None),
+        (5, "log-4", "", None),
+        (5, "log-3 log-4", "", "log-0 would restart and wait for log-3, log-4"),
+    ],
+)
+def test_log_member_restarts_only_if_enough_others_can_confirm_it(
+    tmp_path, monkeypatch, log_count, stopped_names, renewed_machines, expected_error
+):
+    applied = build_inventory(counts=COUNTS | {"log": log_count})
+    inventory = change_settings(applied, "log-0", {"log": {"erasure_interval_s": 60}})
+    arguments = tmp_path, monkeypatch, applied, inventory, stopped_names.split()
+    with pytest.raises(DeploymentError, match=expected_error) if expected_error else nullcontext():
+        plan_rollout(*arguments, renewed_machines=renewed_machines.split())
+
+
+@pytest.mark.parametrize(
+    ("stopped_names", "renewed_machines", "expected_error"),
+    [
+        ("signer-4", "", None),
+        ("signer-3 signer-4", "", "signer-0 would restart and wait for signer-3, signer-4"),
+        ("signer-3 signer-4", "signer-3", None),
+        ("signer-0 signer-4", "", None),
+    ],
+)
+def test_signer_restarts_only_if_enough_others_can_confirm_it(
+    tmp_path, monkeypatch, stopped_names, renewed_machines, expected_error
+):
+    applied = build_inventory()
+    inventory = change_settings(applied, "signer-0", {"signer": {"verifier_count": 2}})
+    arguments = tmp_path, monkeypatch, applied, inventory, stopped_names.split()
+    with pytest.raises(DeploymentError, match=expected_error) if expected_error else nullcontext():
+        plan_rollout(*arguments, renewed_machines=renewed_machines.split())
 
 
 def test_only_log_member_cannot_move(tmp_path, monkeypatch):

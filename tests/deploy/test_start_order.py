@@ -53,6 +53,7 @@ def test_stopped_voter_beside_a_running_process_starts_before_any_restart(
     for name in ("decode_genesis", "load_config", "consume_restart_approval"):
         monkeypatch.setattr(joining, name, MagicMock())
     monkeypatch.setattr(joining, "is_process_ready", is_process_ready)
+    monkeypatch.setattr(joining, "is_share_missing", lambda _: False)
     monkeypatch.setattr(joining, "EnrollmentClient", create_client)
     monkeypatch.setattr(joining.MachineSetup, "_start_processes", start_processes)
     for name in ("_install_certificate", "_write_files"):
@@ -92,6 +93,7 @@ def join_signer(directory, monkeypatch, *, is_pending, start_file=b"", defers_re
         "decode_genesis": MagicMock(),
         "load_config": lambda *_: MagicMock(data_directory=directory),
         "is_process_ready": lambda *_: True,
+        "is_share_missing": lambda _: False,
         "restart_unit": lambda _: approvals.append(consume_restart_approval(directory)),
         "EnrollmentClient": create_client,
     }.items():
@@ -141,6 +143,8 @@ def test_lost_signers_are_replaced_after_an_interrupted_change(
         SimpleNamespace(name=name, peer_address=address)
         for name, address in inventory.get_addresses("signer").items()
     ]
+    for status in plan._find_network().fetch_statuses():
+        status.live_peers |= inventory.get_addresses("signer").keys()
     next_plan = rollout.Rollout(inventory, plan._operator, print)
     assert next_plan.list_machine_names() == plan.deferred_names
     assert not next_plan.deferred_names

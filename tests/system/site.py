@@ -57,7 +57,7 @@ class Site:
             **{role: f"{role}-{index}" for role in roles},
         }
 
-    def apply_inventory(self, options="", *, interruption_path=None):
+    def apply_inventory(self, options="", *, interruption_path=None, expected_error=None):
         """Run the operator's command and those that it prints. Return the output by machine.
 
         With `interruption_path`, kill them all as soon as that file exists.
@@ -67,6 +67,9 @@ class Site:
         self.commands = [operator]
         for line in operator.stdout:
             print(line, end="")
+            if expected_error and expected_error in line:
+                assert self.commands.pop(0).wait() == 1
+                expected_error = None
             assert not any(command.poll() for command in self.commands), (line, outputs)
             if match := re.fullmatch(r"  (\S+): venire (deploy join \S+)\n", line):
                 arguments = (*match.groups(), outputs.setdefault(match[1], []))
@@ -81,6 +84,7 @@ class Site:
             thread.join()
         exit_codes = [command.wait() for command in self.commands]
         assert interruption_path or not any(exit_codes), outputs
+        assert not expected_error
         return {name: "".join(lines) for name, lines in outputs.items()}
 
     def interrupt_apply(self, last_method, options=""):

@@ -17,7 +17,7 @@ from venire.deploy.dkg import Plan
 from venire.deploy.enrollment import Assignment, EnrollmentClient, ProcessAssignment
 from venire.deploy.errors import DeploymentError
 from venire.deploy.network import RemoteNetwork
-from venire.deploy.services import is_process_ready, restart_unit
+from venire.deploy.services import is_process_ready, is_share_missing, restart_unit
 from venire.files import create_directory, write_file_atomically
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.log.config import LogMemberConfig
@@ -87,6 +87,9 @@ class MachineSetup:
         # An approval that a running process has not used would disable the check of a later start.
         for role in {"log", "signer"}.intersection(roles):
             consume_restart_approval(self._get_approval_directory(role))
+        if "signer" in roles and not has_ceremony and is_share_missing(config):
+            self._client.send_file("lacks-share")
+            self._report("The signer has an old share, so it signs only after a resharing.")
         self._client.send_file("ready")
         self._client.receive_file("in-force")
         with _switch_to_owner(self._directory):

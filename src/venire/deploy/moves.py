@@ -1,4 +1,4 @@
-"""Refuses an inventory whose changes of address would stop a running network.
+"""Refuses an inventory whose changes of address or restarts would stop a running network.
 
 A moved process restarts at its new address before the others know it, so those that stay must be
 able to serve, and to change the policy, without it.
@@ -36,11 +36,40 @@ def check_log_moves(inventory: Inventory, previous_inventories: Sequence[Invento
         )
 
 
+def check_log_restarts(
+    inventory: Inventory,
+    statuses: Sequence[GatewayStatus],
+    *,
+    restarted_names: Set[str],
+    assigned_names: Set[str],
+) -> None:
+    """A restarted member waits for a quorum of the others. A rollout starts `assigned_names`."""
+    names = inventory.get_addresses("log").keys()
+    live_names = {
+        name
+        for status in statuses
+        if (role := status.roles.get("log_members"))
+        for name, error in role.errors.items()
+        if error is None
+    }
+    absent_names = sorted(names - live_names - assigned_names)
+    # If the gateways list no live member, they cannot tell which are absent.
+    is_confirmable = not live_names or len(names) - len(absent_names) - 1 > len(names) // 2
+    if absent_names and restarted_names and not is_confirmable:
+        raise DeploymentError(
+            f"{', '.join(sorted(restarted_names))} would restart and wait for "
+            f"{', '.join(absent_names)}, which stops the network. Start those first, or pass "
+            "--renew for their machines."
+        )
+
+
 def check_signer_moves(
     inventory: Inventory,
     policy: Policy,
     statuses: Sequence[GatewayStatus],
+    *,
     restarted_names: Set[str],
+    assigned_names: Set[str],
 ) -> set[str]:
     """Return the signers that cannot restart until the others have moved or been replaced."""
     addresses = inventory.get_addresses("signer")
@@ -58,16 +87,16 @@ def check_signer_moves(
             f"{threshold}. Move fewer signers in each apply, or first add signers under new names."
         )
     # A restarted signer waits for one other signer of every threshold, at the listed addresses.
-    # A stopped one can return, unless the inventory has removed it.
-    available_names = staying_names & (live_names | addresses.keys())
+    # A stopped one returns only if the rollout assigns it to a machine.
+    available_names = staying_names & (live_names | assigned_names)
     absent_names = sorted({spec.name for spec in policy.signers} - available_names)
     waiting_names = sorted(staying_names & restarted_names)
     is_confirmable = len(available_names) - 1 > len(policy.signers) - threshold
     if absent_names and waiting_names and not is_confirmable:
         raise DeploymentError(
             f"{', '.join(waiting_names)} would restart and wait for {', '.join(absent_names)}. "
-            "First apply only the signers' moves or replacements, and then the other changes, "
-            "such as a log member's address."
+            "First start the stopped signers, or apply only the signers' moves or replacements, "
+            "and then the other changes, such as a log member's address."
         )
     return staying_names if absent_names and not is_confirmable else set()
 

@@ -27,7 +27,12 @@ from venire.deploy.errors import DeploymentError
 from venire.deploy.genesis import write_genesis
 from venire.deploy.inventory import Inventory, Process
 from venire.deploy.keyrings import load_checked_keyring
-from venire.deploy.moves import check_gateway_moves, check_log_moves, check_signer_moves
+from venire.deploy.moves import (
+    check_gateway_moves,
+    check_log_moves,
+    check_log_restarts,
+    check_signer_moves,
+)
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.rotation import rotate_gateway_secret
@@ -78,12 +83,18 @@ def apply_inventory(
     )
     if keyless_machines := rollout.run(listen_address):
         raise DeploymentError(
-            f"the signer on {', '.join(keyless_machines)} has no keys; repeat the command with "
-            "--reshare"
+            f"the signer on {', '.join(keyless_machines)} has no keys, or an old share; repeat the "
+            "command with --reshare"
         )
     if rollout.deferred_names:
         report(f"Next, {', '.join(sorted(rollout.deferred_names))} may need a restart.")
-        Rollout(inventory, operator, report).run(listen_address)
+        rollout = Rollout(inventory, operator, report)
+        rollout.run(listen_address)
+    if rollout.deferred_names:
+        raise DeploymentError(
+            f"{', '.join(sorted(rollout.deferred_names))} cannot restart while other signers are "
+            "stopped; start or replace those, and repeat the command"
+        )
     report(f"The network matches the inventory. Back up {operator.ca_path.parent} privately.")
 
 
@@ -135,7 +146,7 @@ class Rollout:
         return set(self._mailboxes)
 
     def run(self, listen_address: str) -> list[str]:
-        """Return the machines whose signer has no keys, and was therefore not started."""
+        """Return the machines whose signer has no keys, or lacks the share in force."""
         if not self._operator.is_initialized():
             self._operator.create_keys()
         server = EnrollmentServer(self._inventory.enrollment_address)
@@ -160,7 +171,11 @@ class Rollout:
             self._wait_for_file("finished", self._mailboxes)
         for old in self._removed_processes:
             self._report(f"Stop {old.name} on {old.machine_name}, and erase its directory.")
-        keyless = [name for name, box in self._mailboxes.items() if "lacks-keys" in box.received]
+        keyless = [
+            name
+            for name, mailbox in self._mailboxes.items()
+            if mailbox.received.keys() & {"lacks-keys", "lacks-share"}
+        ]
         if not self._has_new_authority:
             write_json(self._applied_path, self._inventory)
             if self.deferred_names:
@@ -195,6 +210,7 @@ class Rollout:
 
     def _plan_changes(self, *, reshares_key: bool) -> None:
         inventory, previous_inventories = self._inventory, self._list_previous_inventories()
+        statuses: Sequence[GatewayStatus] | None = None
         if self._operator.genesis_path.exists():
             self._policy = self._operator.read_genesis().policy
             network = self._find_network()
@@ -216,8 +232,6 @@ class Rollout:
                         raise
                     self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
                     return
-                self._plan_signer_restarts(self._policy, statuses)
-                check_gateway_moves(inventory, self._policy, statuses)
         addresses, listed = inventory.get_addresses("signer"), self._policy and self._policy.signers
         self._has_ceremony = (
             reshares_key
@@ -233,18 +247,31 @@ class Rollout:
         }
         self._removed_processes = [item for key, item in previous.items() if key not in kept]
         self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
+        if self._policy and statuses is not None:
+            self._plan_restarts(self._policy, statuses)
+            check_gateway_moves(inventory, self._policy, statuses)
         has_gateway = any(process.role == "gateway" for process in self._processes)
         if self._applied and self._policy and has_gateway:
             load_checked_keyring(self._operator.gateway_secret_path, network, self._policy)
 
-    def _plan_signer_restarts(self, policy: Policy, statuses: Sequence[GatewayStatus]) -> None:
+    def _plan_restarts(self, policy: Policy, statuses: Sequence[GatewayStatus]) -> None:
         """Refuse a new change that needs an impossible restart, and defer an interrupted one's.
 
         After an interruption, a signer may have either configuration, so no inventory avoids it.
         """
+        assigned_names = {process.name for process in self._processes}
+        members = filter(self._has_new_config, self._inventory.iterate_processes("log"))
+        check_log_restarts(
+            self._inventory,
+            statuses,
+            restarted_names={item.name for item in members},
+            assigned_names=assigned_names,
+        )
         signers = list(filter(self._has_new_config, self._inventory.iterate_processes("signer")))
         names = {item.name for item in signers if not any(self._compare_configs(item))}
-        blocked_names = check_signer_moves(self._inventory, policy, statuses, names)
+        blocked_names = check_signer_moves(
+            self._inventory, policy, statuses, restarted_names=names, assigned_names=assigned_names
+        )
         self.deferred_names = frozenset(item.name for item in signers if item.name in blocked_names)
 
     def _list_previous_inventories(self) -> list[Inventory]:

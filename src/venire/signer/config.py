@@ -1,12 +1,16 @@
 """A signer's configuration and key file."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Final, Literal
 
 from venire.files import read_json
 from venire.protocol import bls, ed25519
 from venire.protocol.encoding import Hash, Record
 from venire.replica.config import ReplicaConfig
+
+# Values of `status` in the response of /readyz.
+READY_STATUS: Final = "ready"
+MISSING_SHARE_STATUS: Final = "the keys file lacks the share that the policy lists"
 
 
 class SignerConfig(ReplicaConfig, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ from prometheus_client import CollectorRegistry
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from venire.replica.metrics import register_replica_metrics
+from venire.signer.config import MISSING_SHARE_STATUS, READY_STATUS
 from venire.signer.signer import Signer
 from venire.transport.dialing import parse_address
 
@@ -20,8 +21,10 @@ async def serve_monitoring(signer: Signer, address: str) -> None:
             status = "too few signers confirm this clock"
         elif not signer.is_current():
             status = "catching up" if signer.is_beacon_advancing() else "the beacon is stalled"
+        elif signer.is_share_missing():
+            status = MISSING_SHARE_STATUS
         else:
-            return web.json_response({"status": "ready"})
+            return web.json_response({"status": READY_STATUS})
         return web.json_response({"status": status}, status=503)
 
     registry = CollectorRegistry()

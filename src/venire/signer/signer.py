@@ -89,6 +89,16 @@ class Signer(Replica):
         header = self.ledger.header
         return replace(super().get_status(), last_round=(header.round, header.compute_hash()))
 
+    def is_share_missing(self) -> bool:
+        """A signer that the policy does not list yet needs no share."""
+        try:
+            for signer in self.get_signers_after(self.ledger.header):
+                if signer.name == self.name:
+                    self._get_secret_share(signer.share_key)
+        except (ConfigError, InvalidFileError):
+            return True
+        return False
+
     def _get_subscription_position(self) -> int:
         # Reading the last applied record again detects a log that was rewound and rewritten.
         return max(self.ledger.position - 1, 0)
