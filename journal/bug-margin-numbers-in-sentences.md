@@ -7,8 +7,9 @@
 **Cause.** Only digits counted as page numbers, and line numbers were read as text.
 
 **Fix.** A Roman numeral or a label such as "A-2" in the top or bottom margin is dropped if an adjacent page continues it. Evenly
-rising numbers left of all other text are dropped if they are stored as one block, or if sentences run through their lines.
+rising numbers left of all other text are removed under the conditions in bug-values-dropped-as-line-numbers.md.
 
 **Test.** `tests/review/test_pdf_margins.py`.
 
-**Cost.** A page's only line number stays, and so do those of a rotated page or in the right margin.
+**Open.** Line numbers that are stored with their lines stay (`test_line_numbers_stored_with_their_lines_are_omitted`, expected
+to fail). Removing them also removed values. A page's only line number stays, and so do those of a rotated page or in the right margin.

@@ -9,6 +9,7 @@ from tests.review.documents import CLAUSES
 from tests.review.test_pdf_layout import list_clauses
 
 LINES = textwrap.wrap(" ".join(CLAUSES[-3:-1]).lower().capitalize(), 60, break_on_hyphens=False)
+NOTICE = "[Not reviewed: numbers in the left margin.]"
 
 
 def read_pages(pages, *, labels=("", ""), step=0, is_interleaved=False):
@@ -37,11 +38,40 @@ def test_labels_that_count_no_pages_are_kept(labels):
     assert text == "Fees apply. {} Tax too. {}".format(*labels)
 
 
-@pytest.mark.parametrize("is_interleaved", [False, True])
 @pytest.mark.parametrize("step", [1, 2])
-def test_line_numbers_are_omitted(step, is_interleaved):
-    text = read_pages([LINES], labels=[""], step=step, is_interleaved=is_interleaved)
-    assert text == " ".join(LINES)
+def test_line_numbers_are_omitted(step):
+    assert read_pages([LINES], labels=[""], step=step) == " ".join([*LINES, NOTICE])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a number that is stored with its line can be a value",
+)
+@pytest.mark.parametrize("step", [1, 2])
+def test_line_numbers_stored_with_their_lines_are_omitted(step):
+    text = read_pages([LINES], labels=[""], step=step, is_interleaved=True)
+    assert text.removesuffix(f" {NOTICE}") == " ".join(LINES)
+
+
+@pytest.mark.parametrize(
+    ("values", "order"),
+    [((30, 60, 90), "rows"), ((1, 2, 3), "rows"), ((1, 2, 3), "columns"), ((30, 60, 90), "last")],
+)
+def test_evenly_rising_values_are_kept(values, order):
+    text = "days after the due date, interest accrues on the unpaid sum."
+    numbers = [(72, 700 - 14 * index, str(value)) for index, value in enumerate(values)]
+    lines = [(110, y, text) for _, y, _ in numbers]
+    items = {
+        "rows": [item for row in zip(numbers, lines, strict=True) for item in row],
+        "columns": numbers + lines,
+        "last": lines + numbers,
+    }
+    canvas = Canvas(None)
+    for item in [(250, 720, "LATE PAYMENT"), *items[order]]:
+        canvas.drawString(*item)
+    words = " ".join(list_clauses(canvas.getpdfdata())).split()
+    assert [int(word) for word in words if word.isdigit()] == list(values)
 
 
 def test_numbers_of_rows_are_kept():

@@ -45,6 +45,8 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     _append_page_notices(pages, contents)
     if any(item.has_struck_text for item in contents):
         notices.append(format_omission_notice("struck text"))
+    if any(item.has_line_numbers for item in contents):
+        notices.append(format_omission_notice("numbers in the left margin"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
     return [*unwrap_lines([lines]), CLAUSE_BREAK, *notices, *running_lines, *embedded_lines]
 

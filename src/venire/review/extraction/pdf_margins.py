@@ -5,16 +5,15 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import Final
 
-from venire.review.extraction.pdf_cells import Span, list_words
-from venire.review.extraction.pdf_layout import Line
+from venire.review.extraction.pdf_cells import list_words
+from venire.review.extraction.pdf_layout import Line, is_in_margin
 from venire.review.extraction.pdf_objects import Bounds
 
 _LINE_NUMBER: Final = re.compile(r"[0-9]{1,5}")
 _MAX_LEFT_MARGIN_POINTS: Final = 100
 _MIN_LINE_NUMBER_COUNT: Final = 2
-# Of the numbered lines, this share must continue a sentence with at least this many words.
-_MIN_PROSE_LINE_RATIO: Final = 1 / 3
-_MIN_PROSE_WORD_COUNT: Final = 8
+# In units of the font size.
+_MIN_LINE_SPACING: Final = 0.8
 # A Roman numeral, or the number of an exhibit's page.
 _PAGE_LABEL: Final = re.compile(
     r"(?:[-\u2013\u2014] ?|[Pp]age )?(?:([ivx]{1,7}|[IVX]{1,7})|([A-Z])-([0-9]{1,3}))"
@@ -25,7 +24,10 @@ _ROMAN_NUMBERS: Final = {"x" * (value // 10) + _UNITS[value % 10]: value for val
 
 
 def remove_line_numbers(lines: list[Line], page_bounds: Bounds) -> list[Line]:
-    """Remove evenly rising numbers left of all other text, unless they number a table's rows."""
+    """Remove numbers left of all other text that count lines and are stored outside the body.
+
+    A number that is stored with its line can be a value, so it stays.
+    """
     words = list_words(lines, angle=0)
     is_number = [_LINE_NUMBER.fullmatch(word.text) is not None for word in words]
     text_start = min(
@@ -36,25 +38,23 @@ def remove_line_numbers(lines: list[Line], page_bounds: Bounds) -> list[Line]:
     indices = [
         index for index, word in enumerate(words) if is_number[index] and word.right < margin_end
     ]
-    steps = {
-        int(words[second].text) - int(words[first].text) for first, second in pairwise(indices)
-    }
-    if len(indices) < _MIN_LINE_NUMBER_COUNT or len(steps) > 1 or min(steps) <= 0:
+    if len(indices) < _MIN_LINE_NUMBER_COUNT or indices[-1] - indices[0] >= len(indices):
         return lines
-    # A table stores each number with its row.
-    is_block = indices[-1] - indices[0] < len(indices)
-    if not is_block and not _is_numbered_prose(words, indices):
-        return lines
-    removed = {item.character_index for index in indices for item in words[index].words[0]}
-    return [[item for item in line if item.character_index not in removed] for line in lines]
-
-
-def _is_numbered_prose(words: list[Span], indices: list[int]) -> bool:
-    prose_count = sum(
-        end - start > _MIN_PROSE_WORD_COUNT and words[start + 1].first.text.islower()
-        for start, end in pairwise([*indices, len(words)])
+    numbers = words[indices[0] : indices[-1] + 1]
+    step = int(numbers[1].text) - int(numbers[0].text)
+    counts_lines = step > 0 and all(
+        int(lower.text) - int(upper.text) == step
+        and upper.top - lower.top >= step * _MIN_LINE_SPACING * upper.size
+        for upper, lower in pairwise(numbers)
     )
-    return prose_count >= _MIN_PROSE_LINE_RATIO * len(indices)
+    is_outside_body = any(
+        all(is_in_margin(word.words[0], page_bounds) for word in side)
+        for side in (words[: indices[0]], words[indices[-1] + 1 :])
+    )
+    if not (counts_lines and is_outside_body):
+        return lines
+    removed = {item.character_index for number in numbers for item in number.words[0]}
+    return [[item for item in line if item.character_index not in removed] for line in lines]
 
 
 def find_page_labels(margin_lines: Sequence[Sequence[str]]) -> list[set[str]]:

@@ -44,6 +44,7 @@ class PageContent(NamedTuple):
     omissions: list[str]
     graphics: set[Graphic]
     has_struck_text: bool
+    has_line_numbers: bool
 
 
 class _Annotations(NamedTuple):
@@ -68,8 +69,9 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         paths = visible_text.objects[raw.FPDF_PAGEOBJ_PATH]
         subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
         page_bounds = page.get_bbox()
-        lines = remove_line_numbers(lines, page_bounds)
-        lines = tables.mark_empty_cells(lines, subpaths, annotations.fields, page_bounds)
+        body_lines = remove_line_numbers(lines, page_bounds)
+        has_line_numbers = body_lines != lines
+        lines = tables.mark_empty_cells(body_lines, subpaths, annotations.fields, page_bounds)
         addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
 
         def is_annotation(index: int) -> bool:
@@ -92,6 +94,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         omissions=omissions,
         graphics=graphics,
         has_struck_text=bool(visible_text.struck_indices),
+        has_line_numbers=has_line_numbers,
     )
 
 
