@@ -111,3 +111,26 @@ def test_text_under_a_drawing_on_a_page_with_an_unknown_start_is_omitted():
 def test_text_within_the_error_of_the_estimate_has_notice():
     body = build_box("margin", 440) + build_paragraph("") * 19 + build_paragraph("Fees apply.")
     assert read_word_clauses(body, styles=STYLES) == ["Tax too.", "Fees apply.", UNKNOWN]
+
+
+def test_drawing_covers_the_end_of_a_line_in_a_wide_font():
+    # The line is 310 pt wide in Courier of 12 pt, and the box starts at its amount.
+    text = "The annual fee of the Buyer is USD 750,000."
+    body = build_legacy_box("margin-left:250pt;margin-top:20pt") + build_paragraph(text)
+    assert read_word_clauses(body, styles=STYLES) == ["Tax too.", COVERED]
+
+
+def test_line_that_only_a_wide_font_has_gives_notice():
+    text = "The annual fee that the Customer shall pay for all of the services is USD 750,000."
+    body = build_legacy_box("margin-top:40pt") + build_paragraph(text)
+    assert read_word_clauses(body, styles=STYLES) == ["Tax too.", text, UNKNOWN]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the layout is estimated without the font's widths"
+)
+def test_covered_line_that_only_a_wide_font_has_is_omitted():
+    text = "The annual fee that the Customer shall pay for all of the services is USD 750,000."
+    font = '<w:rPr><w:rFonts w:ascii="Courier New"/></w:rPr>'
+    body = build_legacy_box("margin-top:40pt") + f"<w:p><w:r>{font}<w:t>{text}</w:t></w:r></w:p>"
+    assert text not in read_word_clauses(body, styles=STYLES)

@@ -21,6 +21,7 @@ from venire.review.extraction.elements import (
 from venire.review.extraction.styles import StyleSheet
 from venire.review.extraction.visibility import is_large_foreground_shape
 from venire.review.extraction.word_layout import (
+    MAX_WIDTH_SCALE,
     Interval,
     Layout,
     Position,
@@ -70,9 +71,23 @@ def remove_covered_text(root: Element, part: Part, styles: StyleSheet) -> set[st
     covers = [item for item in root.iter(_PICTURE, *SHAPE_TAGS) if _is_opaque(item, part)]
     if not covers:
         return set()
-    layout, descriptions = Layout(root, styles), set()
+    drawings = {item for cover in covers for item in (cover, *cover.iterancestors())}
+    texts, is_uncertain = _find_covered_texts(drawings, Layout(root, styles))
+    for element in texts:
+        element.text = ""
+    if texts:
+        return {_COVERED_TEXT}
+    # In a wide font, a paragraph has more lines, which can reach a drawing below its estimated end.
+    texts, _ = _find_covered_texts(drawings, Layout(root, styles, width_scale=MAX_WIDTH_SCALE))
+    return {_UNKNOWN_COVER} if texts or is_uncertain else set()
+
+
+def _find_covered_texts(drawings: set[Element], layout: Layout) -> tuple[set[Element], bool]:
+    """Return the text elements under `drawings`, and whether others can be under them."""
+    texts: set[Element] = set()
+    is_uncertain = False
     indices = {count: _BlockIndex(blocks) for count, blocks in layout.blocks.items()}
-    for drawing in {item for cover in covers for item in (cover, *cover.iterancestors())}:
+    for drawing in drawings:
         if (origin := layout.origins.get(drawing)) is None:
             continue
         horizontal, vertical, is_on_page = _locate_drawing(drawing, origin)
@@ -84,17 +99,15 @@ def remove_covered_text(root: Element, part: Part, styles: StyleSheet) -> set[st
             continue
         # Without a recorded break before the anchor, the top of its page is unknown.
         if is_on_page and (page.has_columns or origin.y > page.text_height):
-            descriptions.add(_UNKNOWN_COVER)
+            is_uncertain = True
             continue
         nearby = Interval(
             vertical.start * (1 - _ESTIMATE_ERROR), vertical.end * (1 + _ESTIMATE_ERROR)
         )
         if is_on_page and list(index.find_texts(horizontal, nearby)):
-            descriptions.add(_UNKNOWN_COVER)
-        for element in index.find_texts(horizontal, vertical):
-            descriptions.add(_COVERED_TEXT)
-            element.text = ""
-    return {_COVERED_TEXT} if _COVERED_TEXT in descriptions else descriptions
+            is_uncertain = True
+        texts.update(index.find_texts(horizontal, vertical))
+    return texts, is_uncertain
 
 
 class _BlockIndex:

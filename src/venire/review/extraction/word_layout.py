@@ -33,6 +33,8 @@ _SKIPPED_TAGS: Final = {
 _LINE_HEIGHT: Final = 1.18
 _CHARACTER_WIDTH: Final = 0.43
 _CAPITAL_WIDTH: Final = 0.66
+# Wide fonts, such as Verdana and Courier, exceed those widths by at most this factor.
+MAX_WIDTH_SCALE: Final = 1.5
 # A line spacing of "auto" is in 240ths of a line.
 _SINGLE_SPACING_POINTS: Final = 240 * POINTS_PER_TWIP
 _CELL_PADDING_POINTS: Final = 5.4
@@ -73,8 +75,8 @@ class TextBlock(NamedTuple):
 
 
 class Layout:
-    def __init__(self, root: Element, styles: StyleSheet) -> None:
-        self._styles = styles
+    def __init__(self, root: Element, styles: StyleSheet, *, width_scale: float = 1) -> None:
+        self._styles, self._width_scale = styles, width_scale
         # By the number of recorded page breaks before them.
         self.blocks: defaultdict[int, list[TextBlock]] = defaultdict(list)
         # By drawing: the top of the paragraph that anchors it.
@@ -162,14 +164,15 @@ class Layout:
                 picture_height = max(picture_height, measure_drawing(item)[1] - line_height)
         left, right = position.column
         left += self._read_length(paragraph, "w:ind", "w:left")
-        line_count = sum(max(math.ceil(length / max(right - left, 1)), 1) for length in lengths)
+        line_length = max(right - left, 1) / self._width_scale
+        line_count = sum(max(math.ceil(length / line_length), 1) for length in lengths)
         end = _move_down(position, picture_height + line_count * line_height)
         # Tabs, numbers and alignment move a short line to the right.
         alignment = self._styles.resolve_attribute(paragraph, "w:pPr/w:jc")
         if alignment in (None, "left", "start", "both") and not any(
             paragraph.find(f".//{qn(tag)}") is not None for tag in ("w:tab", "w:ind", "w:numPr")
         ):
-            right = min(right, left + max(lengths))
+            right = min(right, left + MAX_WIDTH_SCALE * max(lengths))
         extents = Interval(position.y, end.y), Interval(position.column.start, right)
         self.blocks[position.break_count].append(TextBlock(*extents, line_height, texts))
         return end
