@@ -7,9 +7,9 @@
 A vertically merged cell in Word read "[empty]" too (also found by `t5/word_merged_cell_reads_empty`).
 
 **Fix.** A first fix only spared a page's first word if it was lowercase, which missed capitals and pages with a header. Now a
-page's first row continues the previous page's last if a cell of that row breaks off: its next word is lowercase or would not have
-fitted, or it ends with a comma, a colon or a function word. Text under a short value,
-such as a label, starts a new row. A repeated header above a continued row is read once. Word's merged cell
+page's first row continues the previous page's last if that row's last cell breaks off: its next word is lowercase or would not have
+fitted, or it ends with a comma, a colon or a function word. Text in any other column
+starts a new row (bug-first-row-changes-party.md). A repeated header above a continued row is read once. Word's merged cell
 reads "[as above]".
 
 **Tests.** `tests/review/test_pdf_layout.py::test_row_that_continues_on_a_page_has_no_empty_cells`,

@@ -1,5 +1,6 @@
 """The columns of a PDF's tables, with and without rules, and across pages."""
 
+import re
 from io import BytesIO
 from random import Random
 
@@ -13,6 +14,7 @@ from tests.review.test_pdf_layout import list_clauses
 from tests.review.test_visible_text import WORDS
 
 HEADER = ["Duty", "Seller", "Buyer"]
+NOTICE = "[Not reviewed: the columns of a table on page 1.]"
 
 
 def read_rows(*pages, is_ruled=False):
@@ -100,14 +102,19 @@ def test_each_value_of_a_generated_table_keeps_its_column():
             ]
             for index in range(random.randint(1, 60))
         ]
-        style = [("ALIGN", (1, 0), (-1, -1), random.choice(["LEFT", "CENTER", "RIGHT"]))]
+        alignment = random.choice(["LEFT", "CENTER", "RIGHT"])
+        style = [("ALIGN", (1, 0), (-1, -1), alignment)]
         rule = random.choice(["GRID", "BOX", "LINEBELOW", None])
         style += [(rule, (0, 0), (-1, -1), 0.5, "black")] * bool(rule)
         table = Table([header, *rows], colWidths=random.randint(55, 85), style=style)
+        text = read_flowables([Paragraph("Fees apply."), table])
         expected = " ".join(cell or "[empty]" for row in [header, *rows] for cell in row)
-        assert read_flowables([Paragraph("Fees apply."), table]) == f"Fees apply. {expected}", (
-            f"{seed=}"
-        )
+        # Without rules, a centered value between two empty cells looks like one that spans them.
+        if alignment == "CENTER" and rule != "GRID":
+            expected, row_count = re.subn(r"\[empty\] (\$\d+) \[empty\]", r"\1", expected)
+            text, notice_count = re.subn(r" \[Not reviewed: the columns of a table.*?]", "", text)
+            assert bool(notice_count) == bool(row_count), f"{seed=}"
+        assert text == f"Fees apply. {expected}", f"{seed=}"
 
 
 def test_next_table_has_its_own_columns():
@@ -150,3 +157,62 @@ def test_row_with_a_new_label_does_not_continue_the_previous_one():
 
 def test_lowercase_value_keeps_its_column():
     assert read_rows([HEADER, ["Tax", "", "at its cost"]]).endswith("Tax [empty] at its cost")
+
+
+@pytest.mark.parametrize("label", ["Back up all of the data", "Back up the data;", "back up data"])
+def test_first_row_of_a_page_with_a_long_label_keeps_its_column(label):
+    pages = [HEADER, [label, "5 hours", ""]], [HEADER, [label, "", "7 hours"]]
+    assert f"{label} [empty] 7 hours" in read_rows(*pages, is_ruled=True)
+
+
+def test_centered_value_that_can_span_columns_has_notice():
+    rows = [["Service", "Year 1", "Year 2", "Year 3"], ["Support", "Free of charge", "", ""]]
+    style = [("ALIGN", (0, 0), (-1, -1), "CENTER"), ("SPAN", (1, 1), (3, 1))]
+    text = read_flowables([Table(rows, colWidths=100, style=style)])
+    assert text.endswith(f"Support Free of charge {NOTICE}")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [["Phase two: operation of the production service"], ["Freight", "", "Yes"]],
+        [["Keep all of the"], ["data for a year", "", "Yes"]],
+        [[], [], ["", "(a)", "No refund."]],
+    ],
+    ids=["subheading", "wrapped label", "indented list"],
+)
+def test_uncertain_row_has_notice_instead_of_placeholders(rows):
+    rows = [HEADER, ["Tax", "Yes"], *rows]
+    assert read_rows(rows) == " ".join([*(text for row in rows for text in row if text), NOTICE])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a table without rules ends at a gap of four lines"
+)
+def test_row_after_a_large_gap_keeps_its_column_or_has_notice():
+    text = read_rows([HEADER, ["Tax", "Yes"], [], [], [], ["Freight", "", "Yes"]])
+    assert "Freight [empty] Yes" in text or NOTICE in text
+
+
+def test_placeholders_do_not_join_a_row_to_the_next_line():
+    canvas = Canvas(None)
+    rows = [["The parties agree to the following terms."], [*HEADER, "Bank"], ["Tax", "", "", "No"]]
+    for index, row in enumerate([*rows, ["2. This Agreement ends after one year."]]):
+        for column, text in enumerate(row):
+            canvas.drawString(72 + 130 * column, 700 - 16 * index, text)
+    assert list_clauses(canvas.getpdfdata())[-1] == "2. This Agreement ends after one year."
+
+
+@pytest.mark.parametrize("rules", [[], [("GRID", (0, 0), (-1, -1), 0.5, "black")]])
+def test_value_that_ends_each_page_is_no_footer(rules):
+    rows = [[f"Back up the logs\nof site {index}", "Included"] for index in range(60)]
+    table = Table(rows, style=[("VALIGN", (0, 0), (-1, -1), "TOP"), *rules])
+    assert read_flowables([table]).split() == " ".join(map(" ".join, rows)).split()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a line that only ends most pages counts as a footer"
+)
+def test_only_value_of_each_page_is_no_footer():
+    pages = [[[f"The charge for {name} is"], ["Included"]] for name in ("hosting", "support")]
+    assert read_rows(*pages, is_ruled=True).count("Included") == 2

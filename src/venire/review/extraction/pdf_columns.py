@@ -4,14 +4,11 @@ import math
 import re
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, NamedTuple
 
 from venire.review.extraction.pdf_cells import Row, Span
 from venire.review.extraction.pdf_layout import is_in_margin
 from venire.review.extraction.pdf_objects import Bounds, Point
-
-# The left and right end of the text in each column.
-Columns: TypeAlias = list[tuple[float, float]]
 
 # With two columns, an empty cell looks like an indentation.
 _MIN_COLUMN_COUNT: Final = 3
@@ -19,30 +16,41 @@ _MAX_HEADER_WORD_COUNT: Final = 6
 _MAX_ALIGNMENT_OFFSET_POINTS: Final = 1
 # In units of the font size.
 _MAX_ROW_GAP: Final = 4
+_MAX_SUBHEADING_HEIGHT: Final = 2
 # Of the gaps above two consecutive rows.
 _MAX_GAP_RATIO: Final = 1.5
+_LIST_LABEL: Final = re.compile(r"\(?(?:\d{1,3}(?:\.\d+)*|[A-Za-z]|[ivx]+|[IVX]+)[.)]|\u2022")
 # A list's label, a page number, a sentence, or a form's label or blank.
 _NON_HEADER: Final = re.compile(
-    r"\(?(?:\d{1,3}(?:\.\d+)*|[A-Za-z]|[ivx]+|[IVX]+)[.)]|\d{1,3}(?:\.\d+)*|[^\w#%$]"
+    rf"{_LIST_LABEL.pattern}|\d{{1,3}}(?:\.\d+)*|[^\w#%$]"
     r"|.*(?:[:;,]|[a-z]{5}\.|__.*)"
 )
 
 
+class Column(NamedTuple):
+    # The left and right end of the text in all of its cells.
+    left: float
+    right: float
+    header: Span
+
+
 class Table(NamedTuple):
-    columns: Columns
+    columns: list[Column]
     # The rows under the header.
     rows: list[Row]
+    # Whether a line across the columns precedes `rows`. It is a subheading or the table's end.
+    is_interrupted: bool = False
 
 
 def find_tables(
-    rows: Sequence[Row], previous_columns: Columns, page_bounds: Bounds
-) -> tuple[list[Table], Columns]:
-    """Return a page's tables, and the columns of one that can continue on the next page.
+    rows: Sequence[Row], previous_table: Table | None, page_bounds: Bounds
+) -> tuple[list[Table], Table | None]:
+    """Return a page's tables, and one that can continue on the next page.
 
-    `previous_columns` is the second result for the previous page.
+    `previous_table` is the second result for the previous page.
     """
     tables: list[Table] = []
-    table = Table(previous_columns, []) if previous_columns else None
+    table = previous_table
     previous_row: Row = []
     previous_gap = math.inf
     for row, next_row in pairwise([*rows, []]):
@@ -50,12 +58,16 @@ def find_tables(
         if is_outside and len(row) == 1:
             continue
         gap = _measure_gap(previous_row, row) if previous_row else _MAX_ROW_GAP
-        columns = _extend_columns(row, table.columns) if table and 0 < gap <= _MAX_ROW_GAP else []
+        follows_interruption = table is not None and table.is_interrupted and not table.rows
+        is_adjacent = gap > 0 and (gap <= _MAX_ROW_GAP or follows_interruption)
+        columns = _extend_columns(row, table.columns) if table and is_adjacent else []
+        header_columns = _read_header(row, next_row)
         # Another table, or the page's header or footer, can overlap the columns by chance.
         is_separate = is_outside or len(previous_row) <= 1 or gap > _MAX_GAP_RATIO * previous_gap
         if (
             table
             and columns
+            and not (follows_interruption and header_columns)
             and (len(row) == 1 or not is_separate or _is_aligned_row(row, table.columns))
         ):
             if not table.rows:
@@ -64,31 +76,44 @@ def find_tables(
                 table.columns[:] = columns
             table.rows.append(row)
             previous_gap = gap
-        elif columns := _read_header(row, next_row):
-            table, previous_gap = Table(columns, []), math.inf
+        elif header_columns:
+            table, previous_gap = Table(header_columns, []), math.inf
         elif is_outside:
             continue
+        elif table and not follows_interruption and _is_subheading(row):
+            table = Table(table.columns, [], is_interrupted=True)
         else:
             table = None
         previous_row = row
-    return tables, list(table.columns) if table and previous_row else []
+    if table is None or not previous_row:
+        return tables, None
+    return tables, table._replace(columns=list(table.columns), rows=[])
 
 
-def count_empty_cells(row: Row, columns: Columns, centers: Sequence[Point]) -> list[int] | None:
-    """Return the number of empty cells before each cell, or None if one is under no header.
+def count_empty_cells(
+    row: Row, columns: list[Column], centers: Sequence[Point]
+) -> list[int] | None:
+    """Return the number of empty cells before each cell, or None if a cell's column is uncertain.
 
     `centers` holds the position of every word and field of the page.
     """
     if len(row) == len(columns):
         return [0] * len(row)
     indices = [index for cell in row for index in _list_overlapped_columns(cell, columns)]
-    if len(indices) != len(row):
+    if len(indices) != len(row) or (indices[0] > 0 and _LIST_LABEL.fullmatch(row[0].text)):
+        return None
+    # A value that is centered between two empty columns can span all three.
+    empty_indices = set(range(len(columns))).difference(indices)
+    if any(
+        {index - 1, index + 1} <= empty_indices and _can_be_centered(cell, columns[index].header)
+        for cell, index in zip(row, indices, strict=True)
+    ):
         return None
     bottom, top = min(cell.bottom for cell in row), max(cell.top + cell.size for cell in row)
     return [
         sum(
             not any(left <= x <= right and bottom <= y <= top for x, y in centers)
-            for left, right in columns[previous + 1 : index]
+            for left, right, _ in columns[previous + 1 : index]
         )
         for previous, index in pairwise([-1, *indices])
     ]
@@ -100,11 +125,15 @@ def _measure_gap(upper_row: Row, row: Row) -> float:
     return gap / (upper_row[0].size or 1)
 
 
-def _is_aligned_row(row: Row, columns: Columns) -> bool:
-    return all(any(_is_aligned(cell, *column) for column in columns) for cell in row)
+def _is_subheading(row: Row) -> bool:
+    return len(row) == 1 and row[0].top - row[0].bottom <= _MAX_SUBHEADING_HEIGHT * row[0].size
 
 
-def _read_header(row: Row, next_row: Row) -> Columns:
+def _is_aligned_row(row: Row, columns: Sequence[Column | Span]) -> bool:
+    return all(any(_is_aligned(cell, column) for column in columns) for cell in row)
+
+
+def _read_header(row: Row, next_row: Row) -> list[Column]:
     """Return the columns that `row` names, or [] if it is no header."""
     if len(row) == 1 or any(
         len(cell.words) > _MAX_HEADER_WORD_COUNT or _NON_HEADER.fullmatch(cell.text) for cell in row
@@ -112,7 +141,8 @@ def _read_header(row: Row, next_row: Row) -> Columns:
         return []
     # The column of the rows' labels can lack a header.
     cells = [next_row[0], *row] if _has_unheaded_label(next_row, row) else row
-    return [(cell.left, cell.right) for cell in cells] if len(cells) >= _MIN_COLUMN_COUNT else []
+    columns = [Column(cell.left, cell.right, cell) for cell in cells]
+    return columns if len(columns) >= _MIN_COLUMN_COUNT else []
 
 
 def _has_unheaded_label(row: Row, header: Row) -> bool:
@@ -124,22 +154,31 @@ def _has_unheaded_label(row: Row, header: Row) -> bool:
             len(row) > len(header)
             or (
                 row[0].right + _MAX_ROW_GAP * row[0].size < header[0].left
-                and _is_aligned_row(row[1:], [(cell.left, cell.right) for cell in header])
+                and _is_aligned_row(row[1:], header)
             )
         )
     )
 
 
-def _is_aligned(cell: Span, left: float, right: float) -> bool:
-    offsets = cell.left - left, cell.right - right
+def _is_aligned(cell: Span, column: Column | Span) -> bool:
+    offsets = cell.left - column.left, cell.right - column.right
     return min(*map(abs, offsets), abs(sum(offsets)) / 2) <= _MAX_ALIGNMENT_OFFSET_POINTS
 
 
-def _list_overlapped_columns(cell: Span, columns: Columns) -> list[int]:
-    return [index for index, column in enumerate(columns) if cell.overlaps(*column)]
+def _can_be_centered(cell: Span, header: Span) -> bool:
+    left, right = cell.left - header.left, cell.right - header.right
+    edge_offset = min(abs(left), abs(right))
+    # Under a left-aligned header, any indented value can be centered.
+    return abs(left + right) / 2 < edge_offset or (
+        left > 0 and edge_offset > _MAX_ALIGNMENT_OFFSET_POINTS
+    )
 
 
-def _extend_columns(row: Row, columns: Columns) -> Columns:
+def _list_overlapped_columns(cell: Span, columns: list[Column]) -> list[int]:
+    return [index for index, (left, right, _) in enumerate(columns) if cell.overlaps(left, right)]
+
+
+def _extend_columns(row: Row, columns: list[Column]) -> list[Column]:
     """Return `columns`, widened to the cells of `row`, or [] if it is no row of their table."""
     if len(row) > len(columns):
         return []
@@ -149,6 +188,9 @@ def _extend_columns(row: Row, columns: Columns) -> Columns:
         for index in [position] if is_full else _list_overlapped_columns(cell, columns):
             if index <= last_index:
                 return []
-            left, right = columns[index]
-            extended[index], last_index = (min(left, cell.left), max(right, cell.right)), index
-    return extended if all(left[1] < right[0] for left, right in pairwise(extended)) else []
+            left, right, header = columns[index]
+            extended[index] = Column(min(left, cell.left), max(right, cell.right), header)
+            last_index = index
+    return (
+        extended if all(first.right < second.left for first, second in pairwise(extended)) else []
+    )

@@ -10,7 +10,7 @@ from statistics import median_low
 from typing import Final, TypeAlias
 
 from venire.review.extraction.pdf_cells import Row, Span, join_spans, list_rows, list_words
-from venire.review.extraction.pdf_columns import Columns, count_empty_cells, find_tables
+from venire.review.extraction.pdf_columns import Table, count_empty_cells, find_tables
 from venire.review.extraction.pdf_glyphs import SPACE
 from venire.review.extraction.pdf_layout import Field, Line
 from venire.review.extraction.pdf_objects import (
@@ -39,9 +39,9 @@ class Tables:
     """Reads the pages of one file in their order, because a row can continue on the next."""
 
     def __init__(self) -> None:
-        # Whether a value of the last page stands under no column's header.
+        # Whether the column of a value on the last page is uncertain.
         self.has_unplaced_value = False
-        self._columns: Columns = []
+        self._table: Table | None = None
         self._last_row: _RuledRow = {}
         self._header_texts: set[tuple[str, ...]] = set()
 
@@ -65,17 +65,22 @@ class Tables:
             ((left + right) / 2, (bottom + top) / 2) for (left, bottom, right, top), _ in fields
         ]
         centers = [rotate_point(center, -angle) for center in centers]
-        tables, self._columns = find_tables(list(list_rows(words)), self._columns, page_bounds)
+        tables, self._table = find_tables(list(list_rows(words)), self._table, page_bounds)
         counts: dict[int, int] = {}
         self.has_unplaced_value = False
-        for columns, row in ((table.columns, row) for table in tables for row in table.rows):
+        for table, row in ((item, row) for item in tables for row in item.rows):
             # A single cell can be a wrapped line.
-            if len(row) > 1 and not grid.separates_cells(row):
-                row_counts = count_empty_cells(row, columns, centers)
-                self.has_unplaced_value |= row_counts is None
-                if row_counts and not _is_wrapped_row(row, has_label=row_counts[0] == 0):
-                    indices = (cell.first.character_index for cell in row)
-                    counts.update(zip(indices, row_counts, strict=True))
+            if len(row) == 1 or grid.separates_cells(row):
+                continue
+            row_counts = count_empty_cells(row, table.columns, centers)
+            if row_counts is None or (
+                any(row_counts)
+                and (table.is_interrupted or _is_wrapped_row(row, has_label=row_counts[0] == 0))
+            ):
+                self.has_unplaced_value = True
+            else:
+                indices = (cell.first.character_index for cell in row)
+                counts.update(zip(indices, row_counts, strict=True))
         ruled_rows = grid.list_rows(visible_words)
         continued_rows = self._find_continued_rows(ruled_rows)
         # A repeated header would stand inside the sentence that continues under it.
@@ -99,7 +104,10 @@ class Tables:
         return marked_lines
 
     def _find_continued_rows(self, rows: list[_RuledRow]) -> list[_RuledRow]:
-        """Return the row that continues the previous page's last, after any repeated header."""
+        """Return the row that continues the previous page's last, after any repeated header.
+
+        It has only one cell, under the last cell of that row. Any other row needs its placeholders.
+        """
         previous_row, self._last_row = self._last_row, rows[-1] if rows else {}
         texts = [tuple(cell.text for cell in row.values()) for row in rows]
         header_count = int(len(rows) > 1 and texts[0] in self._header_texts)
@@ -108,32 +116,25 @@ class Tables:
             if len(row) > 1 and bottom - max(cell[3] for cell in row) > _MIN_CELL_SIZE_POINTS:
                 self._header_texts.add(row_texts)
             bottom = min(cell[1] for cell in row)
-        # A row that is a table by itself has no columns that an empty cell could tell apart.
-        if len(rows) == 1 and not previous_row:
-            return rows
-        pairs = [
-            (cell, previous_cell, previous_bounds)
-            for bounds, cell in (rows[header_count] if rows else {}).items()
-            for previous_bounds, previous_cell in previous_row.items()
-            if abs(bounds[0] - previous_bounds[0]) <= _MAX_RULE_THICKNESS_POINTS
-        ]
-        # Text under a complete value, such as the row's label, starts a new row.
-        if any(_follows_value(*pair) for pair in pairs):
+        if not rows or len(rows[header_count]) > 1:
             return []
-        return rows[: header_count + 1] if any(_continues_text(*pair) for pair in pairs) else []
+        # A row that is a table by itself has no columns that an empty cell could tell apart.
+        if not previous_row:
+            return rows if len(rows) == 1 else []
+        [(bounds, cell)], previous_bounds = rows[header_count].items(), max(previous_row)
+        previous_cell = previous_row[previous_bounds]
+        is_continued = (
+            abs(bounds[0] - previous_bounds[0]) <= _MAX_RULE_THICKNESS_POINTS
+            and max(len(cell.words), len(previous_cell.words)) >= _MIN_PROSE_WORD_COUNT
+            and _continues_text(cell, previous_cell, previous_bounds)
+        )
+        return rows[: header_count + 1] if is_continued else []
 
 
 def _is_wrapped_row(row: Row, *, has_label: bool) -> bool:
-    """Return whether a row without rules holds the later lines of the sentences above it."""
+    """Return whether a row without rules can hold the later lines of the sentences above it."""
     return (not has_label or row[0].first.text.islower()) and any(
         cell.first.text.islower() and len(cell.words) >= _MIN_PROSE_WORD_COUNT for cell in row
-    )
-
-
-def _follows_value(cell: Span, previous_cell: Span, previous_bounds: Bounds) -> bool:
-    return len(previous_cell.words) < _MIN_PROSE_WORD_COUNT and not (
-        len(cell.words) >= _MIN_PROSE_WORD_COUNT
-        and _continues_text(cell, previous_cell, previous_bounds)
     )
 
 

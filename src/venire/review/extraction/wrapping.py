@@ -6,6 +6,7 @@ from itertools import chain, pairwise
 from typing import Final
 
 from venire.review.extraction.pagination import Page
+from venire.review.extraction.symbols import EMPTY_CELL
 from venire.review.structure import ATTACHMENT_KINDS, parse_section_number
 
 # A document with longer lines is not wrapped: each line is a paragraph.
@@ -26,7 +27,7 @@ def unwrap_lines(pages: list[Page]) -> list[str]:
     A line that starts the next numbered section also starts a paragraph.
     """
     lines = [line.rstrip() for line in chain.from_iterable(pages)]
-    lengths = sorted(len(line) for line in lines if line)
+    lengths = sorted(len(_remove_placeholders(line)) for line in lines if line)
     if not lengths:
         return []
     wrap_width = lengths[len(lengths) * 9 // 10]
@@ -40,13 +41,19 @@ def unwrap_lines(pages: list[Page]) -> list[str]:
             and wrap_width <= _MAX_WRAP_WIDTH
             and end_index not in section_indices
         ):
-            next_word = next_line.split(maxsplit=1)[0]
-            if len(line.lstrip("-=")) + len(next_word) >= _MIN_FULL_LINE_RATIO * wrap_width:
+            next_word = _remove_placeholders(next_line).split(maxsplit=1)[0]
+            length = len(_remove_placeholders(line).lstrip("-="))
+            if length + len(next_word) >= _MIN_FULL_LINE_RATIO * wrap_width:
                 continue
         if line:
             paragraphs.append(" ".join(lines[start_index:end_index]))
         start_index = end_index
     return paragraphs
+
+
+def _remove_placeholders(line: str) -> str:
+    """EMPTY_CELL is not printed, so it does not count toward the width of `line`."""
+    return line.replace(f"{EMPTY_CELL} ", "")
 
 
 def _find_section_starts(lines: list[str]) -> Iterator[int]:
