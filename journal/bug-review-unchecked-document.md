@@ -13,7 +13,8 @@
   Rejecting it would reject 225 of the 510 genuine bundles that 0.2.0 would write for CUAD
   ([redaction](redaction.md)). A genuine earlier bundle fails `--document`, with a list of the differences, if
   its release read the file differently. Accepting it would let a forger claim an earlier version, and running
-  the earlier reader would confirm its wrong readings, such as struck text.
+  the earlier reader would confirm its wrong readings, such as struck text. Neither has a fix that keeps stored bundles: a verifier
+  sees the same bytes from an honest earlier release and from a forger who imitates it, so it can only warn of both or reject both.
 - **Tests:** `tests/web/test_browser.py::test_page_states_each_verdict`,
   `tests/review/test_commands.py::test_verify_rejects_other_document`. Expected to fail, in
   `tests/review/test_release_bundles.py`: `test_version_2_bundle_cannot_hide_operative_words`,
