@@ -14,5 +14,5 @@ server still refuses to start.
 **Cost.** None.
 
 **Servers.** That mode also reached the servers' key directories, so `test_secrets_are_private_and_never_logged` failed whenever
-the fuzzer had happened to send a valid CRL. The file is now public only beside a `ca.pem` that others can read
+the fuzzer had happened to send a valid CRL. The file is now public only beside a `ca.pem` that others can read or that another user owns
 (`test_revocations_beside_a_private_ca_file_are_private`).

@@ -21,4 +21,4 @@ none: without a network, the command cannot know which model is meant.
 **Script.** `review/model_run_input_lines`.
 
 **Cost.** An existing network keeps the earlier model, and the fault, until its operator adds the new one. Nodes of 0.3.0 cannot run
-that, nor any model that 0.4.0 trains.
+that, nor any model that 0.4.0 trains, so they cannot join a network that 0.4.0 creates (`v8/release_node_never_joins_new_network`).

@@ -100,3 +100,14 @@ def test_revocations_beside_a_private_ca_file_are_private(tmp_path):
     stored.merge_pem(issue_crl(authority, [7]))
     stored.synchronize_file()
     assert (tmp_path / "revocations.pem").stat().st_mode & 0o777 == 0o600
+
+
+def test_owner_of_a_private_ca_file_can_read_what_root_stores(tmp_path, monkeypatch):
+    authority, ca_path = create_authority(), tmp_path / "ca.pem"
+    ca_path.write_text(authority.certificate_pem)
+    ca_path.chmod(0o600)
+    monkeypatch.setattr("os.geteuid", lambda: ca_path.stat().st_uid + 1)
+    stored = RevocationSet(ca_path)
+    stored.merge_pem(issue_crl(authority, [7]))
+    stored.synchronize_file()
+    assert (tmp_path / "revocations.pem").stat().st_mode & 0o777 == 0o644

@@ -6,6 +6,7 @@ The CA signs each CRL, so any peer may forward one, and none can undo a revocati
 import asyncio
 import hashlib
 import logging
+import os
 from functools import cached_property
 from pathlib import Path
 from typing import Final
@@ -120,7 +121,8 @@ class RevocationSet:
         if self._crls_by_serial.keys() - {_parse_crl(text)[0] for text in _split_crls(pem)}:
             pem = self.encode_pem()
             # The CRLs are public, and other users' clients may share `ca_path`.
-            is_shared = self._ca_path.stat().st_mode & 0o044
+            status = self._ca_path.stat()
+            is_shared = status.st_mode & 0o044 or status.st_uid != os.geteuid()
             write_file_atomically(self._path, pem.encode(), mode=0o644 if is_shared else 0o600)
         self._synchronized_state = (pem, self.digest)
 
