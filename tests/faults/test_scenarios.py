@@ -1,6 +1,7 @@
 """Every scenario of `venire chaos`. `make chaos` runs these, and `make test` does not."""
 
 import json
+from functools import cache
 
 import pytest
 
@@ -13,16 +14,32 @@ from venire.cluster.chaos.scenarios import SCENARIOS
 from venire.cluster.launcher import LocalCluster
 
 
+@pytest.fixture(scope="module")
+def run_scenario(tmp_path_factory):
+    """Return a function that runs a scenario once, and returns its report and its directory."""
+
+    @cache
+    def run_once(name):
+        directory = tmp_path_factory.mktemp("history")
+        try:
+            output = run_chaos("run", name, "--output", directory, "--json")
+        except AssertionError as error:  # No xfail mark covers this.
+            pytest.fail(str(error))
+        return json.loads(output), directory / name
+
+    return run_once
+
+
 @pytest.mark.timeout(1200)
 @pytest.mark.parametrize("name", SCENARIOS)
-def test_scenario_violates_no_promise(tmp_path, name):
-    report = json.loads(run_chaos("run", name, "--output", tmp_path, "--json"))
+def test_scenario_violates_no_promise(run_scenario, name):
+    report, directory = run_scenario(name)
     assert [text for texts in report["violations"].values() for text in texts] == []
     assert {"durability", "key privacy", "sanctions", "recovery"} <= report["violations"].keys()
     assert report["counts"]["certified"] > 0
     if name == "gateway-steps":
         assert len(report["measurements"]) == len(STEPS) == 7
-    processes = LocalCluster(tmp_path / name / "cluster").list_processes()
+    processes = LocalCluster(directory / "cluster").list_processes()
     assert not any(process.pid for process in processes)
 
 
@@ -32,9 +49,8 @@ def test_scenario_violates_no_promise(tmp_path, name):
     reason="The slowest request exceeds the bound in some runs. Virtual time does not show it.",
 )
 @pytest.mark.timeout(1200)
-def test_noisy_tenant_delays_no_request_of_another_tenant_beyond_the_bound(tmp_path):
-    run_chaos("run", "noisy-tenant", "--output", tmp_path)
-    directory = tmp_path / "noisy-tenant"
+def test_noisy_tenant_delays_no_request_of_another_tenant_beyond_the_bound(run_scenario):
+    _, directory = run_scenario("noisy-tenant")
     (timeline,) = iterate_results([directory], Timeline)
     chunks = iterate_results(list_chunk_directories(directory), Chunk)
     observed = Observations([], [item for chunk in chunks for item in chunk.operations], [])
