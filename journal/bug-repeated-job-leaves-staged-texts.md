@@ -10,6 +10,7 @@ writes its own table files. A job that failed while writing left its files too.
 **Fix.** The pool passes surplus results to a callback, with which catch-up deletes their files. A failed write deletes
 its directory.
 
-**Test.** `tests/replica/test_liveness.py::test_second_result_of_a_repeated_job_is_discarded`.
+**Test.** `tests/replica/test_liveness.py::test_second_result_of_a_repeated_job_is_discarded`,
+`test_catch_up.py::test_staged_rows_of_a_repeated_job_are_discarded` and `tests/ledger/test_damaged_stores.py::test_failed_staging_leaves_no_file`.
 
 **Cost.** None. A verifier that stays paused keeps its files until it resumes.

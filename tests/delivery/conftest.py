@@ -12,7 +12,7 @@ from venire.transport import blobs
 
 @pytest.fixture
 async def network(tmp_path, monkeypatch):
-    """No cache is late unless a test lowers the timeout, so a loaded machine changes no count."""
+    """No fetch times out unless a test lowers the timeout. Five late stripes are still reported."""
     engine, errors = FakeEngine(), []
     monkeypatch.setattr(engines, "load_shipped_engine", lambda: (engine.model.model_id, engine))
     monkeypatch.setattr(blobs, "_TIMEOUT_MARGIN_MS", 30_000)

@@ -139,3 +139,9 @@ def test_ingesting_deleted_files_fails(store):
     shutil.rmtree(staged_rows)
     with pytest.raises(FileNotFoundError):
         store.ingest_rows(staged_rows)
+
+
+def test_failed_staging_leaves_no_file(store, directory):
+    with pytest.raises(ValueError):
+        store.stage_rows({b"e": b"value", b"y": object()})
+    assert list((directory / "staging").iterdir()) == []

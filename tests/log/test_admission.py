@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -268,3 +269,13 @@ async def test_start_needs_no_space_in_the_state_directory(cluster, monkeypatch)
     crl.write_crl(config, RevocationSet(config.tls.ca_path))
     assert (await raft_log.read_log_end(config, etcd.path)).last_index > len(PAYLOADS)
     assert set(config.state_directory.iterdir()) == paths
+
+
+async def test_reading_the_log_end_deletes_only_the_sockets_of_etcd(tmp_path, monkeypatch):
+    monkeypatch.setattr(raft_log, "_run_isolated_etcd", AsyncMock())
+    monkeypatch.chdir(tmp_path)
+    for name in ("localhost:1", "localhost:2", "operator.sock"):
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(name)
+    await raft_log.try_reading_log_end(SimpleNamespace(state_directory=tmp_path), tmp_path / "etcd")
+    assert [path.name for path in tmp_path.iterdir()] == ["operator.sock"]

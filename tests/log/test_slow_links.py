@@ -55,7 +55,10 @@ class SlowUplink:
 async def network(tmp_path):
     async with LogCluster(tmp_path, "embedded") as cluster:
         link = SlowUplink(cluster.configs[0].listen_address)
-        server = await asyncio.start_server(link.forward_connection, *parse_address(link.address))
+        # The proxy buffers all writes, so that TCP_USER_TIMEOUT ends no stalled connection.
+        server = await asyncio.start_server(
+            link.forward_connection, *parse_address(link.address), limit=4 * len(RECORD)
+        )
         with contextlib.closing(server):
             log = cluster.open_client(
                 addresses=(link.address,), operation_timeout_s=7, attempt_timeout_s=1.2
@@ -81,7 +84,8 @@ async def test_write_that_stalls_times_out_and_is_not_applied(network):
         await asyncio.wait_for(append, TIMEOUT_S)
     await asyncio.sleep(1)
     link.open_event.set()
-    await wait_until_async(lambda: link.size_bytes > len(RECORD) + CHUNK_SIZE_BYTES)
+    await retry_until_available(log.get_end_position)  # It follows the write and its repetitions.
+    assert link.size_bytes > len(RECORD)
     assert await cluster.log.get_end_position() == 0
 
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tests.simulation import environment
 from tests.simulation.checks import check_agreement, check_answers, check_termination
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME, DiskStore
@@ -270,3 +271,25 @@ def test_another_replica_cannot_request_a_snapshot(cluster):
     connection.send_message(TakeSnapshot())
     cluster.loop.run_for(0.1)
     assert (connection.is_open, connection.messages) == (False, [])
+
+
+def test_staged_rows_of_a_repeated_job_are_discarded(cluster, monkeypatch):
+    def repeat_job(
+        pool, function, *arguments, discard_result=None, submit=environment._Pool.submit
+    ):
+        if function is catch_up.verify_later_rounds:
+            result = function(*arguments)
+            if isinstance(result, catch_up.StagedRange):
+                surplus_rows.append(result.staged_rows)
+            if discard_result:
+                discard_result(result)
+        return submit(pool, function, *arguments)
+
+    surplus_rows, discarded_rows = [], []
+    monkeypatch.setattr(catch_up, "_MIN_STAGED_SIZE_BYTES", 0)
+    monkeypatch.setattr(environment._Pool, "submit", repeat_job)
+    monkeypatch.setattr(DiskStore, "discard_rows", lambda _, rows: discarded_rows.append(rows))
+    append_rounds(cluster, 100)
+    restart_without_disk(cluster, "signer-4")
+    assert cluster.loop.run_until(lambda: surplus_rows, timeout_s=10)
+    assert set(map(id, surplus_rows)) <= set(map(id, discarded_rows))
