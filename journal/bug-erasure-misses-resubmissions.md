@@ -1,15 +1,17 @@
-# `erase_request` left the text under the IDs of its resubmissions
+# Erasing an ID leaves the text under the IDs of its resubmissions
 
-**Found by** an independent tester, a model, by reading.
+**Found by** a model's reading of the client.
 
-**Symptom.** `infer_many` resubmits a refused `a` as `a~retry`. Erasing either left the text readable under the other.
+**Symptom.** `infer_many` resubmits a refused `a` as `a~retry`. Erasing either leaves the text readable under the other.
 
-**Cause.** Only the client knows that the two requests belong together, and its erasure named one.
+**Tried and undone.** `erase_request` read the neighboring IDs, and erased those with the same text. An independent tester, a model,
+broke that with `v7/client_erasure_is_rate_limited` and `v7/client_erasure_leaves_copy`: the reads count against the rate limit, so 193
+of 400 erasures failed, and copies remained behind an erased or hashed ID. Deleting the neighbors without reading them could destroy an
+unrelated request.
 
-**Fix.** The client reads the request first, and follows the chain in both directions while the earlier ID is refused and the
-texts are equal. It erases the farthest copy first, so that a repetition after a failure finds the rest.
+**Decision.** An erasure reaches exactly the ID that it names, as in every release, and needs no read. docs/api.md says to erase the
+refused IDs too. Retention and `admin erase` cover them all.
 
-**Test.** `tests/system/test_resubmissions.py`.
+**Test.** `tests/client/test_request_paths.py::test_erasure_sends_no_read`.
 
-**Cost.** One more read per erasure. A `DELETE` over HTTP still erases one ID. An ID of over 250 bytes is hashed for its resubmission,
-so only the original ID finds both.
+**Cost.** None.

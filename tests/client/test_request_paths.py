@@ -5,8 +5,13 @@ from urllib.parse import unquote, urlsplit
 
 import pytest
 
+from tests.client.test_hedging import FakeEndpoint
+from tests.support.network import TENANT_ID
+from venire.client import AsyncClient
 from venire.client.errors import UnavailableError, build_status_error
+from venire.client.failover import GatewayPool
 from venire.client.request_paths import delete_request, fetch_reply
+from venire.protocol.api import format_api_key
 from venire.protocol.certificate import Reply
 
 
@@ -46,3 +51,18 @@ async def test_such_a_gateway_erases_nothing_behind_a_proxy_that_normalizes_path
     with pytest.raises(UnavailableError, match="needs an upgrade"):
         await delete_request(endpoint, request_id="a//7")
     assert endpoint.request_ids == request_ids
+
+
+async def test_erasure_sends_no_read(genesis_path):
+    class RateLimitedEndpoint(FakeEndpoint):
+        async def fetch_value(self, target, _):
+            raise build_status_error(429, "the rate limit of reads is reached")
+
+        async def delete_resource(self, target):
+            targets.append(target)
+
+    targets, api_key = [], format_api_key(TENANT_ID, b"secret")
+    client = AsyncClient(["https://gateway.invalid"], api_key, genesis_path, retry_timeout_s=1)
+    client._pool = GatewayPool([RateLimitedEndpoint(0)])
+    await client.erase_request("a~retry")
+    assert targets == ["/v1/requests/a~retry?request_id=a~retry"]

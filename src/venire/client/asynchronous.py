@@ -15,8 +15,6 @@ import msgspec
 from venire.client.bulk import (
     ChunkSubmitter,
     JobProgress,
-    derive_request_id,
-    find_refused_id,
     split_submissions,
 )
 from venire.client.config import (
@@ -26,7 +24,7 @@ from venire.client.config import (
     require_private_transport,
 )
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import GatewayError, PrunedError, UnavailableError, UnknownRequestError
+from venire.client.errors import GatewayError, UnavailableError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.request_paths import delete_request, fetch_reply
@@ -132,14 +130,10 @@ class AsyncClient:
         return await HedgedCall(self._pool, read_request).run(timeout_s)
 
     async def erase_request(self, request_id: str) -> None:
-        """Erase the text and the output of `request_id` everywhere. The ID stays bound.
-
-        That includes the copies of the text that `infer_many` has left under earlier and later IDs.
-        """
-        # The ID is last, so that a repetition after a failure finds the remaining copies.
-        for item in [*reversed(await self._list_copies(request_id)), request_id]:
-            call = HedgedCall(self._pool, partial(delete_request, request_id=item))
-            await call.run(self._retry_timeout_s)
+        """Erase the text and the output of exactly `request_id`. The ID stays bound."""
+        api.check_request_id(request_id)
+        call = HedgedCall(self._pool, partial(delete_request, request_id=request_id))
+        await call.run(self._retry_timeout_s)
 
     async def list_models(self) -> list[api.ModelDescription]:
         call = HedgedCall(
@@ -242,30 +236,6 @@ class AsyncClient:
             endpoint: OnlineVerifier(endpoint, self.genesis, self.tenant_id)
             for endpoint in self._pool.endpoints
         }
-
-    async def _find_reply(self, request_id: str) -> Reply | None:
-        try:
-            return await self.get_reply(request_id)
-        except (PrunedError, UnknownRequestError):
-            return None
-
-    async def _list_copies(self, request_id: str) -> list[str]:
-        """Return the IDs that resubmissions link to `request_id`, the nearer ones first."""
-        if (first := await self._find_reply(request_id)) is None:
-            return []
-        request_ids: list[str] = []
-        reply: Reply | None = first
-        while reply and reply.status == "refused":
-            reply = await self._find_reply(derive_request_id(reply.request_id))
-            if reply is None or reply.text != first.text:
-                break
-            request_ids.append(reply.request_id)
-        while refused_id := find_refused_id(request_id):
-            reply = await self._find_reply(request_id := refused_id)
-            if reply is None or (reply.status, reply.text) != ("refused", first.text):
-                break
-            request_ids.append(refused_id)
-        return request_ids
 
     async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> Reply:
         if (reply.request_id, reply.text) != (expected.request_id, expected.text):

@@ -54,12 +54,6 @@ def derive_request_id(refused_request_id: str) -> str:
     return hash_fields("resubmission", refused_request_id).hex() + _RESUBMISSION_SUFFIX
 
 
-def find_refused_id(request_id: str) -> str:
-    """Invert `derive_request_id`, unless it has hashed the ID. Return "" without the suffix."""
-    prefix, _, suffix = request_id.rpartition(_RESUBMISSION_SUFFIX)
-    return "" if suffix else prefix
-
-
 def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, Item]]:
     """Yield chunks by request ID. A repeated ID starts a new chunk."""
     chunk: dict[str, Item] = {}
