@@ -12,7 +12,7 @@ from venire.node.config import Identity
 from venire.node.signals import LEAVE_SIGNAL
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
-from venire.protocol.messages import MembershipUpdate
+from venire.protocol.messages import Depart, MembershipUpdate
 from venire.protocol.policy_proof import (
     MAX_PROOF_AGE_MS,
     encode_policy_proof,
@@ -169,3 +169,53 @@ def test_only_a_recent_signed_policy_is_proven(fault):
         time_ms=header.time_ms + {"old": 1, "future": -1}.get(fault, 0) * (MAX_PROOF_AGE_MS + 1),
     )
     assert proven == (None if fault else policy)
+
+
+def start_member(cluster):
+    machine, *_ = [cluster.add_node() for _ in range(10)]
+    cluster.loop.run_for(0)
+    wait_for_roster_size(cluster, 10)
+    return machine
+
+
+def test_final_status_has_no_use_count_that_an_earlier_release_would_sign():
+    with SimulatedCluster(gateway_count=3) as cluster:
+        machine = start_member(cluster)
+        updates = cluster.loop.record_messages(MembershipUpdate, "gateway-0")
+        leave_network(cluster, machine)
+        cluster.loop.run_for(1)
+        assert {update.use_count for update in updates if update.status == "left"} == {0}
+
+
+def test_stale_gateway_does_not_lower_the_stored_use_count():
+    def report_stale_status(source, destination, update):
+        return [MembershipUpdate("active") if source.name == "gateway-1" else update]
+
+    with SimulatedCluster(gateway_count=3) as cluster:
+        machine = start_member(cluster)
+        leave_network(cluster, machine)
+        cluster.machines["gateway-2"].process.crash()
+        cluster.loop.intercept_messages(MembershipUpdate, report_stale_status)
+        cluster.loop.run_for(3)
+        cluster.start_machine(machine)
+        wait_for_roster_size(cluster, 10)
+        cluster.loop.run_for(2)
+        leave_network(cluster, machine)
+        wait_for_roster_size(cluster, 9)
+
+
+def test_repeated_leave_signs_no_later_use_count(monkeypatch):
+    def init_leaving_node(instance, config):
+        init_node(instance, config)
+        instance.leave_network()
+
+    init_node = node.Node.__init__
+    with SimulatedCluster(gateway_count=3) as cluster:
+        machine = start_member(cluster)
+        leave_network(cluster, machine)
+        cluster.loop.run_for(3)
+        departures = cluster.loop.record_messages(Depart, machine.name)
+        monkeypatch.setattr(node.Node, "__init__", init_leaving_node)
+        cluster.start_machine(machine)
+        assert cluster.loop.run_until(lambda: not machine.process.is_alive, timeout_s=20)
+        assert {departure.leave.use_count for departure in departures} == {0}

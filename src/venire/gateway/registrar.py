@@ -264,7 +264,8 @@ class LedgerRegistrar(Registrar):
         use_count = ledger.membership.get_use_count(join.invite.invite_key)
         member = ledger.membership.members.get(join.public_key)
         if join.public_key in self._roster_keys:
-            return MembershipUpdate("active", use_count=use_count)
+            # After a leave, the roster lists the key until the epoch ends, but the count has risen.
+            return MembershipUpdate("active", use_count=use_count if member else 0)
         if member and member.return_time_ms:
             reason = "rules version 1 suspended it"
             return MembershipUpdate("suspended", reason, member.return_time_ms)
@@ -272,7 +273,7 @@ class LedgerRegistrar(Registrar):
             error = ledger.membership.find_invite_error(join, ledger.time_ms)
             departure = ledger.tables.departures.get(join.public_key)
             if departure and (error or link.leave):
-                update = replace(_DEPARTURE_UPDATES[departure.reason], use_count=use_count)
+                update = replace(_DEPARTURE_UPDATES[departure.reason], next_use_count=use_count)
                 can_explain = departure.reason == "left" and error and not link.leave
                 return replace(update, reason=error) if can_explain else update
             if error:

@@ -71,6 +71,7 @@ class Node:
         self.report = replace(
             report,
             use_count=report.use_count if is_same_invite else 0,
+            leave_use_count=report.leave_use_count if is_same_invite else 0,
             public_key=self.identity.join.public_key,
             invite_key=self.identity.join.invite.invite_key,
             pid=os.getpid(),
@@ -169,6 +170,7 @@ class Node:
         identity, use_count = self.identity, self.report.use_count
         update = self._membership_reports.updates.get(session.gateway_name)
         if self._is_leaving:
+            use_count = self.report.leave_use_count
             leave = sign_leave(self.secret_key, network_id=identity.network_id, use_count=use_count)
             needs_roster = time.time() * 1000 > self._leave_time_ms + _DEPARTURE_TIMEOUT_MS
             session.send_message(messages.Depart(leave, needs_roster))
@@ -275,16 +277,24 @@ class Node:
         is_new = reports.record_update(name, update, network_id=self.identity.network_id)
         if is_new and update.status in messages.FINAL_STATUSES:
             logger.warning("rejected by a gateway", extra={"gateway": name, "cause": update.reason})
-        use_count = self.report.use_count
+        use_count, leave_use_count = self.report.use_count, self.report.leave_use_count
         membership = reports.compute_membership(self.identity.gateways, stored_use_count=use_count)
         if update.roster:
             session.abort()
             if membership.status not in messages.FINAL_STATUSES and self._proves_departure(update):
                 membership = replace(membership, status="left", reason="it left the network")
         self.report.use_count = membership.use_count
+        if self._is_leaving or membership.status in messages.FINAL_STATUSES:
+            active_use_count = reports.compute_active_use_count(self.identity.gateways)
+            self.report.leave_use_count = max(leave_use_count, active_use_count)
+        elif not self._finished.done():
+            self.report.leave_use_count = membership.use_count
         self._set_membership(membership)
+        is_new_count = (
+            membership.use_count != use_count or self.report.leave_use_count != leave_use_count
+        )
         for recipient in self._sessions:
-            if membership.use_count != use_count or recipient is session:
+            if is_new_count or recipient is session:
                 self._request_membership_change(recipient)
 
     def _proves_departure(self, update: messages.MembershipUpdate) -> bool:

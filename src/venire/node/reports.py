@@ -61,21 +61,35 @@ class MembershipReports:
     ) -> MembershipUpdate:
         """Return a final status only if a majority reports one.
 
-        The `use_count` is the highest that a majority has reached, or `stored_use_count` until a
-        majority has reported. A signature of a later one would let a gateway rejoin or remove the
-        node in the future.
+        The `use_count` is the highest that a majority has reached, and at least `stored_use_count`,
+        since a stale gateway can be part of a majority. A signature of a later one would let a
+        gateway rejoin or remove the node in the future.
         """
-        updates = [update for name, update in self.updates.items() if name not in self.light_names]
-        names = self.updates.keys() | self.list_gateway_names(stored_names)
-        majority_count = len(names - self.light_names) // 2 + 1
+        updates, majority_count = self._list_updates(), self._count_majority(stored_names)
         final_updates = [update for update in updates if update.status in FINAL_STATUSES]
         if len(final_updates) >= majority_count:
-            use_count = sorted(update.use_count for update in final_updates)[-majority_count]
-            return mode(replace(update, use_count=use_count) for update in final_updates)
-        # The count of a final status is that of the next membership, so no leave may sign it.
-        use_counts = sorted(0 if item in final_updates else item.use_count for item in updates)
-        has_majority = len(updates) >= majority_count
-        use_count = use_counts[-majority_count] if has_majority else stored_use_count
-        # One report suffices here, or a gateway could lift the limits that a joining node ignores.
-        members = (item for item in updates if item.status in ("active", "suspended"))
-        return replace(next(members, MembershipUpdate("joining")), use_count=use_count)
+            membership = mode(replace(update, next_use_count=0) for update in final_updates)
+            use_counts = [update.next_use_count for update in final_updates]
+        else:
+            # One report suffices, or a gateway could lift the limits that a joining node ignores.
+            members = (item for item in updates if item.status in ("active", "suspended"))
+            membership = next(members, MembershipUpdate("joining"))
+            use_counts = [update.use_count for update in updates]
+        use_count = _find_reached_count(use_counts, majority_count)
+        return replace(membership, use_count=max(use_count, stored_use_count))
+
+    def compute_active_use_count(self, stored_names: Collection[str]) -> int:
+        """Return the highest use count with which a majority reports the node as active, or 0."""
+        use_counts = [item.use_count for item in self._list_updates() if item.status == "active"]
+        return _find_reached_count(use_counts, self._count_majority(stored_names))
+
+    def _list_updates(self) -> list[MembershipUpdate]:
+        return [update for name, update in self.updates.items() if name not in self.light_names]
+
+    def _count_majority(self, stored_names: Collection[str]) -> int:
+        names = self.updates.keys() | self.list_gateway_names(stored_names)
+        return len(names - self.light_names) // 2 + 1
+
+
+def _find_reached_count(use_counts: Collection[int], majority_count: int) -> int:
+    return sorted(use_counts)[-majority_count] if len(use_counts) >= majority_count else 0

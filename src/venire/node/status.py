@@ -20,6 +20,8 @@ class StatusReport(msgspec.Struct, kw_only=True):
     return_time_ms: int = 0
     # The invite's, as a majority of the gateways last reported it. It can only have risen since.
     use_count: int = 0
+    # That of the latest membership which the node had or asked for. A leave signs no later one.
+    leave_use_count: int = 0
     connected_gateways: list[str] = []
     claim_count: int = 0
     vote_count: int = 0

@@ -179,6 +179,9 @@ class MembershipUpdate(Message, frozen=True):
     policy_proof: bytes = b""
     # The `keys_by_index` of that proof's epoch, if the status is final and a `Depart` needs them.
     roster: tuple[bytes, ...] = ()
+    # In a final status: what a later `Rejoin` must sign. A node of 0.3.0 would sign a leave for it
+    # if it were in `use_count`.
+    next_use_count: Uint = 0
 
 
 class Rejoin(Message, frozen=True):
