@@ -10,7 +10,7 @@ from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from venire.gateway import detached_calls
-from venire.gateway.errors import OverloadedError
+from venire.gateway.errors import OverloadedError, PrunedError
 from venire.gateway.executor import scheduler
 from venire.gateway.light.calls import RemoteCalls
 from venire.gateway.messages import Submit
@@ -29,13 +29,15 @@ def network():
         yield network
 
 
-def start_call(cluster, request_ids, *, gateway="gateway-0", deadline_ms=None, **options):
+def start_call(
+    cluster, request_ids, *, gateway="gateway-0", deadline_ms=None, tenant=TENANT, **options
+):
     """Without `options`, it is a tensor call."""
 
     async def collect_results():
         submissions = [Submission(str(item), "text", deadline_ms) for item in request_ids]
         chunks = cluster.frontends[process].submit_requests(
-            TENANT, submissions, **{"wait_ms": None, "is_bulk": False, **options}
+            tenant, submissions, **{"wait_ms": None, "is_bulk": False, **options}
         )
         async with aclosing(chunks):
             return [result async for chunk in chunks for _, result in chunk]
@@ -256,3 +258,63 @@ def test_tensor_call_that_binds_a_waiting_request_is_not_shed(network, monkeypat
     cluster.loop.run_for(0.1)
     call = start_call(cluster, ["shared", "new"], deadline_ms=1_000)
     assert count_statuses(cluster, call) == {"refused": 2}
+
+
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+@pytest.mark.parametrize("is_cancelled", [False, True], ids=["open", "cancelled"])
+@pytest.mark.parametrize("is_atomic", [False, True], ids=["bulk", "atomic"])
+def test_erasure_rejects_items_that_await_their_admission(
+    network, monkeypatch, gateway, is_cancelled, is_atomic
+):
+    cluster, _ = network
+    service = cluster.gateways[cluster.machines[gateway].process]._requests
+    with monkeypatch.context() as patch:
+        patch.setattr(service._queue_event, "set", lambda: None)
+        call = start_call(cluster, range(20), gateway=gateway, is_bulk=True, is_atomic=is_atomic)
+        cluster.loop.run_for(0.1)
+        if is_cancelled:
+            call.cancel()
+        store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
+    service._queue_event.set()
+    cluster.loop.run_for(1)
+    assert count_bound_requests(cluster, range(20)) == 0
+    assert is_cancelled or count_statuses(cluster, call) == {429: 20}
+
+
+def test_erasure_rejects_only_calls_that_were_authenticated_before_it(network):
+    cluster, _ = network
+    store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
+    [tenant] = cluster.gateways[cluster.machines["gateway-0"].process].tenant_directory.tenants
+    assert count_statuses(cluster, start_call(cluster, ["id"])) == {429: 1}
+    assert count_statuses(cluster, start_call(cluster, ["id"], tenant=tenant)) == {"certified": 1}
+
+
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+def test_gateway_that_is_paused_during_an_erasure_binds_no_waiting_request(network, gateway):
+    cluster, _ = network
+    process, unblock_tasks = cluster.machines[gateway].process, block_tasks(cluster)
+    call = start_call(cluster, ["id"], gateway=gateway, deadline_ms=60_000)
+    cluster.loop.run_for(0.1)
+    process.is_paused = True
+    store_tenant(cluster, erased_before_ms=cluster.read_header().time_ms + 1)
+    cluster.loop.run_for(6)
+    unblock_tasks()
+    process.resume()
+    assert count_statuses(cluster, call) == {503: 1}
+    cluster.loop.run_for(3)
+    assert count_bound_requests(cluster, ["id"]) == 0
+
+
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+def test_deletion_binds_a_bulk_item_behind_a_backlog(network, gateway):
+    cluster, clients = network
+    machine = cluster.machines[gateway]
+    block_tasks(cluster)
+    start_bulk_call(cluster, range(1_000), gateway=gateway, deadline_ms=3_000)
+    cluster.loop.run_for(0.3)
+    assert count_bound_requests(cluster, [999]) == 0
+    frontend = cluster.frontends[machine.process]
+    deletion = machine.process.start_task(frontend.erase_request(TENANT, "999"))
+    assert cluster.loop.run_until(deletion.done, timeout_s=20)
+    deletion.result()
+    assert call_gateway(clients, machine, "999", "text").error is PrunedError

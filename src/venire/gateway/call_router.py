@@ -1,6 +1,8 @@
 """The entry point of the calls that frontends and light gateways send to the main process."""
 
-from venire.gateway.messages import Call, Caller, Perform
+from functools import partial
+
+from venire.gateway.messages import Call, Caller, EraseRequest, Perform
 from venire.gateway.operations import OperationService
 from venire.gateway.requests import RequestService
 
@@ -11,7 +13,11 @@ class CallRouter:
         self._operations = operations
 
     def handle_call(self, caller: Caller, call: Call) -> None:
-        if isinstance(call, Perform):
-            self._operations.handle_call(caller, call)
-        else:
+        if not isinstance(call, Perform):
             self._requests.handle_call(caller, call)
+        elif isinstance(call.operation, EraseRequest):
+            self._requests.bind_bulk_item(
+                call.operation.request_key, partial(self._operations.handle_call, caller, call)
+            )
+        else:
+            self._operations.handle_call(caller, call)

@@ -241,7 +241,7 @@ class Gateway(ABC):
         # Log time is known once a lease has begun.
         log_time_ms = store.estimate_log_time_ms() if math.isfinite(lease_end_ms) else -math.inf
         offset_ms = log_time_ms - read_boot_time_ms()
-        self._requests.bind_erased_requests(directory.tenants)
+        self._requests.bind_erased_requests(directory.tenants, lease_end_ms=lease_end_ms)
         acknowledgements = [
             frontend.update_settings(
                 settings, lease_end_ms=lease_end_ms, log_time_offset_ms=offset_ms

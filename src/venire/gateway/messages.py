@@ -56,6 +56,8 @@ class Submit(Message, frozen=True):
     group_id: int | None = None
     # The submissions of an atomic call, which all get 429 if one does. 0 for any other call.
     atomic_count: int = 0
+    # The tenant's, when the call was authenticated. A later cutoff prevents the admission.
+    erased_before_ms: int = 0
 
 
 class Cancel(Message, frozen=True):

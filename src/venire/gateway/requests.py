@@ -10,7 +10,7 @@ A call costs no task or future here: the frontends hold those.
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Final, NamedTuple, TypeAlias
 
@@ -79,6 +79,8 @@ class RequestService:
         self._health = health
         # By the key of each request whose `Accept` is not yet in the log.
         self._unappended: dict[bytes, _UnappendedRequest] = {}
+        # By some of those keys: what `bind_bulk_item` calls once the append has ended.
+        self._append_callbacks: dict[bytes, list[Callable[[], None]]] = {}
         self._group_admissions: OrderedDict[tuple[Caller, int | None], _Admission] = OrderedDict()
         # Reads and bulk submissions, by tenant and type. The queues are served in rotation.
         self._queues: OrderedDict[tuple[bytes, type], _Queue] = OrderedDict()
@@ -88,6 +90,7 @@ class RequestService:
         # The tenants that may hold tokens which were leased for a submission, but not taken.
         self._surplus_tenant_ids: set[bytes] = set()
         self._tenants: Sequence[Tenant] = ()
+        self._cutoffs_ms: dict[bytes, int] = {}  # The `erased_before_ms` of each of them, by ID.
         self._atomic_calls = AtomicCalls()
         self._detached_calls = DetachedCalls()
         self._tasks = BackgroundTasks()
@@ -128,12 +131,16 @@ class RequestService:
                 ]
             )
 
-    def bind_erased_requests(self, tenants: Sequence[Tenant]) -> None:
-        """Bind the waiting requests of each tenant whose erasure has begun, which covers them."""
+    def bind_erased_requests(self, tenants: Sequence[Tenant], *, lease_end_ms: float) -> None:
+        """Bind the waiting requests of each tenant whose erasure has begun, which covers them.
+
+        No erasure completes before `lease_end_ms` unless `tenants` has its cutoff.
+        """
+        self._binder.extend_lease(lease_end_ms)
         if tenants is self._tenants:
             return
-        cutoffs_ms = {item.tenant_id: item.erased_before_ms for item in self._tenants}
-        self._tenants = tenants
+        cutoffs_ms, self._tenants = self._cutoffs_ms, tenants
+        self._cutoffs_ms = {item.tenant_id: item.erased_before_ms for item in tenants}
         tenant_ids = {
             item.tenant_id
             for item in tenants
@@ -142,6 +149,14 @@ class RequestService:
         self._binder.bind_requests(
             [key for key, item in self._binder.unbound.items() if item.tenant_id in tenant_ids]
         )
+
+    def bind_bulk_item(self, request_key: bytes, callback: Callable[[], None]) -> None:
+        """Call `callback` once no admitted bulk item with `request_key` awaits its append."""
+        if (unappended := self._unappended.get(request_key)) and unappended.outlives_call:
+            self._append_callbacks.setdefault(request_key, []).append(callback)
+            self._binder.bind_requests([request_key])
+        else:
+            callback()
 
     async def run(self) -> None:
         await run_together(self._tasks.run(), self._serve_queues(), self._follow_appends())
@@ -218,6 +233,8 @@ class RequestService:
         read = submit.read
         if error := self._health.find_admission_error(submit.model_id):
             raise errors.UnavailableError(error)
+        if submit.erased_before_ms < self._cutoffs_ms.get(read.tenant_id, 0):
+            raise errors.OverloadedError("the tenant's erasure began before the call was admitted")
         queued_ms = read_clock_ms() - submit.arrival_time_ms
         time_share = _BULK_QUEUE_TIME_SHARE if submit.is_bulk else UNBOUND_TIME_SHARE
         has_expired = queued_ms > TARGET_DELAY_MS and queued_ms > time_share * submit.timeout_ms
@@ -298,6 +315,8 @@ class RequestService:
         if (unappended := self._unappended.pop(request_key, None)) is None:
             return {}
         unappended.expiry_timer.cancel()
+        for callback in self._append_callbacks.pop(request_key, ()):
+            callback()
         return unappended.reads
 
     def _start_lease(self, tenant_id: bytes) -> dict[CallKey, Submit]:

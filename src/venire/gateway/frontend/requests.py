@@ -246,7 +246,9 @@ class RequestClient:
             return _Item(index, value.request_id, value.text, read, timeout_ms, rejection)
         named_model_id = model_id if models.is_explicit(value.model) else None
         read = Read(call_id, tenant_id, key, is_waiting, value.text.encode(), named_model_id)
-        submit = Submit(read, model_id, timeout_ms, *options)
+        submit = Submit(
+            read, model_id, timeout_ms, *options, erased_before_ms=tenant.erased_before_ms
+        )
         return _Item(index, value.request_id, value.text, submit, timeout_ms)
 
 

@@ -1,6 +1,7 @@
 """Binds requests to their IDs, by appending them in groups as `Accept` entries."""
 
 import asyncio
+import math
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from typing import Final
@@ -8,6 +9,7 @@ from typing import Final
 from venire.gateway.executor.request import Request
 from venire.gateway.keyring import Keyring
 from venire.gateway.store.interface import Store
+from venire.gateway.store.lease import read_boot_time_ms
 from venire.protocol.entries import Accept, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
@@ -55,6 +57,7 @@ class RequestBinder:
         self.unbound: dict[bytes, Request] = {}
         self._group: list[Request] = []
         self._size_bytes = 0
+        self._lease_end_ms = -math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue(
             _MAX_APPEND_COUNT
@@ -76,11 +79,25 @@ class RequestBinder:
             self._group.append(request)
             self._size_bytes += len(request.text)
 
+    def extend_lease(self, end_ms: float) -> None:
+        """Allow appends until `end_ms`, by `read_boot_time_ms`.
+
+        An erasure does not wait for a gateway whose lease has expired. The requests that wait here
+        may then precede a completed erasure, so their appends fail.
+        """
+        if read_boot_time_ms() >= self._lease_end_ms:
+            self.bind_requests([*self.unbound])
+            self.flush()
+        self._lease_end_ms = max(self._lease_end_ms, end_ms)
+
     def flush(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         if self._group:
-            self._tasks.start(self._append_requests(self._group))
+            if read_boot_time_ms() < self._lease_end_ms:
+                self._tasks.start(self._append_requests(self._group))
+            else:
+                self._tasks.start(self._appends.put(([item.key for item in self._group], False)))
             self._group, self._size_bytes = [], 0
 
     async def wait_for_append(self) -> tuple[Sequence[bytes], bool]:
