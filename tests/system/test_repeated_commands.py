@@ -135,3 +135,19 @@ def test_revoking_an_altered_invite_fails(shared_cluster, monkeypatch):
 def test_revoking_a_key_of_no_invite_fails(shared_cluster, monkeypatch):
     key = base64.b64encode(bytes(range(32))).decode()
     Operator(shared_cluster, monkeypatch).run_admin(f"invite revoke {key}", expected_error="invite")
+
+
+def test_refused_reissue_hides_no_invite_of_an_interrupted_command(operator):
+    administrator = Administrator(operator.directory, operator.network)
+    ended_invite = operator.run_admin("invite issue").strip()
+    operator.run_admin(f"invite revoke {ended_invite}")
+    with (
+        suppress(InterruptionError),
+        administrator.issue_invites(2, validity_s=7 * 86_400) as invites,
+    ):
+        valid_invites = list(invites)
+        raise InterruptionError
+    operator.run_admin(
+        f"invite reissue {valid_invites[0]} {ended_invite}", expected_error="already ended"
+    )
+    assert operator.run_admin("invite issue --count 2").split() == valid_invites

@@ -3,6 +3,7 @@
 A signature cannot be withdrawn, so each change is checked before it is signed.
 """
 
+import secrets
 import time
 from base64 import b64encode
 from collections.abc import Iterator, Sequence
@@ -73,7 +74,6 @@ class Administrator:
         # An invite that was stored before a rotation of the operator key may have leaked with it.
         arguments = msgspec.msgpack.encode([count, validity_s, replaced_keys, policy.operator_key])
         path = self.operator.pending_invites_directory / f"{sha256(arguments).hexdigest()}.txt"
-        self._mark_ended_invites(replaced_keys, excluded_path=path)
         invites = path.read_text().split() if path.exists() else []
         if not invites or decode_invitation(invites[0]).invite.expiry_ms < time.time() * 1000:
             invites = issue_invites(
@@ -84,13 +84,14 @@ class Administrator:
                 replaced_keys=replaced_keys,
             )
             write_file_atomically(path, "\n".join(invites).encode())
-        ended_keys = {bytes.fromhex(item.stem) for item in path.parent.glob("*.ended")}
+        marker_paths = path.parent.glob("*.ended")
+        ended_keys = {bytes.fromhex(item.name.partition(".")[0]) for item in marker_paths}
         ended_invites = {
             invite
             for invite in (invites if ended_keys else ())
             if decode_invitation(invite).invite.invite_key in ended_keys
         }
-        logged_invites = self._log_invites(invites) if policy.rules_version > 1 else invites
+        logged_invites = self._log_invites(invites, path) if policy.rules_version > 1 else invites
         try:
             yield (invite for invite in logged_invites if invite not in ended_invites)
         except ConflictError:
@@ -104,22 +105,35 @@ class Administrator:
                 "been revoked or reissued since, and are omitted; issue others in their place"
             )
 
+    @contextmanager
     def _mark_ended_invites(
         self, invite_keys: Sequence[bytes], *, excluded_path: Path | None = None
-    ) -> None:
-        """An interrupted command may have stored these invites. Marking them needs no lock."""
-        directory = self.operator.pending_invites_directory
-        for key in invite_keys if set(directory.glob("*.txt")) - {excluded_path} else ():
-            write_file_atomically(directory / f"{key.hex()}.ended", b"")
+    ) -> Iterator[None]:
+        """Mark invites that an interrupted command may have stored, unless the block is refused.
 
-    def _log_invites(self, invites: Sequence[str]) -> Iterator[str]:
+        Each call has its own files, so it needs no lock.
+        """
+        directory, call_id = self.operator.pending_invites_directory, secrets.token_hex(8)
+        keys = invite_keys if set(directory.glob("*.txt")) - {excluded_path} else ()
+        paths = [directory / f"{key.hex()}.{call_id}.ended" for key in keys]
+        for path in paths:
+            write_file_atomically(path, b"")
+        try:
+            yield
+        except ConflictError:
+            for path in paths:
+                path.unlink()
+            raise
+
+    def _log_invites(self, invites: Sequence[str], pending_path: Path) -> Iterator[str]:
         for chunk in split_chunks(invites, MAX_ISSUED_INVITE_COUNT):
             entry = sign_issue(
                 [decode_invitation(invite).invite for invite in chunk],
                 network_id=self.network.network_id,
                 operator_secret=self._operator_secret,
             )
-            self.network.submit_entry(entry)
+            with self._mark_ended_invites(entry.replaced_keys, excluded_path=pending_path):
+                self.network.submit_entry(entry)
             yield from chunk
 
     def _decode_invite_key(self, invite: str) -> bytes:
@@ -196,11 +210,11 @@ class Administrator:
 
     def revoke_invite(self, invite: str) -> None:
         invite_key = self._decode_invite_key(invite)
-        self._mark_ended_invites([invite_key])
         entry = sign_revocation(
             invite_key, network_id=self.network.network_id, operator_secret=self._operator_secret
         )
-        self.network.submit_entry(entry)
+        with self._mark_ended_invites([invite_key]):
+            self.network.submit_entry(entry)
 
     def revoke_certificates(self, *, role: str, name: str) -> None:
         crl_pem = self.operator.issue_revocations(role=role, name=name)
