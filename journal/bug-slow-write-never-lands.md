@@ -29,3 +29,8 @@ a slow uplink carries a large write once per member. The test is `test_client_le
 **Cost.** One more field in `Append` and `Heartbeat`. Any change of tenants, even an invalid one, fails a slow write.
  On a slow link, several peers may send the same payloads. Reads, and appends
 that no write has taken yet, still time out behind a slow write.
+
+**Resent writes.** A third tester, a model, showed with `v9/resent_write_lands_after_erase` that a resent write carried its extended
+deadline as its own, so it still landed after an erasure. A write now carries the extension separately, and a change of the tenants
+ends it. Test: `test_change_of_tenants_ends_the_extension_that_a_resent_write_carries`. On one slow uplink to all members, the client
+sends a large write to each of them, so its call can fail with 503 although one copy would have passed.

@@ -2,13 +2,19 @@
 
 import asyncio
 import contextlib
+import time
+from unittest.mock import Mock
 
 import pytest
 
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records, retry_until_available
 from tests.support.ports import allocate_address
 from tests.support.waiting import wait_until_async
+from venire.log import messages
+from venire.log.connections import CallConnection
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogUnavailableError
+from venire.log.server import _compute_timeout_s
+from venire.log.transfer_timeouts import TransferTimeouts
 from venire.protocol.entries import ChangeTenants, encode_record
 from venire.transport.dialing import parse_address
 
@@ -116,3 +122,19 @@ async def test_client_leaves_a_slow_link_for_a_fast_one(network):
     route_change = pool._route_change
     await log.append(RECORD)
     assert route_change.done()
+
+
+async def test_change_of_tenants_ends_the_extension_that_a_resent_write_carries():
+    timeouts, state = TransferTimeouts(), messages.TransferState(0, 1)
+    connection = CallConnection(Mock(), Mock(), Mock(), Mock(), timeouts)
+    connection.send_message, connection.has_heartbeat = Mock(), True
+    now_s = connection._heartbeat_s = asyncio.get_running_loop().time()
+    # By the member's clock, the original deadline has passed.
+    connection.heartbeat = Mock(monotonic_ms=int(1000 * time.monotonic()) - 101_000, transfer=state)
+    async with timeouts.limit_transfer(now_s + 100) as expiry:
+        timeouts.handle_states(state, messages.TransferState(1_000_000, 1))
+        connection.send_request(messages.Append(1, messages.WriteId(bytes(16), 0), [b"a"]), expiry)
+    (request,) = connection.send_message.call_args.args
+    assert _compute_timeout_s(request, state) > 0
+    with pytest.raises(TimeoutError):
+        _compute_timeout_s(request, messages.TransferState(0, 2))

@@ -61,10 +61,11 @@ class CallConnection(LogConnection[MemberMessage]):
             return
         member_ms, deadline_s = self.heartbeat.monotonic_ms, expiry.when() if expiry else None
         if isinstance(request, messages.Append) and not (deadline_s is None or member_ms is None):
-            expiry_ms = member_ms + int(1000 * (deadline_s - self._heartbeat_s))
+            extension_ms = int(1000 * self._timeouts.get_extension_s(expiry)) if expiry else 0
+            expiry_ms = member_ms + int(1000 * (deadline_s - self._heartbeat_s)) - extension_ms
             transfer = self.heartbeat.transfer if expiry in self._timeouts else None
             request = msgspec.structs.replace(
-                request, expiry_ms=max(expiry_ms, 0), transfer=transfer
+                request, expiry_ms=max(expiry_ms, 0), transfer=transfer, extension_ms=extension_ms
             )
         self.send_message(request)
 

@@ -59,6 +59,8 @@ class Append(Message, frozen=True):
     expiry_ms: _Counter | None = None
     # That of the latest heartbeat, if `expiry_ms` may move.
     transfer: TransferState | None = None
+    # How far earlier transfers of the write have moved it. A change of the tenants ends that too.
+    extension_ms: _Counter = 0
 
     def __post_init__(self) -> None:
         if sum(map(len, self.records)) > MAX_RECORD_SIZE_BYTES:

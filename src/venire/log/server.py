@@ -43,7 +43,7 @@ def _compute_timeout_s(request: messages.Request, transfer: messages.TransferSta
         return _CALL_TIMEOUT_S
     expiry_ms, start = request.expiry_ms, request.transfer
     if start and start.tenants_change_count == transfer.tenants_change_count:
-        expiry_ms += transfer.duration_ms - start.duration_ms
+        expiry_ms += request.extension_ms + transfer.duration_ms - start.duration_ms
     if (remaining_s := expiry_ms / 1000 - time.monotonic()) <= 0:
         raise TimeoutError
     return min(remaining_s, _CALL_TIMEOUT_S)

@@ -14,6 +14,11 @@ class TransferTimeouts:
     def __contains__(self, timeout: object) -> bool:
         return timeout in self._original_deadlines_s
 
+    def get_extension_s(self, timeout: asyncio.Timeout) -> float:
+        """Return how far transfers have moved the deadline of `timeout`."""
+        deadline_s = timeout.when() or 0
+        return max(deadline_s - self._original_deadlines_s.get(timeout, deadline_s), 0)
+
     def add_timeouts(self, *timeouts: asyncio.Timeout) -> None:
         """Each must be removed when its block ends."""
         for timeout in timeouts:
