@@ -1,7 +1,8 @@
 # Redaction sent numbers near "years" and "hours", and some surnames
 
-**Found by** three independent testers, all models, with `v3/redaction_keeps_amounts_and_surnames`,
-`t5/redaction_leaks_before_business_hours`, `v6/amount_before_contract_year_is_sent` and `v6/long_period_is_redacted`.
+**Found by** four independent testers, all models, with `v3/redaction_keeps_amounts_and_surnames`,
+`t5/redaction_leaks_before_business_hours`, `v6/amount_before_contract_year_is_sent`, `v6/long_period_is_redacted`,
+`v9/amount_before_participle_is_sent` and `v9/large_period_loses_leading_digits`.
 
 **Symptom.** "250,000 covering both years" was sent whole, and so were an account number before "during banking hours" and the
 surnames Prior and Till. Release 0.3.0 replaced them all.
@@ -10,7 +11,7 @@ surnames Prior and Till. Release 0.3.0 replaced them all.
 a condition.
 
 **Fix.** A first fix exempted large amounts in the patterns, but the verifiers' rules still overrode it. A second one listed the
-qualifiers, which removed the number of "10,000 operational hours". The rules now bound the number by its unit: below 100,000 for
+qualifiers, which removed the number of "10,000 operational hours". A number directly before a plural unit is always a period. Otherwise it has no cents, and its unit bounds it: below 100,000 for
 days or shorter units, and below 1,000 for longer ones. A preposition or a determiner is no qualifier, and "Year 1" is a label.
 
 A condition governs the words after it, and a surname follows a given name or a title. Both verifiers now let a name cover Prior,
