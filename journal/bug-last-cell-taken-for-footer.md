@@ -11,7 +11,7 @@ changed three, whose signature blocks had lost lines.
 
 **Test.** `tests/review/test_pdf_tables.py::test_value_that_ends_each_page_is_no_footer`.
 
-**Cost.** A footer whose text also stands in the middle of most pages stays in place.
+**Cost.** A footer outside the margin whose text also stands in the middle of most pages stays in place.
 
 **Open.** A value that ends most pages and is nowhere in their middle still moves after the body
 (`test_only_value_of_each_page_is_no_footer`, expected to fail). Footers can be outside the margin, and in ruled tables.

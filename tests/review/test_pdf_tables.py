@@ -216,3 +216,30 @@ def test_value_that_ends_each_page_is_no_footer(rules):
 def test_only_value_of_each_page_is_no_footer():
     pages = [[[f"The charge for {name} is"], ["Included"]] for name in ("hosting", "support")]
     assert read_rows(*pages, is_ruled=True).count("Included") == 2
+
+
+@pytest.mark.parametrize("later_rows", [[], [["Escrow", "", "", "$11"], ["Backup", "", "$50"]]])
+def test_incomplete_row_after_a_subheading_is_no_header(later_rows):
+    rows = [
+        ["Service", "Basic", "Standard", "Premium"],
+        ["Hosting", "$100", "$200", "$300"],
+        ["Optional services, charged in addition to the fee"],
+        ["Training", "", "$75", "$80"],
+        *later_rows,
+    ]
+    assert read_rows(rows) == " ".join([*(text for row in rows for text in row if text), NOTICE])
+
+
+@pytest.mark.parametrize("margin_y", [30, 810], ids=["footer", "header"])
+def test_margin_line_that_recurs_in_the_body_stays_out_of_sentences(margin_y):
+    canvas = Canvas(None)
+    for name in ("Seller", "Buyer"):
+        lines = [f"The {name} signs copy {letter} of this Agreement." for letter in "ABCDEFGH"]
+        lines.insert(4, "Acme Limited")
+        for index, line in enumerate(lines):
+            canvas.drawString(72, 700 - 16 * index, line)
+        canvas.drawString(72, margin_y, "Acme Limited")
+        canvas.showPage()
+    text = " ".join(list_clauses(canvas.getpdfdata()))
+    assert "Seller signs copy H of this Agreement. The Buyer signs copy A" in text
+    assert text.count("Acme Limited") == 3

@@ -181,11 +181,18 @@ def _strip_leading_lines(
     """Return each page's remainder, and its stripped lines that no earlier page has."""
     page_counts: Counter[_LineKey] = Counter()
     for page_index, page in enumerate(pages):
-        lines = [" ".join(line.split()) for line in page if line.strip()]
-        edge_lines = lines[:MAX_RUNNING_LINE_COUNT]
-        keys = {key for line in edge_lines for key in _list_line_keys(line, page_index)}
-        # A line that recurs in the middle of its page is content, such as a table's value.
-        page_counts.update(keys.difference(lines[MAX_RUNNING_LINE_COUNT:-MAX_RUNNING_LINE_COUNT]))
+        lines = [line for line in page if line.strip()]
+        middle_lines = lines[MAX_RUNNING_LINE_COUNT:-MAX_RUNNING_LINE_COUNT]
+        middle_texts = {" ".join(line.split()) for line in middle_lines}
+        # A body line that recurs in the middle of its page is content, such as a table's value.
+        page_counts.update(
+            {
+                key
+                for line in lines[:MAX_RUNNING_LINE_COUNT]
+                for key in _list_line_keys(line, page_index)
+                if line in margin_lines or key not in middle_texts
+            }
+        )
 
     def list_common_keys(line: str, page_index: int) -> list[_LineKey]:
         repeat_count = _MIN_SENTENCE_REPEAT_COUNT if line.rstrip().endswith(".") else 2

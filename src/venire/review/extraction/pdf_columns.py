@@ -67,7 +67,8 @@ def find_tables(
         if (
             table
             and columns
-            and not (follows_interruption and header_columns)
+            # A header with fewer columns can be a row with empty cells.
+            and not (follows_interruption and len(header_columns) >= len(columns))
             and (len(row) == 1 or not is_separate or _is_aligned_row(row, table.columns))
         ):
             if not table.rows:
