@@ -242,3 +242,32 @@ def test_original_document_must_have_the_bundle_hash(tmp_path):
     }
     reports = create_reports(inputs, tmp_path)
     assert list(map(get_failed_step, reports.values())) == [None, "document", "document"]
+
+
+def test_concatenated_files_of_any_layout_are_verified(tmp_path):
+    reply = BASE["reply"]
+    layouts = [
+        json.dumps(value, indent=indent) for value in (reply, [reply]) for indent in (None, 2)
+    ]
+    inputs = {
+        f"{first}-{second}-{index}": build_answer_inputs(BASE)
+        | {"evidence": f"{layouts[first]}{separator}{layouts[second]}\n{layouts[0]}"}
+        for first in range(len(layouts))
+        for second in range(len(layouts))
+        for index, separator in enumerate(["", "\n", "\ufeff", "\r\n\ufeff"])
+    }
+    statuses = {
+        name: [row.get("status") for row in report.get("rows", ())]
+        for name, report in create_reports(inputs, tmp_path).items()
+    }
+    assert statuses == {name: ["certified"] * 3 for name in inputs}
+
+
+def test_file_boundaries_inside_a_string_do_not_split_a_reply(tmp_path):
+    altered = json.dumps(BASE["reply"] | {"text": '\\"][}\ufeff{'}, ensure_ascii=False)
+    content = f"[{altered}][{json.dumps(BASE['reply'])}][{altered[:100]}"
+    inputs = build_answer_inputs(BASE) | {"evidence": content}
+    rows = create_reports({"joined": inputs}, tmp_path)["joined"].get("rows", ())
+    failed_steps = list(map(get_failed_step, rows))
+    assert failed_steps[1:] == [None, "format"]
+    assert failed_steps[0] not in (None, "format")

@@ -43,7 +43,9 @@ function* iterateNonBlankLines(text) {
 
 /** Yield each line, or each indented object as `jq .` prints it. */
 function* iterateRecords(text) {
-  const pattern = /\{[ \t\r]*\n[^]*?(?:\}(?=[ \t\r]*\n[ \t\r\n]*\{)|$)|[^ \t\r\n][^\n]*/g;
+  // A line's record also ends where an indented object starts.
+  const pattern =
+    /\{[ \t\r]*\n[^]*?(?:\}(?=[ \t\r]*\n[ \t\r\n]*\{)|$)|[^ \t\r\n][^\n]*?(?:\}(?=[ \t]*\{[ \t\r]*\n)|(?=\n)|$)/g;
   for (const [record] of text.matchAll(pattern)) yield* splitObjects(record);
 }
 
@@ -61,6 +63,40 @@ function* splitObjects(text) {
     }
   }
   yield text.slice(start);
+}
+
+/** Split `text` where an array or a byte order mark shows that `cat` joined two files. */
+function* splitFiles(text) {
+  let start = 0;
+  // Outside its strings, no JSON value has an opening bracket after a closing one.
+  const pattern =
+    /"[^"\\\n]*(?:\\.[^"\\\n]*)*"?|[}\]][ \t\r\n]*\ufeff(?=[ \t\r\n]*[{[])|\][ \t\r\n]*(?=[{[])|\}[ \t\r\n]*(?=\[)/g;
+  for (const { 0: token, index } of text.matchAll(pattern)) {
+    if (token[0] === '"') continue;
+    yield text.slice(start, index + 1);
+    start = index + token.length;
+  }
+  yield text.slice(start);
+}
+
+/** Yield a loader for each array element and each other record of the joined files in `text`. */
+function* iterateJoinedLoaders(text) {
+  for (const fileText of splitFiles(text)) {
+    const elements = parseArrayElements(fileText);
+    for (const element of elements) yield () => element;
+    if (elements.length > 0) continue;
+    for (const record of iterateRecords(fileText)) yield () => parseJson(record);
+  }
+}
+
+/** Return [] unless `text` is a well-formed array. */
+function parseArrayElements(text) {
+  try {
+    return /^[ \t\r\n]*\[/.test(text) ? parseJson(text) : [];
+  } catch (error) {
+    if (!(error instanceof VerificationError)) throw error;
+    return [];
+  }
 }
 
 export async function readGenesis(files) {
@@ -95,6 +131,8 @@ export async function readDocument(files) {
 export async function readEvidence(files) {
   const [evidence] = await readFiles("evidence", files, (bytes) => {
     const text = decodeText(bytes);
+    const [, secondFile] = splitFiles(text);
+    if (secondFile) return createReplyLoaders(iterateJoinedLoaders(text), (loadJson) => loadJson());
     // Within one JSON value, "}" is never followed by "{", and a string has no line feed.
     if (/\}[ \t\r]*\n[ \t\r\n]*\{/.test(text))
       return createReplyLoaders(iterateRecords(text), parseJson);
