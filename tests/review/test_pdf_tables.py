@@ -243,3 +243,15 @@ def test_margin_line_that_recurs_in_the_body_stays_out_of_sentences(margin_y):
     text = " ".join(list_clauses(canvas.getpdfdata()))
     assert "Seller signs copy H of this Agreement. The Buyer signs copy A" in text
     assert text.count("Acme Limited") == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row is taken for a new header")
+def test_unaligned_row_after_a_subheading_keeps_its_columns_or_has_notice():
+    rows = [
+        ["Service", "Basic", "Standard", "Premium"],
+        ["Hosting", "$100", "$200", "$300"],
+        ["Optional services, charged in addition to the fee"],
+        ["Training", (340, "$75"), (470, "$80")],
+    ]
+    text = read_rows(rows)
+    assert NOTICE in text or "Training [empty] $75" in text
