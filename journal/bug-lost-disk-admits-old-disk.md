@@ -16,8 +16,6 @@ every member that has data. With three members, nothing changes.
 **Tests.** In `tests/log/test_admission.py`, `test_lost_disk_does_not_admit_an_old_disk_among_five_members`
 and `test_three_of_five_members_restart_beside_two_lost_disks`.
 
-**Signers are unchanged.** An empty signer still confirms a restored one. They can sign a second version of a round only
-if the log has lost records too, which now takes two undetected bad disks or a majority. Excluding an empty signer would
-need a durable record of its admission, because it catches up at once, and exceptions for new networks and signers.
+Signers had [the same fault](bug-empty-signer-confirms-restored-one.md).
 
 **Cost.** After a restart of all five, one lost disk and one member that stays down need `--trust-data`.

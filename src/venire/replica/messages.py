@@ -42,6 +42,9 @@ class Status(Message, frozen=True, kw_only=True):
     clock_ms: Uint = 0
     # Signers only: the number and the header's hash of the last round that it may have signed.
     last_round: tuple[Uint, Hash] | None = None
+    # Signers only: whether it awaits admission, and has had none since its store was empty.
+    is_waiting: bool = False
+    has_new_store: bool = False
     # Gateways only: the port of the client API. Releases up to 0.3.0 report none.
     api_port: Uint = 0
 

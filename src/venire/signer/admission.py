@@ -6,8 +6,10 @@ A disk that was restored from a snapshot looks current, and the header guard is 
 import asyncio
 import logging
 import time
+from pathlib import Path
 from typing import Final, NamedTuple
 
+from venire.files import write_file_atomically
 from venire.protocol.threshold import compute_threshold
 from venire.replica.messages import Status
 from venire.replica.replica import Replica
@@ -24,38 +26,73 @@ class _LastRound(NamedTuple):
     header_hash: bytes | None
 
 
-async def wait_for_admission(replica: Replica, *, trust_data: bool) -> None:
-    """Return once the ledger holds the last rounds of a member of every threshold of signers.
+class Admission:
+    def __init__(self, replica: Replica, data_directory: Path, *, trust_data: bool) -> None:
+        self._replica, self._trust_data = replica, trust_data
+        self.is_waiting = True
+        # An empty store catches up at once, and would look complete after another restart.
+        self._marker_path = data_directory / f"{replica.name}.new-store"
+        if replica.ledger.header.round == 0:
+            write_file_atomically(self._marker_path, b"")
+        self.has_new_store = self._marker_path.exists()
 
-    This signer counts as such a member only with `trust_data`. A peer's last round may lack its
-    beacon signature there, and have one at a gateway.
-    """
-    targets: dict[str, _LastRound] = {}
-    confirmed_names = {replica.name} if trust_data else set()
-    warning_s = time.monotonic() + _WARNING_INTERVAL_S
-    while True:
-        for name, (_, status) in replica.peers.get_live_peers().items():
-            # Any report since this start suffices, and the lowest is reached first.
-            target = _get_last_round(status)
-            target = min(targets.pop(name, target), target, key=lambda item: item.number)
-            if target.number > replica.ledger.header.round:
-                targets[name] = target
-            elif _has_round(replica, target):
-                confirmed_names.add(name)
-        names = {signer.name for signer in replica.get_signers_after(replica.signed_header)}
-        required_count = len(names) - compute_threshold(len(names)) + 1
-        missing_count = required_count - len(names & confirmed_names)
-        missing_names = sorted(names - confirmed_names - {replica.name})
-        if missing_count <= 0 or not missing_names:
-            return
-        if time.monotonic() >= warning_s:
-            warning_s = time.monotonic() + _WARNING_INTERVAL_S
-            logger.warning(
-                "not signing until more signers confirm that this store is current; if they are "
-                "lost permanently, restart with --trust-data",
-                extra={"missing_count": missing_count, "signers": missing_names},
+    async def wait_for_confirmations(self) -> None:
+        """Return once the ledger holds the last rounds of a witness in every threshold of signers.
+
+        This signer is a witness only with `trust_data`. A peer's last round may lack its beacon
+        signature there, and have one at a gateway.
+        """
+        replica = self._replica
+        # By the peer's name, and whether it was a witness when it reported the round.
+        targets: dict[tuple[str, bool], _LastRound] = {}
+        confirmed_names = {replica.name}
+        witness_names = {replica.name} if self._trust_data else set()
+        warning_s = time.monotonic() + _WARNING_INTERVAL_S
+        while True:
+            statuses = {name: item for name, (_, item) in replica.peers.get_live_peers().items()}
+            names = {signer.name for signer in replica.get_signers_after(replica.signed_header)}
+            required_count = len(names) - compute_threshold(len(names)) + 1
+            is_new_network = required_count <= sum(
+                status.signed_round == 0 for name, status in statuses.items() if name in names
             )
-        await asyncio.sleep(_POLL_INTERVAL_S)
+            for name, status in statuses.items():
+                is_witness = is_new_network or self._is_witness(status)
+                # Any report since this start suffices, and the lowest is reached first.
+                key, target = (name, is_witness), _get_last_round(status)
+                target = min(targets.pop(key, target), target, key=lambda item: item.number)
+                if target.number > replica.ledger.header.round:
+                    targets[key] = target
+                elif _has_round(replica, target):
+                    confirmed_names.add(name)
+                    if is_witness:
+                        witness_names.add(name)
+            missing_count = required_count - len(names & witness_names)
+            missing_names = sorted(names - confirmed_names)
+            if missing_count <= 0 or not missing_names:
+                break
+            if time.monotonic() >= warning_s:
+                warning_s = time.monotonic() + _WARNING_INTERVAL_S
+                logger.warning(
+                    "not signing until more signers confirm that this store is current; if they "
+                    "are lost permanently, restart with --trust-data",
+                    extra={
+                        "missing_count": min(missing_count, len(missing_names)),
+                        "signers": missing_names,
+                    },
+                )
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        if self.has_new_store:
+            replica.store.sync()
+            self._marker_path.unlink(missing_ok=True)
+        self.is_waiting = self.has_new_store = False
+
+    def _is_witness(self, status: Status) -> bool:
+        """A new store lacks the rounds that its signer has signed.
+
+        For the same reason, it cannot expose a restored peer, so it relies only on admitted ones.
+        """
+        is_unreliable = status.is_waiting if self.has_new_store else status.has_new_store
+        return self._trust_data or not is_unreliable
 
 
 def _get_last_round(status: Status) -> _LastRound:

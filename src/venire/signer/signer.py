@@ -24,7 +24,7 @@ from venire.replica.peers import SIGNER_POLL_INTERVAL_S, InboundPeer
 from venire.replica.replica import LogContradictionError, Replica, VerifierPools
 from venire.replica.shares import RESENT_ROUND_COUNT, SHARE_WINDOW_ROUND_COUNT
 from venire.runtime import run_together
-from venire.signer.admission import wait_for_admission
+from venire.signer.admission import Admission
 from venire.signer.clock import append_clock_readings, wait_for_confirmed_offset
 from venire.signer.config import SignerConfig, load_signer_keys
 from venire.signer.guard import HeaderGuard
@@ -57,7 +57,6 @@ class Signer(Replica):
 
     def __init__(self, config: SignerConfig, pools: VerifierPools, *, trust_data: bool) -> None:
         super().__init__(config, pools)
-        self._trust_data = trust_data
         self._keys_path = config.keys_path
         keys = load_signer_keys(config.keys_path)
         self._clock_secret = keys.clock_secret
@@ -69,6 +68,7 @@ class Signer(Replica):
         self._announced_commitments: defaultdict[str, set[bytes]] = defaultdict(set)
         self._get_share = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._sign_round)
         self._guard = HeaderGuard(config.data_directory, config.name)
+        self._admission = Admission(self, config.data_directory, trust_data=trust_data)
         self.is_clock_confirmed = False
         self._synced_round = 0
         self._last_cut_round: CompletedRound | None = None
@@ -87,7 +87,12 @@ class Signer(Replica):
 
     def get_status(self) -> Status:
         header = self.ledger.header
-        return replace(super().get_status(), last_round=(header.round, header.compute_hash()))
+        return replace(
+            super().get_status(),
+            last_round=(header.round, header.compute_hash()),
+            is_waiting=self._admission.is_waiting,
+            has_new_store=self._admission.has_new_store,
+        )
 
     def is_share_missing(self) -> bool:
         """A signer that the policy does not list yet needs no share."""
@@ -179,7 +184,7 @@ class Signer(Replica):
     async def _start_signing(self) -> None:
         """Catch up with the other signers and with the log, whatever the disk held."""
         await self._read_end_position()  # With a rewound log, the peers' rounds are unreachable.
-        await wait_for_admission(self, trust_data=self._trust_data)
+        await self._admission.wait_for_confirmations()
         end_position = await self._read_end_position()
         # After an outage, the rest of the log may wait for this signer's own shares.
         await self.wait_until(
