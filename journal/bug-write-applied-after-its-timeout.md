@@ -20,10 +20,8 @@ that version. The member repeats a failed comparison only while the call lasts. 
 before it takes its second cutoff, so an earlier write is either covered or void. The test is
 `test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants`, which delivers the transaction late itself.
 
-**Limits.** Members of 0.3.0 neither drop nor fence a write.
- A third attempt is not fenced, because a hostile gateway could otherwise stop all writes with invalid
-changes. Only a write that has met two different changes makes one.
+**Limits.** Members of 0.3.0 neither drop nor fence a write. A [third attempt](bug-third-attempt-unfenced.md) was at first not fenced.
 
 **Cost.** `Append` and `Heartbeat` have more fields, which earlier releases ignore. After a change of tenants, each
-member's first write takes two transactions, and a hostile gateway can make every write take three. The deadline
+member's first write takes two transactions. The deadline
 first [stopped slow writes](bug-slow-write-never-lands.md).

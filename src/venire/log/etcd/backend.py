@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import ssl
 from typing import Any, Final
 
@@ -30,8 +29,6 @@ from venire.runtime import run_together
 
 # etcd allows 128 operations in a transaction.
 _MAX_DELETION_COUNT: Final = 64
-# The first may only learn the version. A hostile gateway could make every fenced attempt fail.
-_FENCED_ATTEMPT_COUNT: Final = 2
 
 
 class EtcdBackend(Backend):
@@ -73,10 +70,8 @@ class EtcdBackend(Backend):
         request.success.add().request_put.key = writer_key
         for key in (writer_key, FENCE_KEY):
             request.failure.add().request_range.key = key
-        for attempt_index in itertools.count():
-            versions = {writer_key: write_id.sequence_number}
-            if attempt_index < _FENCED_ATTEMPT_COUNT:
-                versions[FENCE_KEY] = self._fence_version
+        while True:
+            versions = {writer_key: write_id.sequence_number, FENCE_KEY: self._fence_version}
             del request.compare[:]
             for key, version in versions.items():
                 request.compare.add(
