@@ -1,14 +1,30 @@
-"""The monotonic clock in milliseconds, and the estimate of another machine's clock."""
+"""The monotonic clock in milliseconds, estimates of other clocks, and the lag of log time."""
 
 import time
 from typing import Final
 
 # An estimate may fall back at this rate, which exceeds the drift of any real clock.
 _MAX_CLOCK_DRIFT: Final = 1e-3
+# Log time can lag by this much while gateways admit requests, and then catch up.
+MAX_LOG_TIME_LAG_MS: Final = 6_000
+# The interval of a signer's clock readings. A lag of up to this much is permanent.
+_USUAL_LOG_TIME_LAG_MS: Final = 300
 
 
 def read_clock_ms() -> float:
     return time.monotonic() * 1000
+
+
+def compensate_log_time_lag(log_time_ms: int) -> int:
+    """Return the start for a deadline. A wrong wall clock can only delay it, within a bound."""
+    lag_ms = int(time.time() * 1000) - log_time_ms
+    is_lagging = _USUAL_LOG_TIME_LAG_MS < lag_ms <= MAX_LOG_TIME_LAG_MS
+    return log_time_ms + (lag_ms - _USUAL_LOG_TIME_LAG_MS if is_lagging else 0)
+
+
+def add_lag_margin(age_ms: float) -> int:
+    """Return the age in log time that proves `age_ms`. The margin is at most a tenth of it."""
+    return int(age_ms + min(age_ms / 10, MAX_LOG_TIME_LAG_MS))
 
 
 class RemoteClock:

@@ -4,6 +4,12 @@ from itertools import permutations
 
 import pytest
 
+from tests.gateway.test_retention import (
+    bind_requests,
+    create_tenants,
+    read_erased_mask,
+    store_tenants,
+)
 from tests.simulation.loop import START_TIME_MS
 from tests.simulation.sockets import read_message_type
 from tests.simulation.storage import LOG_NAME
@@ -174,3 +180,75 @@ def test_honest_gateway_ignores_votes_that_arrive_a_minute_into_an_outage(
     crash_machines(cluster.list_machines("signer")[:3])
     cluster.loop.run_for(65)
     assert Commit in entry_types and Settle not in entry_types
+
+
+def start_unanswerable_request(cluster, clients, *, deadline_ms):
+    crash_machines(cluster.list_machines("node"))
+    gateway = cluster.machines["gateway-0"]
+    operation = clients.start_operation(gateway, "id", "text", deadline_ms=deadline_ms, wait_ms=0)
+    clients.wait_for_results([operation])
+    assert operation.get_status() == "pending"
+    return operation
+
+
+def measure_refusal_delay_s(cluster, clients, operation):
+    read = clients.start_operation(cluster.machines["gateway-0"], "id", wait_ms=30_000)
+    assert cluster.loop.run_until(read.has_outcome, timeout_s=30)
+    assert read.get_status() == "refused"
+    return read.end_s - operation.start_s
+
+
+def test_gateway_that_has_seen_only_late_rounds_refuses_nothing_early(cluster, clients):
+    def delay_peers(source, destination, frame):
+        is_delayed = destination.name == "gateway-0" and read_message_type(frame) != "Poll"
+        return [(frame, 0.9 * (is_delayed and source.name != LOG_NAME and is_overloaded))]
+
+    is_overloaded = True
+    cluster.loop.frame_filters.append(delay_peers)
+    restart_machines(cluster, [cluster.machines["gateway-0"]])
+    cluster.loop.run_for(15)
+    operation = start_unanswerable_request(cluster, clients, deadline_ms=10_000)
+    is_overloaded = False
+    assert 9.5 < measure_refusal_delay_s(cluster, clients, operation) < 11
+
+
+def make_log_time_lag(cluster, *, lag_s):
+    signers = cluster.list_machines("signer")
+    crash_machines(signers + cluster.list_machines("gateway"))
+    cluster.loop.run_for(10)
+    set_wall_clocks(signers[2:], error_s=-lag_s)
+    restart_machines(cluster, signers + cluster.list_machines("gateway"))
+    cluster.loop.run_for(5)
+    assert measure_log_time_error_s(cluster) < -lag_s
+
+
+def remove_log_time_lag(cluster):
+    set_wall_clocks(cluster.list_machines("signer"), error_s=0)
+    restart_machines(cluster, cluster.list_machines("signer"))
+
+
+def test_corrected_lag_of_log_time_refuses_nothing_early(cluster, clients):
+    make_log_time_lag(cluster, lag_s=4.5)
+    operation = start_unanswerable_request(cluster, clients, deadline_ms=10_000)
+    remove_log_time_lag(cluster)
+    cluster.loop.run_for(4)
+    assert 9.5 < measure_refusal_delay_s(cluster, clients, operation) < 11
+
+
+@pytest.mark.parametrize("error_s", [-DAY_S, -3, 7, DAY_S])
+def test_wrong_clock_of_a_gateway_moves_no_deadline(cluster, clients, error_s):
+    set_wall_clocks([cluster.machines["gateway-0"]], error_s=error_s)
+    operation = start_unanswerable_request(cluster, clients, deadline_ms=3_000)
+    assert 2.5 < measure_refusal_delay_s(cluster, clients, operation) < 4
+
+
+def test_corrected_lag_of_log_time_erases_nothing_early(cluster):
+    make_log_time_lag(cluster, lag_s=4.5)
+    tenants = create_tenants([60_000])
+    store_tenants(cluster, tenants)
+    position = bind_requests(cluster, tenants)
+    cluster.loop.run_for(1)
+    remove_log_time_lag(cluster)
+    cluster.loop.run_for(58.9)
+    assert not read_erased_mask(cluster, position)
+    assert cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=9)

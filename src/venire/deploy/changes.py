@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from venire.client.errors import ConflictError
+from venire.clock import add_lag_margin
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.errors import DeploymentError
 from venire.deploy.invites import issue_invites
@@ -377,7 +378,8 @@ class Administrator:
         """
         network = self.network
         policy = network.fetch_policy()
-        last_round = network.find_last_round_before(age_s, network.fetch_latest_header())
+        log_age_s = add_lag_margin(age_s * 1000) / 1000
+        last_round = network.find_last_round_before(log_age_s, network.fetch_latest_header())
         # A gateway that is behind the log reports too low a round, and the ledger rejects too high.
         statuses = [status for status in network.fetch_statuses() if status.round >= last_round]
         if not statuses:

@@ -16,7 +16,7 @@ from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from venire.clock import read_clock_ms
+from venire.clock import compensate_log_time_lag, read_clock_ms
 from venire.gateway import errors
 from venire.gateway.atomic_calls import AtomicCalls
 from venire.gateway.cpu_budget import CpuBudget
@@ -247,7 +247,8 @@ class RequestService:
                 FlowKey(read.tenant_id, submit.model_id, is_bulk),
                 binding_timeout_ms=None if is_sheddable else submit.timeout_ms,
             )
-            admission = _Admission(not is_full, self._store.estimate_log_time_ms() - int(queued_ms))
+            log_time_ms = compensate_log_time_lag(self._store.estimate_log_time_ms())
+            admission = _Admission(not is_full, log_time_ms - int(queued_ms))
             if submit.group_id is not None and not submit.atomic_count:
                 self._group_admissions[group_key] = admission
                 if len(self._group_admissions) > _MAX_GROUP_COUNT:

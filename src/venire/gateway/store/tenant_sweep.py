@@ -8,6 +8,7 @@ from functools import cache
 from itertools import islice
 from typing import Final
 
+from venire.clock import add_lag_margin
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.tenants import Tenant
 from venire.ledger.erasure import compute_tenant_cursor_name
@@ -40,7 +41,8 @@ class TenantSweep:
         # By tenant ID: the log times of the requests to erase.
         self._times_ms: dict[bytes, range] = {}
         for tenant in tenants:
-            expiry_ms = 0 if tenant.retention_ms is None else time_ms - tenant.retention_ms
+            retention_ms = tenant.retention_ms
+            expiry_ms = 0 if retention_ms is None else time_ms - add_lag_margin(retention_ms)
             if before_ms := min(max(expiry_ms, tenant.erased_before_ms), time_ms):
                 erased_ms = ledger.tables.cursors.get(compute_tenant_cursor_name(tenant.tenant_id))
                 if times_ms := range(erased_ms or 0, before_ms):
