@@ -2,10 +2,12 @@
 
 import asyncio
 import errno
+import mmap
 import os
 import shutil
 import signal
 import socket
+import struct
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -16,6 +18,7 @@ from tests.support.waiting import wait_until_async
 from venire.log.etcd import crl, raft_log
 from venire.log.etcd.channel import messages
 from venire.log.etcd.command import get_peer_url
+from venire.log.etcd.database_check import has_excessive_overflow
 from venire.log.etcd.install import find_or_install_etcd
 from venire.log.interface import LogUnavailableError
 from venire.restart_approval import consume_restart_approval, write_restart_approval
@@ -149,6 +152,28 @@ async def test_database_older_than_the_raft_snapshot_is_replaced(cluster, restar
     await cluster.wait_for_voters(*cluster.indices)
     assert "fenced" in cluster.read_output(0)
     assert await read_payloads(cluster, 0) == payloads + PAYLOADS
+
+
+async def test_member_with_damaged_overflow_counts_rejoins(cluster):
+    """The records give the database branch pages, overflow pages and free pages."""
+    payloads = [bytes([index]) * 100 * index for index in range(1, 100)]
+    path = cluster.configs[0].data_directory / "member/snap/db"
+    for group in (payloads[:-1], payloads[-1:]):  # A later transaction proves the first's commit.
+        for payload in group:
+            await cluster.log.append(payload)
+        await wait_until_async(lambda last=group[-1]: last in path.read_bytes())
+    cluster.kill_members(0)
+    assert not has_excessive_overflow(path)
+    content = bytearray(path.read_bytes())
+    for offset in range(0, len(content), mmap.PAGESIZE):
+        is_leaf = content[offset : offset + 9] == struct.pack("=QB", offset // mmap.PAGESIZE, 2)
+        if is_leaf and payloads[49] in content[offset : offset + 8 * mmap.PAGESIZE]:
+            content[offset + 15] ^= 1
+    path.write_bytes(content)
+    cluster.start_members(0)
+    await cluster.wait_for_voters(0)
+    assert "fenced" in cluster.read_output(0)
+    assert await read_payloads(cluster, 0) == payloads
 
 
 async def test_removed_member_that_was_killed_after_registering_a_learner_rejoins(cluster):

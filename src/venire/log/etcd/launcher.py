@@ -16,6 +16,7 @@ from venire.log.etcd.admission import wait_for_admission
 from venire.log.etcd.bootstrap import wait_for_new_peers
 from venire.log.etcd.command import build_command, build_environment
 from venire.log.etcd.crl import write_crl
+from venire.log.etcd.database_check import has_excessive_overflow
 from venire.log.etcd.maintenance import delete_leftover_files
 from venire.log.etcd.monitor import monitor_member
 from venire.log.etcd.raft_log import EMPTY_LOG_END, announce_log_end
@@ -86,7 +87,8 @@ async def _prepare_data_directory(
         version = install.parse_version(version_path.read_text()) if version_path.exists() else None
         etcd = install.select_member_etcd(config, version or install.guess_unrecorded_version())
         _record_version(version_path, etcd)
-        if not (skips_admission or await wait_for_admission(config, etcd.path)):
+        is_damaged = has_excessive_overflow(config.data_directory / "member/snap/db")
+        if is_damaged or not (skips_admission or await wait_for_admission(config, etcd.path)):
             state = DataState.UNUSABLE
     if state is DataState.NEW and await _is_new_cluster(config):
         etcd = install.select_member_etcd(config)
