@@ -9,6 +9,9 @@
 **Fix.** It deletes its former stores once it holds a lease, which proves that the policy lists it as light and that a ledger gateway is
 current. A wrong `has_ledger = false` thus deletes nothing. Nor does it touch an open store or a signer's directory.
 
+If `data/store` was a symbolic link, the deletion at first failed with a logged error. It now removes the store's own files from
+the link's target, which may hold others, and then the link.
+
 **Test.** `tests/gateway/test_former_store.py`.
 
 **Cost.** Switching back needs a full catch-up.

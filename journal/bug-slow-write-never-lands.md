@@ -34,3 +34,6 @@ that no write has taken yet, still time out behind a slow write.
 deadline as its own, so it still landed after an erasure. A write now carries the extension separately, and a change of the tenants
 ends it. Test: `test_change_of_tenants_ends_the_extension_that_a_resent_write_carries`. On one slow uplink to all members, the client
 sends a large write to each of them, so its call can fail with 503 although one copy would have passed.
+
+**Measured later,** with three etcd members behind one rate-limited proxy, one run each: an append of 1 MiB succeeded after 5.5, 11.6, 24 and
+52 s at 500, 250, 125 and 60 kB/s, which is 2.6 to 3 times one copy's time. No gateway was in that test.

@@ -20,5 +20,6 @@ client of 0.3.0 may use one at any time. A hostile gateway can still choose such
 
 **Still open.** Deleting those is unsafe. A member of 0.3.0 takes a failed comparison for a repetition, so it would
 acknowledge the next write of such a client without storing it, and no member can rule out a partitioned client or a
-downgraded member. Their number is fixed once the gateways are upgraded. The test is
+downgraded member. A later rules version would not help: members do not read the ledger, so they cannot see its activation, and it
+does not stop a member of 0.3.0. Their number is fixed once the gateways are upgraded. The test is
 `test_counter_of_an_earlier_release_is_collected`, which is expected to fail.

@@ -95,6 +95,14 @@ def lock_directory(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def delete_store_files(directory: Path) -> None:
+    """Other files in `directory` remain. The caller holds its lock."""
+    shutil.rmtree(directory / _STAGING_DIRECTORY_NAME, ignore_errors=True)
+    (directory / CORRUPTION_MARKER_NAME).unlink(missing_ok=True)
+    with _ErrorTranslator(directory, is_read_only=True):
+        Rdict.destroy(str(directory))
+
+
 def _build_options(family_name: str, cache: Cache) -> Options:
     table_options = BlockBasedOptions()
     # With indexes and filters inside the cache, memory does not grow with the store. They are

@@ -12,7 +12,7 @@ from typing import Final, NoReturn
 
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import CorruptStoreError, RocksStore, lock_directory
+from venire.ledger.rocks import CorruptStoreError, RocksStore, delete_store_files, lock_directory
 from venire.protocol.policy import Genesis
 from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
@@ -68,7 +68,11 @@ def list_stores(data_directory: Path) -> list[Path]:
 def delete_store(directory: Path) -> None:
     """Raise StoreError if a process has it open."""
     with lock_directory(directory):
-        shutil.rmtree(directory)
+        if directory.is_symlink():  # Its target may be a volume with other files.
+            delete_store_files(directory)
+            directory.unlink()
+        else:
+            shutil.rmtree(directory)
 
 
 def has_free_space(data_directory: Path) -> bool:
