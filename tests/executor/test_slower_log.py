@@ -1,12 +1,17 @@
 """A lasting rise of the log's round trip. The times are virtual."""
 
+import asyncio
 from collections import deque
+from itertools import cycle
 
 import pytest
 
 from tests.executor.timed_network import STEP_MS, Load, TimedNetwork
+from tests.gateway.test_tenant_directory import start_network
+from tests.simulation.storage import LogConnection
 from tests.support.fakes import use_fake_curve
 from venire.gateway.executor.effects import AppendEntry
+from venire.gateway.executor.window import BaseTimes
 
 ROUND_TRIP_MS = 140
 
@@ -17,6 +22,7 @@ class DistantLogNetwork(TimedNetwork):
         super().__init__()
 
     def run_for(self, duration_ms):
+        self.executor.scheduler.base_times.log_round_trip_ms = self.log_delay_ms
         for _ in range(0, duration_ms, STEP_MS):
             while self._appends and self._appends[0][0] <= self.now_ms:
                 super()._perform_effect(self._appends.popleft()[1])
@@ -40,12 +46,36 @@ def count_bulk_answers(*, initial_delay_ms):
     return len(bulk.latencies_ms)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a lasting delay below 500 ms counts as queueing, and keeps a yielding window minimal",
-)
 def test_bulk_rate_does_not_depend_on_an_earlier_round_trip_to_the_log():
     with use_fake_curve():
         expected_count = count_bulk_answers(initial_delay_ms=ROUND_TRIP_MS)
         assert count_bulk_answers(initial_delay_ms=0) > expected_count / 2
+
+
+def test_only_a_rise_of_the_round_trip_is_not_queueing():
+    base_times = BaseTimes()
+    # The third round trip is outdated, and must not lower the base time.
+    for round_trip_ms, duration_ms, expected_delay_ms in [
+        (10, 50, 0),
+        (110, 180, 30),
+        (110, 50, 0),
+        (10, 50, 0),
+        (10, 150, 100),
+    ]:
+        base_times.log_round_trip_ms = round_trip_ms
+        delay_ms = base_times.measure_delay_ms("draw", b"", duration_ms=duration_ms, cost_ms=1)
+        assert delay_ms == expected_delay_ms
+
+
+def test_gateways_measure_the_round_trip_without_queueing(monkeypatch):
+    async def delay_read(connection):
+        await asyncio.sleep(next(delays_s))
+        return await get_end_position(connection)
+
+    delays_s, get_end_position = cycle([0.14, 0.3, 0.2, 0.4, 0.3]), LogConnection.get_end_position
+    with start_network(3) as (cluster, _):
+        monkeypatch.setattr(LogConnection, "get_end_position", delay_read)
+        cluster.loop.run_for(20)
+        for machine in cluster.list_machines("gateway"):
+            base_times = cluster.gateways[machine.process].driver.executor.scheduler.base_times
+            assert base_times.log_round_trip_ms == pytest.approx(140, abs=10)

@@ -229,6 +229,8 @@ class Gateway(ABC):
                 relays=self._relays,
                 frontends=self._frontends,
             )
+            base_times = self.driver.executor.scheduler.base_times
+            base_times.log_round_trip_ms = self._store.lease.estimate_log_round_trip_ms()
             self._requests.release_waiting_requests()
             self._history.check_catch_up()
             self._update_frontends()

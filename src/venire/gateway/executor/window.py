@@ -25,11 +25,18 @@ Stage: TypeAlias = Literal["claim", "draw", "vote", "settle"]
 
 
 class BaseTimes:
-    """The duration of each stage without queueing: the lowest seen."""
+    """The duration of each stage without queueing: the lowest seen.
+
+    That of a stage which waits for the log also rises with the round trip to the log.
+    """
 
     def __init__(self) -> None:
         # By stage and model ID: the lowest and the latest duration, for a claim per unit of cost.
         self._ratios: dict[tuple[Stage, bytes], tuple[float, float]] = {}
+        # The present round trip without queueing. It is infinite until it is measured.
+        self.log_round_trip_ms = math.inf
+        # By each stage that waits for the log: its lowest duration, and the lowest round trip.
+        self._log_minima_ms: dict[tuple[Stage, bytes], tuple[float, float]] = {}
 
     def measure_delay_ms(
         self, stage: Stage, model_id: bytes, *, duration_ms: float, cost_ms: float
@@ -45,7 +52,16 @@ class BaseTimes:
         ratio = duration_ms / scale
         min_ratio = min(self._ratios.get((stage, model_id), (math.inf,))[0], ratio)
         self._ratios[stage, model_id] = min_ratio, ratio
+        if stage in ("draw", "settle") and math.isfinite(self.log_round_trip_ms):
+            min_ratio = max(min_ratio, self._estimate_log_base_ms((stage, model_id), duration_ms))
         return scale * max(ratio - max(min_ratio, MAX_SLOWDOWN), 0.0)
+
+    def _estimate_log_base_ms(self, key: tuple[Stage, bytes], duration_ms: float) -> float:
+        """Record a sample, and return the lowest duration plus the rise of the round trip."""
+        sample = duration_ms, self.log_round_trip_ms
+        min_duration_ms, min_round_trip_ms = map(min, self._log_minima_ms.get(key, sample), sample)
+        self._log_minima_ms[key] = min_duration_ms, min_round_trip_ms
+        return min_duration_ms + self.log_round_trip_ms - min_round_trip_ms
 
     def raise_times(self) -> None:
         """The delay persists at the smallest window, so the pool or the log may now be slower."""

@@ -26,6 +26,8 @@ NO_LEASE_DETAIL: Final = (
     "an erasure"
 )
 _RENEWAL_INTERVAL_S: Final = 0.5
+# The shortest of this many reads has probably not queued, even on a busy gateway.
+_ROUND_TRIP_SAMPLE_COUNT: Final = 30
 
 
 def read_boot_time_ms() -> float:
@@ -50,6 +52,11 @@ class Lease:
         self._retired_end_ms = -math.inf
         # Reads do not wait for earlier renewals, so a steady lag below the duration is harmless.
         self._renewals: deque[_Renewal] = deque(maxlen=int(LEASE_DURATION_S / _RENEWAL_INTERVAL_S))
+        self._read_durations_ms: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)
+
+    def estimate_log_round_trip_ms(self) -> float:
+        """Return infinity before the first read."""
+        return min(self._read_durations_ms, default=math.inf)
 
     def is_valid(self) -> bool:
         return read_boot_time_ms() < self.end_ms
@@ -83,6 +90,7 @@ class Lease:
             renewals, start_ms = self._renewals, read_boot_time_ms()
             with suppress(LogUnavailableError):
                 end_position = await self._log.get_end_position()
+                self._read_durations_ms.append(read_boot_time_ms() - start_ms)
                 renewals.append(_Renewal(end_position, start_ms + 1000 * LEASE_DURATION_S))
                 self._apply_renewals()
             await asyncio.sleep(_RENEWAL_INTERVAL_S - (read_boot_time_ms() - start_ms) / 1000)
