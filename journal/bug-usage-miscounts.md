@@ -19,9 +19,16 @@ That was memory, so a crash still lost 10 s of counts, and a restarted light gat
 - A record holds the log position that it covers, and is written by compare-and-set. A light gateway gets the values from its source.
 - A report adds the unpublished entries of all gateways, so it also covers one that never returns.
 
+A model's reading of that fix found a double count. The entries of rules version 1 share one row, which was stored up to a second before
+the scan's cursor. After a crash in between, the simulator reported 8 requests instead of 5. Rows and cursor are now one write
+(`test_crash_while_leaving_rules_version_1_counts_no_request_twice`).
+
 **Still open.** A request that is bound and erased while its gateway's ledger is down or behind does not count, once that gateway
 publishes a later position. Its payload is gone by then. The other gateways know the count, but taking their word would let one gateway
 change another's totals. Keeping the sizes in the entry itself needs a new rules version, and would defeat their erasure.
+So would keeping the preamble, which is the only record of them that `items_hash` authenticates: it would outlive the erasure for as long
+as the gateway is down. Under the present entry format, each of these trades the lost count for another promise. A fix needs a
+commitment to the per-tenant totals in the `Accept`, against which the returning gateway checks a peer's row. It was not attempted.
 
 **Tests.** `tests/gateway/test_usage.py`, whose `test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts` is expected to fail.
 

@@ -1,6 +1,7 @@
 """Usage equals the bindings in the log, in the simulator. gateway-2 is a light gateway."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.gateway.test_admission import block_tasks, count_statuses, start_call
 from tests.gateway.test_light import call_gateway
@@ -10,7 +11,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import LogConnection
 from venire.gateway.tenancy.usage import UsageMeter
 from venire.log.interface import LogUnavailableError
-from venire.protocol.entries import Accept, decode_record
+from venire.protocol.entries import Accept, decode_record, encode_record
 
 
 @pytest.fixture
@@ -160,6 +161,31 @@ def test_requests_of_rules_version_1_count_after_a_crash():
         cluster.start_machine(machine)
         cluster.loop.run_for(5)
         assert read_totals(cluster, "gateway-0") == (first_count + 2, first_size_bytes + 8)
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.5])
+def test_crash_while_leaving_rules_version_1_counts_no_request_twice(delay_s):
+    with SimulatedCluster(gateway_count=2, rules_version=1) as cluster:
+        for _ in range(10):
+            cluster.add_node()
+        clients = Clients(cluster)
+        assert clients.wait_for_service(timeout_s=30)
+        machine, run_for = cluster.machines["gateway-0"], cluster.loop.run_for
+        for request_id in "abc":
+            assert call_gateway(clients, machine, request_id, "text").has_outcome()
+        run_for(2 + delay_s)
+        expected = read_totals(cluster, "gateway-0")
+        usage = cluster.gateways[machine.process]._usage._unpublished
+        policy = replace(cluster.keys.genesis.policy, sequence=1, rules_version=3)
+        cluster.log.append_record(encode_record(cluster.keys.sign_policy(policy)))
+        assert cluster.loop.run_until(
+            lambda: any(usage._ledger.tables.unpublished_usage.scan()), timeout_s=5
+        )
+        machine.process.crash()
+        run_for(0.1)
+        cluster.start_machine(machine)
+        run_for(15)
+        assert read_totals(cluster, "gateway-0") == read_totals(cluster, "gateway-1") == expected
 
 
 @pytest.mark.xfail(

@@ -146,3 +146,5 @@ class UnpublishedUsage:
             position = self._unstored_positions.pop()
             data = self._keyring.encrypt_record(msgspec.msgpack.encode(self.rows[position]))
             self._ledger.tables.unpublished_usage[position] = data
+            # A row of rules version 1 includes later entries, which no restart may count again.
+            self._ledger.tables.cursors[_CURSOR_NAME] = self.position
