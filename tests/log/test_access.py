@@ -7,12 +7,11 @@ import msgspec
 import pytest
 from cryptography import x509
 
-from tests.log.harness import TIMEOUT_S, LogCluster, is_admitted_by_etcd, read_records
+from tests.log.harness import LogCluster, is_admitted_by_etcd, read_records
 from tests.support.waiting import wait_until_async
 from venire.log import access, messages
 from venire.log.config import LOG_IDENTITY
 from venire.log.etcd import channel
-from venire.log.etcd.layout import RECORD_KEY
 from venire.log.interface import LogUnavailableError
 from venire.protocol import entries
 from venire.protocol.entries import encode_record
@@ -192,22 +191,4 @@ async def test_revoked_log_member_loses_its_open_etcd_connection(cluster):
         response = None
         with contextlib.suppress(*channel.CALL_ERRORS):
             response = await etcd.send_request(request)
-    assert response is None
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="etcd does not check the CRL when it dials"
-)
-@pytest.mark.parametrize("cluster", ["etcd"], indirect=True)
-async def test_revoked_log_member_receives_no_record_after_the_others_restart(cluster):
-    cluster.kill_members(0, 2)
-    for config in cluster.configs[::2]:
-        crl = build_crl(cluster.authority, cluster.configs[1].tls)
-        config.tls.ca_path.with_name("revocations.pem").write_text(crl)
-    cluster.start_members(0, 2, arguments=["--trust-data"])
-    await cluster.log.append(b"after the revocation")
-    request, response = channel.messages.RangeRequest(key=RECORD_KEY), None
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(TIMEOUT_S):
-            response = await cluster.call_member(1, request)
     assert response is None

@@ -99,4 +99,7 @@ def revoke_certificates(administrator: "Administrator", role: str, name: str) ->
     administrator.revoke_certificates(role=role, name=name)
     click.echo(f"Revoked the certificates of {name}.")
     if role == "log":
-        click.echo("Restart the other log members one at a time: etcd keeps its connections.")
+        click.echo(
+            f"First renew or move {name}. Only then restart the other log members, one at a time: "
+            "etcd keeps its open client connections."
+        )

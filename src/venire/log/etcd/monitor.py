@@ -6,6 +6,7 @@ from venire.log.config import LogMemberConfig
 from venire.log.etcd.backend import EtcdBackend
 from venire.log.etcd.channel import create_channel_context
 from venire.log.etcd.crl import update_crl
+from venire.log.etcd.revoked_members import remove_revoked_members
 from venire.log.rollback import RollbackDetector
 from venire.log.server import LogServer
 from venire.transport.tls import reload_certificates
@@ -28,6 +29,7 @@ async def monitor_member(
             group.create_task(server.run()),
             group.create_task(detector.run_counter()),
             group.create_task(update_crl(config, server.revocations)),
+            group.create_task(remove_revoked_members(config, context, server.revocations)),
             group.create_task(reload_certificates(config.tls, context)),
         ]
         await exit_event.wait()
