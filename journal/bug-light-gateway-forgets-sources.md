@@ -9,8 +9,11 @@ after a restart.
 
 **Fix.** It keeps the ledger gateways' addresses in `sources-v1.json`, and dials those too until a source has
 sent it an epoch.
+A later script, `light_gateway_needs_genesis_address`, showed the same at the first start of a gateway that `apply`
+added or made light, so `deploy join` now adds the inventory's addresses to that file.
 
-**Test.** `test_restarted_light_gateway_dials_the_latest_addresses` in `tests/gateway/test_light_calls.py`.
+**Tests.** `test_restarted_light_gateway_dials_the_latest_addresses` in `tests/gateway/test_light_calls.py`, and
+`tests/deploy/test_light_sources.py`.
 
-**Cost.** One small file. A light gateway without it, as at its first start with this release, still needs
-`peers` if no address of the genesis file answers.
+**Cost.** One small file. A light gateway without it, as at its first start after an upgrade or a manual
+set-up, still needs `peers` if no address of the genesis file answers.

@@ -10,6 +10,7 @@ files and etcd files with mode 0600 that the service's user could not open after
 **Fix.** Each of the three commands refuses to run as root if the lock file or store of an earlier run
 belongs to another user, and prints the `sudo` option. Dropping the privileges instead would keep root's
 environment, and with it a home directory whose etcd the user cannot execute.
+A light gateway has no store, which the script `light_gateway_runs_as_root` showed later, so its `sources-v1.json` counts too.
 
 **Test.** `test_root_cannot_run_a_process_on_the_data_of_the_service` in `tests/system/test_file_owners.py`.
 

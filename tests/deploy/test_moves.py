@@ -15,6 +15,7 @@ from venire.deploy.operator import OperatorDirectory
 from venire.files import write_json
 
 COUNTS = {"log": 3, "signer": 5, "gateway": 3}
+LIGHT_SETTINGS = {"gateway": {"has_ledger": False}}
 
 
 def build_inventory(moved_names=(), counts=COUNTS):
@@ -36,7 +37,9 @@ def change_settings(inventory, machine_name, settings):
     return replace(inventory, machines=inventory.machines | {machine_name: machine})
 
 
-def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=(), **options):
+def plan_rollout(
+    directory, monkeypatch, applied, inventory, stopped_names=(), *, signer_errors=None, **options
+):
     gateways, signers = applied.list_gateway_specs(), applied.iterate_processes("signer")
     policy = SimpleNamespace(
         signers=[
@@ -59,7 +62,10 @@ def plan_rollout(directory, monkeypatch, applied, inventory, stopped_names=(), *
             live_peers=live_names,
             serving_node_count=4,
             roster_size=4,
-            roles={"log_members": SimpleNamespace(errors=log_errors)},
+            roles={
+                "log_members": SimpleNamespace(errors=log_errors),
+                "signers": SimpleNamespace(errors=signer_errors or {}),
+            },
         )
         for spec in gateways
         if spec.name in live_names
@@ -197,3 +203,41 @@ def test_change_of_a_stopped_network_names_the_remedy(tmp_path, monkeypatch, cap
             tmp_path, monkeypatch, inventory, inventory, inventory.machines, reshares_key=True
         )
     assert "--trust-data" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("failed_name", ["signer-0", "signer-4"])
+def test_signer_that_runs_but_cannot_sign_does_not_count_in_a_move(
+    tmp_path, monkeypatch, failed_name
+):
+    inventories = build_inventory(), build_inventory(["signer-3", "signer-4"])
+    expectation = pytest.raises(DeploymentError, match="only 2 running signers")
+    with expectation if failed_name == "signer-0" else nullcontext():
+        plan_rollout(tmp_path, monkeypatch, *inventories, signer_errors={failed_name: "no share"})
+
+
+@pytest.mark.parametrize("moved_count", [2, 3])
+def test_minority_of_lost_log_members_moves_together(tmp_path, monkeypatch, moved_count):
+    names, counts = [f"log-{index}" for index in range(moved_count)], COUNTS | {"log": 5}
+    inventories = build_inventory(counts=counts), build_inventory(names, counts)
+    expectation = pytest.raises(DeploymentError, match="would move together")
+    with expectation if moved_count == 3 else nullcontext():
+        plan_rollout(tmp_path, monkeypatch, *inventories, names)
+
+
+@pytest.mark.parametrize(
+    ("light_count", "stopped_names", "is_refused"),
+    [(2, [], False), (3, [], True), (2, ["gateway-2"], True)],
+)
+def test_one_running_gateway_keeps_its_ledger(
+    tmp_path, monkeypatch, light_count, stopped_names, is_refused
+):
+    inventory = build_inventory(counts=COUNTS | {"gateway": 4})
+    for index in range(light_count):
+        inventory = change_settings(inventory, f"gateway-{index}", LIGHT_SETTINGS)
+    with pytest.raises(DeploymentError, match="keep its ledger") if is_refused else nullcontext():
+        plan_rollout(tmp_path, monkeypatch, build_inventory(), inventory, stopped_names)
+
+
+def test_inventory_needs_a_gateway_with_a_ledger():
+    with pytest.raises(DeploymentError, match="has_ledger"):
+        rollout.check_configs(replace(build_inventory(), settings=LIGHT_SETTINGS))

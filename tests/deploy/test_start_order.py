@@ -1,6 +1,7 @@
 """The order in which `apply` and `join` start processes. Threads stand for the machines."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -12,6 +13,7 @@ from tests.deploy.test_moves import build_inventory, plan_rollout
 from tests.support.waiting import wait_until
 from venire.deploy import joining, rollout
 from venire.deploy.enrollment import Assignment, Mailbox, ProcessAssignment
+from venire.deploy.errors import DeploymentError
 from venire.files import write_json
 from venire.restart_approval import consume_restart_approval
 
@@ -148,3 +150,22 @@ def test_lost_signers_are_replaced_after_an_interrupted_change(
     next_plan = rollout.Rollout(inventory, plan._operator, print)
     assert next_plan.list_machine_names() == plan.deferred_names
     assert not next_plan.deferred_names
+
+
+@pytest.mark.parametrize(
+    ("keyless_count", "has_new_setting", "is_refused"),
+    [(1, True, False), (2, False, False), (2, True, True)],
+)
+def test_no_signer_restarts_if_it_would_wait_for_those_without_keys(
+    tmp_path, monkeypatch, keyless_count, has_new_setting, is_refused
+):
+    applied, names = build_inventory(), [f"signer-{index}" for index in range(keyless_count)]
+    settings = {"signer": {"verifier_count": 2}} if has_new_setting else {}
+    inventory = replace(applied, settings=settings)
+    plan = plan_rollout(tmp_path, monkeypatch, applied, inventory, names, renewed_machines=names)
+    for name, mailbox in plan._mailboxes.items():
+        mailbox.received["lacks-keys" if name in names else "running"] = b""
+    monkeypatch.setattr(plan, "_wait_for_file", MagicMock())
+    with pytest.raises(DeploymentError, match="--reshare") if is_refused else nullcontext():
+        plan._start_machines()
+    assert {"start" in mailbox.sent for mailbox in plan._mailboxes.values()} == {not is_refused}

@@ -58,11 +58,16 @@ def test_signer_keys_belong_to_the_service(service_directory, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "options"),
-    [("log-0", "--trust-data"), ("signer-0", "--trust-data"), ("gateway-0", "")],
+    ("name", "options", "file_name"),
+    [
+        ("log-0", "--trust-data", "log-lock"),
+        ("signer-0", "--trust-data", "data/store"),
+        ("gateway-0", "", "data/store"),
+        ("gateway-0", "--set has_ledger=false", "data/sources-v1.json"),
+    ],
 )
 def test_root_cannot_run_a_process_on_the_data_of_the_service(
-    shared_cluster, service_directory, monkeypatch, name, options
+    shared_cluster, service_directory, monkeypatch, name, options, file_name
 ):
     role, run_process = name.split("-")[0], Mock()
     for target in ("log.member.run_member", "signer.main.run_signer", "gateway.main.run_gateway"):
@@ -71,7 +76,7 @@ def test_root_cannot_run_a_process_on_the_data_of_the_service(
     arguments += f" --set data_directory={service_directory}/data"
     if role == "log":
         arguments += f" --set state_directory={service_directory}"
-    path = service_directory / ("log-lock" if role == "log" else "data/store")
+    path = service_directory / file_name
     path.mkdir(parents=True)
     run_command(arguments)
     os.chown(path, SERVICE_ID, SERVICE_ID)

@@ -14,9 +14,11 @@ def command(config_path: Path, overrides: tuple[str, ...]) -> None:
     from venire.config import load_config
     from venire.deploy.ownership import check_service_user
     from venire.gateway.config import GatewayConfig
+    from venire.gateway.light.addresses import SOURCES_FILE_NAME
     from venire.gateway.main import run_gateway
     from venire.replica.config import STORE_DIRECTORY_NAME
 
     config = load_config(GatewayConfig, config_path, overrides)
-    check_service_user(config.data_directory / STORE_DIRECTORY_NAME)
+    for name in (STORE_DIRECTORY_NAME, SOURCES_FILE_NAME):
+        check_service_user(config.data_directory / name)
     run_gateway(config)

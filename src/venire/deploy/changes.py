@@ -265,12 +265,14 @@ class Administrator:
         statuses = self.network.fetch_statuses()
         if is_listed and not any(
             status.name in gateways
+            and gateways[status.name].has_ledger
             and status.is_ready
             and 2 * status.serving_node_count >= status.roster_size
             for status in statuses
         ):
             raise DeploymentError(
-                f"no gateway other than {', '.join(names)} is ready with half of the nodes"
+                f"no gateway other than {', '.join(names)} is ready with a ledger and half of the "
+                "nodes"
             )
         if is_listed and policy.rules_version > 1:
             check_secret_rotation(self, replace(policy, gateways=tuple(gateways.values())))

@@ -60,6 +60,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True):
     has_public_https: bool
     # Whether the machine awaits "start-stopped" and answers with "started", before "start".
     starts_stopped_first: bool = False
+    # The peer addresses of the gateways with a ledger, by name.
+    source_addresses: dict[str, str] = {}
 
 
 class _Token(msgspec.Struct, frozen=True, array_like=True):

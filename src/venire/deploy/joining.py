@@ -19,6 +19,8 @@ from venire.deploy.errors import DeploymentError
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.services import is_process_ready, is_share_missing, restart_unit
 from venire.files import create_directory, write_file_atomically
+from venire.gateway.config import GatewayConfig
+from venire.gateway.light.addresses import SourceAddresses
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.log.config import LogMemberConfig
 from venire.protocol.policy import Genesis, decode_genesis
@@ -189,6 +191,13 @@ class MachineSetup:
             if previous_content:
                 write_file_atomically(directory / "previous-config.toml", previous_content)
             write_file_atomically(path, content)
+        if (
+            process.role == "gateway"
+            and not (config := load_config(GatewayConfig, path)).has_ledger
+        ):
+            # Every gateway of the genesis file may have been retired.
+            create_directory(config.data_directory, mode=0o700)
+            SourceAddresses(config.data_directory).add_addresses(self._assignment.source_addresses)
 
     def _get_approval_directory(self, role: str) -> Path:
         path = self._directory / role / "config.toml"

@@ -29,7 +29,7 @@ def check_log_moves(inventory: Inventory, previous_inventories: Sequence[Invento
             "the only log member cannot move, because no other member holds the log. Keep its "
             "host and first_port, and move its directory and that host name or address together."
         )
-    if len(moved_names) > 1:
+    if len(moved_names) > max(1, (len(addresses) - 1) // 2):
         raise DeploymentError(
             f"{', '.join(sorted(moved_names))} would move together, which can lose the log or its "
             "quorum. Move one log member, apply the inventory, and repeat that for each."
@@ -79,12 +79,13 @@ def check_signer_moves(
         if addresses.get(spec.name, spec.peer_address) == spec.peer_address
     }
     live_names = {name for status in statuses for name in status.live_peers}
-    live_count = len(staying_names & live_names)
+    live_count = len(staying_names & _list_signing_names(statuses))
     threshold = compute_threshold(len(policy.signers))
     if len(staying_names) < len(policy.signers) and live_count < threshold:
         raise DeploymentError(
-            f"only {live_count} running signers would keep their addresses, and the beacon needs "
-            f"{threshold}. Move fewer signers in each apply, or first add signers under new names."
+            f"only {live_count} running signers would keep their addresses and can sign, and the "
+            f"beacon needs {threshold}. Move fewer signers in each apply, or first add signers "
+            "under new names."
         )
     # A restarted signer waits for one other signer of every threshold, at the listed addresses.
     # A stopped one returns only if the rollout assigns it to a machine.
@@ -101,6 +102,16 @@ def check_signer_moves(
     return staying_names if absent_names and not is_confirmable else set()
 
 
+def _list_signing_names(statuses: Sequence[GatewayStatus]) -> set[str]:
+    """A signer with an old share responds, but the gateways report an error for it."""
+    return {
+        name
+        for status in statuses
+        for name in status.live_peers
+        if not ((role := status.roles.get("signers")) and role.errors.get(name))
+    }
+
+
 def check_gateway_moves(
     inventory: Inventory, policy: Policy, statuses: Sequence[GatewayStatus]
 ) -> None:
@@ -112,7 +123,16 @@ def check_gateway_moves(
         for spec in policy.gateways
         if addresses.get(spec.name) not in (None, (spec.peer_address, spec.node_address))
     }
-    staying_names = {spec.name for spec in policy.list_ledger_gateways()} - moved_names
+    ledger_names = {spec.name for spec in policy.list_ledger_gateways()}
+    light_names = {spec.name for spec in inventory.list_gateway_specs() if not spec.has_ledger}
+    staying_names = ledger_names - light_names - moved_names
+    if ledger_names & light_names and not any(
+        status.name in ledger_names - light_names for status in statuses
+    ):
+        raise DeploymentError(
+            f"a running gateway must keep its ledger, because {', '.join(sorted(light_names))} "
+            "would have no source. First apply only the additions of gateways with a ledger."
+        )
     if moved_names and not any(
         status.name in staying_names and 2 * status.serving_node_count >= status.roster_size
         for status in statuses

@@ -136,6 +136,7 @@ class Rollout:
         # Signers that may need a restart, which the others cannot confirm during this rollout.
         self.deferred_names: frozenset[str] = frozenset()
         self._removed_processes: list[Process] = []
+        self._statuses: Sequence[GatewayStatus] = ()
         if has_new_authority:
             self._plan_authority_change()
         else:
@@ -248,6 +249,7 @@ class Rollout:
         self._removed_processes = [item for key, item in previous.items() if key not in kept]
         self._processes = list(filter(self._is_changed, inventory.iterate_processes()))
         if self._policy and statuses is not None:
+            self._statuses = statuses
             self._plan_restarts(self._policy, statuses)
             check_gateway_moves(inventory, self._policy, statuses)
         has_gateway = any(process.role == "gateway" for process in self._processes)
@@ -374,6 +376,11 @@ class Rollout:
                 gateway_urls=self._inventory.list_gateway_urls(),
                 has_public_https=self._inventory.has_public_https(),
                 starts_stopped_first=not self._has_new_authority,
+                source_addresses={
+                    spec.name: spec.peer_address
+                    for spec in self._inventory.list_gateway_specs()
+                    if spec.has_ledger
+                },
             )
             mailbox.sent["assignment"] = msgspec.json.encode(assignment)
             self._report(f"  {machine_name}: venire deploy join {server.create_token(mailbox)}")
@@ -429,12 +436,39 @@ class Rollout:
                 f"too few machines remain to confirm that the disks of {approved_roles} are "
                 "current; if none was restored from a copy, repeat the command with --trust-data"
             )
+        self._check_keyless_signers()
         self._broadcast_file("start-stopped", b"")
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
                 self._mailboxes[name].sent["start"] = " ".join(approved_roles).encode()
             self._wait_for_file("ready", names)
             self._wait_for_file("started", running)
+
+    def _check_keyless_signers(self) -> None:
+        """The plan expected every assigned signer to start, but one without keys does not."""
+        signers = [item for item in self._processes if item.role == "signer"]
+        keyless_names = {
+            item.name
+            for item in signers
+            if "lacks-keys" in self._mailboxes[item.machine_name].received
+        }
+        if not (keyless_names and self._policy and self._statuses):
+            return
+        started_names = {item.name for item in signers} - keyless_names
+        blocked_names = check_signer_moves(
+            self._inventory,
+            self._policy,
+            self._statuses,
+            restarted_names=set(),
+            assigned_names=started_names,
+        )
+        restarted_names = {item.name for item in signers if self._has_new_config(item)}
+        if waiting_names := blocked_names & started_names & restarted_names - self.deferred_names:
+            raise DeploymentError(
+                f"{', '.join(sorted(waiting_names))} would restart and wait for "
+                f"{', '.join(sorted(keyless_names))}, whose keys are lost; repeat the command "
+                "with --reshare"
+            )
 
     def _list_unconfirmable_roles(self) -> list[str]:
         """Return the roles that lost so many processes that the others cannot confirm a restart.
@@ -544,6 +578,8 @@ def _is_running(network: RemoteNetwork) -> bool:
 
 
 def check_configs(inventory: Inventory) -> None:
+    if not any(spec.has_ledger for spec in inventory.list_gateway_specs()):
+        raise DeploymentError("every gateway has has_ledger = false, expected one with a ledger")
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "config.toml"
         for process in inventory.iterate_processes():

@@ -52,7 +52,7 @@ async def _check_members(
         return True
     remaining = [item for item in members if item not in revoked]
     # Only one member acts, so that two with different revocations cannot each remove one.
-    if _keeps_quorum(config, remaining) and remaining[0].ID == listing.header.member_id:
+    if _keeps_quorum(config, remaining) and listing.header.member_id == remaining[0].ID:
         # After the removal, a stopped member could wait for a quorum that needs its own vote.
         read = messages.RangeRequest(key=RECORD_KEY, count_only=True)
         for member in remaining:
