@@ -13,7 +13,15 @@ without its key. A node that has not asked to leave ignores such a proof.
 during that outage or with an earlier release, or it lost its status file. No header commits to a
 count in a form that a node could check. Adding 1 after a proven absence is unsafe, because the node
 may already have been absent, and a gateway would then hold a signature for a future count. It would
-need a proof of presence before every leave, which costs a roster per leave and was not built.
+need a proof of presence before every leave, which costs a roster per leave and was not built. Even
+that covers only the first case, and only if the proof shows the count: a node that has not seen all of its own
+memberships cannot tell which one a roster lists.
+
+Taking one gateway's count is no fix either. With two gateways and one silent, a node cannot tell an honest gateway
+beside a stopped one from a hostile gateway that is faster than the other. A signed return for a later count lets
+that gateway add the stopped node after its next leave. Signing only the return on one gateway's word would admit a node
+that cannot sign its leave, and signing both lets that gateway end a later membership. The whole fix is a header that
+commits to the counts, or a leave that names a time. Both change the ledger's rules and the signed entries.
 
 **Cost.** Two trailing fields, which earlier releases ignore. A roster takes 400 kB at 4,000
 members, and a gateway sends at most four a second. If a node's clock is slow, by at most 5 minutes,

@@ -10,6 +10,7 @@ from venire.files import read_json
 from venire.node import node
 from venire.node.config import Identity
 from venire.node.signals import LEAVE_SIGNAL
+from venire.protocol.entries import Join, decode_entry_type
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
 from venire.protocol.messages import Depart, MembershipUpdate
@@ -219,3 +220,38 @@ def test_repeated_leave_signs_no_later_use_count(monkeypatch):
         cluster.start_machine(machine)
         assert cluster.loop.run_until(lambda: not machine.process.is_alive, timeout_s=20)
         assert {departure.leave.use_count for departure in departures} == {0}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_leave_during_a_return_outlasts_the_delayed_join(monkeypatch, is_restarted):
+    def delay_join(data):
+        if decode_entry_type(data) is Join and not is_released:
+            delayed_records.append(data)
+        else:
+            append_record(data)
+
+    def init_leaving_node(instance, config):
+        init_node(instance, config)
+        instance.leave_network()
+
+    init_node, delayed_records, is_released = node.Node.__init__, [], False
+    with SimulatedCluster(gateway_count=3) as cluster:
+        machine, append_record = start_member(cluster), cluster.log.append_record
+        leave_network(cluster, machine)
+        cluster.loop.run_for(3)
+        monkeypatch.setattr(cluster.log, "append_record", delay_join)
+        cluster.start_machine(machine)
+        assert cluster.loop.run_until(lambda: delayed_records, timeout_s=20)
+        if is_restarted:
+            machine.process.crash()
+            cluster.loop.run_for(0.1)
+            monkeypatch.setattr(node.Node, "__init__", init_leaving_node)
+            cluster.start_machine(machine)
+        else:
+            machine.process.call_soon(machine.process.signal_handlers[LEAVE_SIGNAL])
+        cluster.loop.run_for(1)
+        is_released = True
+        append_record(delayed_records[0])
+        cluster.loop.run_for(10)
+        assert not machine.process.is_alive
+        assert cluster.read_header().roster_size == 9

@@ -63,3 +63,17 @@ def test_node_that_stored_a_second_invite_returns_with_its_first(cluster):
     assert "a new invite needs a new identity" in str(machine.process.exit_error)
     restart_node(cluster, machine, member.node_keys)
     wait_for_roster_size(cluster, 10)
+
+
+def test_member_that_stored_a_second_invite_takes_its_first_while_it_serves(cluster):
+    member = cluster.machines["node-0"]
+    member.process.crash()
+    machine = cluster.add_node(
+        node_keys=cluster.keys.create_node(secret_key=member.node_keys.secret_key)
+    )
+    cluster.loop.run_for(2)
+    restart_node(cluster, machine, member.node_keys)
+    leave_network(cluster, machine)
+    wait_for_roster_size(cluster, 9)
+    cluster.start_machine(machine)
+    wait_for_roster_size(cluster, 10)

@@ -39,6 +39,7 @@ _DEPARTURE_UPDATES: Final = {
 def replace_invite_key(link: Link, invite_key: bytes | None) -> None:
     """A member's join is not verified again, so it could name another node's invite."""
     if invite_key:
+        link.has_other_invite = link.join.invite.invite_key != invite_key
         link.join = replace(link.join, invite=replace(link.join.invite, invite_key=invite_key))
 
 
@@ -265,19 +266,22 @@ class LedgerRegistrar(Registrar):
         member = ledger.membership.members.get(join.public_key)
         if join.public_key in self._roster_keys:
             # After a leave, the roster lists the key until the epoch ends, but the count has risen.
-            return MembershipUpdate("active", use_count=use_count if member else 0)
+            reason = messages.OTHER_INVITE_REASON if link.has_other_invite else ""
+            return MembershipUpdate("active", reason, use_count=use_count if member else 0)
         if member and member.return_time_ms:
             reason = "rules version 1 suspended it"
             return MembershipUpdate("suspended", reason, member.return_time_ms)
         if not member:
             error = ledger.membership.find_invite_error(join, ledger.time_ms)
             departure = ledger.tables.departures.get(join.public_key)
-            if departure and (error or link.leave):
+            # A join that the node has signed for this count may be in flight.
+            has_left = link.leave and join.use_count != use_count
+            if departure and (error or has_left):
                 update = replace(_DEPARTURE_UPDATES[departure.reason], next_use_count=use_count)
                 can_explain = departure.reason == "left" and error and not link.leave
                 return replace(update, reason=error) if can_explain else update
             if error:
                 return MembershipUpdate("rejected", error)
-            if link.leave and join.use_count != use_count:
+            if has_left:
                 return MembershipUpdate("left", "it has never joined")
         return MembershipUpdate("joining", use_count=use_count)

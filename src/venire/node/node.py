@@ -170,15 +170,21 @@ class Node:
         identity, use_count = self.identity, self.report.use_count
         update = self._membership_reports.updates.get(session.gateway_name)
         if self._is_leaving:
-            use_count = self.report.leave_use_count
-            leave = sign_leave(self.secret_key, network_id=identity.network_id, use_count=use_count)
-            needs_roster = time.time() * 1000 > self._leave_time_ms + _DEPARTURE_TIMEOUT_MS
-            session.send_message(messages.Depart(leave, needs_roster))
-        elif update and update.status == "joining" and use_count:
+            # With equal counts, its join may be in flight, so the gateway must wait for that.
+            is_active = update is not None and update.status == "active"
+            needs_join = not is_active and use_count == self.report.leave_use_count
+        else:
+            needs_join = update is not None and update.status == "joining"
+        if needs_join and use_count:
             join = sign_rejoin(
                 self.secret_key, identity.join, network_id=identity.network_id, use_count=use_count
             )
             session.send_message(messages.Rejoin(use_count, join.use_signature or b""))
+        if self._is_leaving:
+            use_count = self.report.leave_use_count
+            leave = sign_leave(self.secret_key, network_id=identity.network_id, use_count=use_count)
+            needs_roster = time.time() * 1000 > self._leave_time_ms + _DEPARTURE_TIMEOUT_MS
+            session.send_message(messages.Depart(leave, needs_roster))
 
     def handle_message(self, session: Session, message: messages.GatewayMessage) -> None:
         match message:
@@ -293,6 +299,8 @@ class Node:
         is_new_count = (
             membership.use_count != use_count or self.report.leave_use_count != leave_use_count
         )
+        if is_new_count:  # A `node leave` after a crash must know which count was signed.
+            self._write_status()
         for recipient in self._sessions:
             if is_new_count or recipient is session:
                 self._request_membership_change(recipient)
@@ -325,7 +333,8 @@ class Node:
         is_final = membership.status in messages.FINAL_STATUSES
         if membership.status != "joining" and not (is_final and self._is_leaving):
             # If the network refuses the stored invite, the next start may replace it.
-            self.identity = replace(self.identity, has_joined=not is_final)
+            is_refused = is_final or membership.reason == messages.OTHER_INVITE_REASON
+            self.identity = replace(self.identity, has_joined=not is_refused)
         self._apply_limits()
         self._write_status()
         if is_final:

@@ -54,6 +54,8 @@ KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
 InnerRoots: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=SEGMENT_COUNT - 1)]
 NodeStatus: TypeAlias = Literal["joining", "active", "suspended", "left", "evicted", "rejected"]
 FINAL_STATUSES: Final = ("left", "evicted", "rejected")
+# With the status "active": the node could not return after leaving.
+OTHER_INVITE_REASON: Final = "this key joined with another invite; start the node with that one"
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True, gc=False):

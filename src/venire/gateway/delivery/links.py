@@ -27,6 +27,7 @@ class Link:
     membership: messages.MembershipUpdate | None = None
     leave: Leave | None = None
     needs_roster: bool = False
+    has_other_invite: bool = False  # The member presented an invite that it did not join with.
     append_time_ms: float = 0.0
 
     def close(self) -> None:
