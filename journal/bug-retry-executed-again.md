@@ -14,8 +14,8 @@ the source. A retry without a lookup is executed, as before.
 
 **Cost.** One more round trip to the source for each submission, and one key lookup there.
 
-**Still open.** A waiting request is bound only with its settlement, so its retry at a second gateway is
-executed there too. Both get the same outcome. Binding it with its `Commit` lets the other gateways
+**Second cause.** A waiting request is bound only with its settlement, so its retry at a second gateway was
+executed there too. Both got the same outcome. Binding it with its `Commit` lets the other gateways
 drop it before their checks. That was tried in the simulator, and passes the test, but breaks two promises:
 
 | Case | Bound at the settlement | Bound at the commit |
@@ -23,6 +23,15 @@ drop it before their checks. That was tried in the simulator, and passes the tes
 | A hedge, while the first gateway's checks are lost | Certified in 0.04 s | 2.64 s, after a takeover; the bound is 1.5 s |
 | 1,000 bulk items of 1.5 s, at one commit a second | At most 50 refused | 756 refused instead of getting 429 |
 
-The second gateway cannot tell a needless retry from a hedge of a stalled one without waiting, so the change was dropped.
-`test_retries_that_precede_the_binding_are_checked_by_one_gateway` in `tests/gateway/test_takeover.py` is
-the original test, and is expected to fail.
+That change was dropped. The duplicates were also why `light-overload` failed now and then: in the history of a failed
+run, each POST of one ID to all 12 gateways was followed by a rise in latency, once from 0.3 s to 1.7 s.
+
+**Second fix.** Gateways announce their batches beside their failure reports, and a later duplicate defers its commit for a
+bounded time. Nothing is bound earlier, so both promises hold. A light gateway sees no other gateway's `Settle`; on the
+announcement of one it binds its requests, and that round finishes them.
+
+**Tests.** `test_retries_that_precede_the_binding_are_checked_by_one_gateway` in `tests/gateway/test_takeover.py`,
+and `tests/gateway/test_announcements.py`.
+
+**Cost.** Two announcements per batch to each other gateway, of 8 bytes per request. A retry that follows a stalled or crashed
+gateway's start by less than 0.5 s waits for the rest of that time. A duplicate still takes its 12 workers' tasks, of about 150.

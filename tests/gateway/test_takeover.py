@@ -70,11 +70,6 @@ def test_acknowledged_retries_at_every_gateway_are_checked_by_one_gateway(cluste
     assert len(checking_gateways) == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a waiting request is bound only with its settlement, so each gateway executes it",
-)
 def test_retries_that_precede_the_binding_are_checked_by_one_gateway(cluster, clients):
     def record_task(source, _, task):
         if task.draw:

@@ -1,7 +1,7 @@
 """Drives the executor: feeds it requests, rounds, replies and time, and performs its effects."""
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from random import Random
 from typing import Final, Protocol
 
@@ -9,6 +9,7 @@ from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.executor import effects
+from venire.gateway.executor.announcements import Announcement
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import MAINTENANCE_INTERVAL_MS, Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
@@ -60,6 +61,7 @@ class Driver:
         # The requests without an outcome that this gateway executes, by key.
         self.requests: Mapping[bytes, Request] = self.executor.scheduler.requests
         self.statistics = BatchStatistics()
+        self.announcement_listeners: list[Callable[[Announcement], None]] = []
 
     def add_request(self, request: Request) -> None:
         """Queue an admitted or adopted request in place of any other with its key."""
@@ -87,6 +89,10 @@ class Driver:
     def handle_round(self, summary: RoundSummary) -> None:
         self.sender.set_epoch(summary.epoch)
         self._perform_effects(self.executor.handle_round(summary, now_ms=read_clock_ms()))
+
+    def handle_announcement(self, name: str, announcement: Announcement) -> None:
+        now_ms = read_clock_ms()
+        self._perform_effects(self.executor.handle_announcement(name, announcement, now_ms=now_ms))
 
     def handle_events(self, events: list[tuple[Link, messages.NodeMessage | None]]) -> None:
         now_ms = read_clock_ms()
@@ -149,6 +155,11 @@ class Driver:
                     deliver_message(messages.Echo(), links)
                 case effects.PrepareInputs():
                     self.sender.prepare_inputs(effect.task, effect.recipient_count)
+                case effects.AnnounceBatch():
+                    for handle_announcement in self.announcement_listeners:
+                        handle_announcement(effect.announcement)
+                case effects.BindRequests():
+                    self._binder.bind_requests(effect.request_keys)
                 case effects.RunJob():
                     self._tasks.start(self._run_job(effect))
                 case effects.AppendEntry():

@@ -1,16 +1,23 @@
 """Exchanges with every other gateway what each has itself seen fail, outside the log.
 
-A gateway subscribes at the peer port of each other one. TLS authenticates the reporter.
+A gateway subscribes at the peer port of each other one. TLS authenticates the reporter. The
+reports also carry the announcements of batches, for which they are sent early.
 """
 
 import asyncio
+from collections import deque
+from collections.abc import Callable
+from functools import partial
 from typing import Annotated, Final
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
+from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
+from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, Announcement
 from venire.gateway.store.interface import Store
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
@@ -23,21 +30,37 @@ from venire.transport.rates import TokenBucket
 _REPORT_INTERVAL_S: Final = 0.1
 # In intervals of the receiver's loop, so that its own stall expires nothing.
 _EXPIRY_INTERVAL_COUNT: Final = 20
-_MAX_REPORT_SIZE_BYTES: Final = MAX_REFERENCE_SIZE // 8 + 256 * MAX_CACHE_COUNT
+_MAX_ANNOUNCEMENT_COUNT: Final = 4  # In one report. Older ones are dropped.
+_MAX_REPORT_SIZE_BYTES: Final = (
+    MAX_REFERENCE_SIZE // 8
+    + 256 * MAX_CACHE_COUNT
+    + 2 * _MAX_ANNOUNCEMENT_COUNT * MAX_PREFIXES_SIZE_BYTES
+)
+# With the periodic reports, that stays within each subscriber's budget.
+_EARLY_REPORTS_PER_SECOND: Final = 8
 
 
 class FailureReport(Message, frozen=True):
     members: bytes  # A bitmap of invite indices.
     cache_addresses: Annotated[list[str], Meta(max_length=MAX_CACHE_COUNT)]
+    announcements: Annotated[
+        tuple[Announcement, ...], Meta(max_length=_MAX_ANNOUNCEMENT_COUNT)
+    ] = ()
 
 
 class _Subscription(MessageConnection[FailureReport]):
     decoder = msgspec.msgpack.Decoder(FailureReport)
 
-    def __init__(self, mesh: PeerMesh, budget: TokenBucket) -> None:
+    def __init__(
+        self,
+        mesh: PeerMesh,
+        budget: TokenBucket,
+        handle_announcement: Callable[[Announcement], None],
+    ) -> None:
         super().__init__(max_frame_size_bytes=_MAX_REPORT_SIZE_BYTES, max_buffer_size_bytes=1024)
         self._mesh = mesh
         self._budget = budget
+        self._handle_announcement = handle_announcement
         self._report: FailureReport | None = None
         self._silent_interval_count = 0
 
@@ -57,6 +80,8 @@ class _Subscription(MessageConnection[FailureReport]):
         if not self._budget.take_token(self.last_received_s):
             raise PeerError("the gateway sent too many failure reports")
         self._report, self._silent_interval_count = message, 0
+        for announcement in message.announcements:
+            self._handle_announcement(announcement)
 
 
 class ReportExchange:
@@ -67,6 +92,12 @@ class ReportExchange:
         self._mesh = mesh
         self._dialers = DialerSet(self._dial_gateway)
         self._subscriptions: dict[str, _Subscription] = {}
+        self._report = FailureReport(b"", [])
+        self._names: list[str] = []  # Of the other gateways.
+        self._unsent: deque[Announcement] = deque(maxlen=_MAX_ANNOUNCEMENT_COUNT)
+        rate = _EARLY_REPORTS_PER_SECOND
+        self._early_budget = TokenBucket(tokens_per_second=rate, capacity=rate)
+        driver.announcement_listeners.append(self._announce_batch)
 
     async def run(self) -> None:
         try:
@@ -85,13 +116,13 @@ class ReportExchange:
             if spec.name != self._store.name and policy.rules_version >= 3
         }
         self._dialers.set_targets(addresses.items())
-        sender = self._driver.sender
-        own_report = FailureReport(executor.detector.build_report(), sender.get_failed_addresses())
-        frame = encode_message(own_report)
+        sender, self._names = self._driver.sender, list(addresses)
+        self._report = FailureReport(
+            executor.detector.build_report(), sender.get_failed_addresses()
+        )
+        self._send_report()
         reports = {}
         for name in addresses:
-            if subscriber := self._mesh.failure_subscribers.get(name):
-                subscriber.send_frame(frame)
             subscription = self._subscriptions.get(name)
             if subscription and (report := subscription.count_interval()):
                 reports[name] = report
@@ -100,9 +131,22 @@ class ReportExchange:
             address for report in reports.values() for address in report.cache_addresses
         )
 
+    def _announce_batch(self, announcement: Announcement) -> None:
+        self._unsent.append(announcement)
+        if self._early_budget.take_token(read_clock_ms() / 1000):
+            self._send_report()
+
+    def _send_report(self) -> None:
+        frame = encode_message(replace(self._report, announcements=tuple(self._unsent)))
+        self._unsent.clear()
+        for subscriber in filter(None, map(self._mesh.failure_subscribers.get, self._names)):
+            subscriber.send_frame(frame)
+
     async def _dial_gateway(self, name: str, address: str) -> None:
+        handle_announcement = partial(self._driver.handle_announcement, name)
+
         def create_connection() -> _Subscription:
-            self._subscriptions[name] = _Subscription(self._mesh, budget)
+            self._subscriptions[name] = _Subscription(self._mesh, budget, handle_announcement)
             return self._subscriptions[name]
 
         # It covers the backlog after a pause of this gateway, and outlives connections.

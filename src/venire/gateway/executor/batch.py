@@ -146,13 +146,20 @@ class Batch:
     def is_drawn(self) -> bool:
         return bool(self._commit and self._commit.checks)
 
+    def has_committed(self) -> bool:
+        return self._commit_count > 0
+
+    def is_deferred(self, now_ms: float) -> bool:
+        """Return whether the first commit waits for another gateway's batch."""
+        return not self.has_committed() and now_ms < self._next_commit_time_ms
+
     def has_replaced_commit(self) -> bool:
         return self._commit_count > 1
 
     def postpone_commit(self, time_ms: float) -> None:
         """Discard the undrawn commit but keep the claims, and commit again at `time_ms`."""
         self._commit = None
-        self._next_commit_time_ms = self._progress_time_ms = time_ms
+        self._next_commit_time_ms = time_ms
 
     def is_awaiting_replies(self) -> bool:
         return self._pipeline.is_awaiting_replies() or any(
@@ -173,7 +180,8 @@ class Batch:
                 timeout_ms = 0.0
             elif not any(check.is_exhausted for check in commit.checks):
                 timeout_ms = max(timeout_ms, _LOG_TIMEOUT_MS)
-        return now_ms - self._progress_time_ms >= timeout_ms and not self.is_awaiting_replies()
+        start_ms = max(self._progress_time_ms, self._next_commit_time_ms)
+        return now_ms - start_ms >= timeout_ms and not self.is_awaiting_replies()
 
     def advance(self, epoch: Epoch, now_ms: float) -> list[Effect]:
         """Send tasks to the missing workers or checkers, or commit to the workers' claims."""

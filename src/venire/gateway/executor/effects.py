@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Final, TypeAlias
 
+from venire.gateway.executor.announcements import Announcement
 from venire.protocol.entries import Entry
 from venire.protocol.messages import Task
 
@@ -31,6 +32,20 @@ class PrepareInputs:
 
     task: Task
     recipient_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class AnnounceBatch:
+    """The other gateways' drivers pass it to `Executor.handle_announcement`."""
+
+    announcement: Announcement
+
+
+@dataclass(frozen=True, slots=True)
+class BindRequests:
+    """The round of their `Accept` tells a light gateway that another one has settled them."""
+
+    request_keys: list[bytes]
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,4 +77,13 @@ class BatchReport:
     signer_counts: list[int]
 
 
-Effect: TypeAlias = SendTask | SendPings | PrepareInputs | AppendEntry | RunJob | BatchReport
+Effect: TypeAlias = (
+    SendTask
+    | SendPings
+    | PrepareInputs
+    | AnnounceBatch
+    | BindRequests
+    | AppendEntry
+    | RunJob
+    | BatchReport
+)

@@ -8,8 +8,18 @@ from itertools import count
 from random import Random
 from typing import Any, Final, NamedTuple
 
+from msgspec.structs import replace
+
+from venire.gateway.executor.announcements import MAX_DEFERRAL_MS, Announcement, PeerBatches
 from venire.gateway.executor.batch import Batch, GatewayIdentity
-from venire.gateway.executor.effects import AppendEntry, Effect, RunJob, SendPings
+from venire.gateway.executor.effects import (
+    AnnounceBatch,
+    AppendEntry,
+    BindRequests,
+    Effect,
+    RunJob,
+    SendPings,
+)
 from venire.gateway.executor.failure_detector import FailureDetector
 from venire.gateway.executor.latency import MAX_SLOWDOWN, compute_ttl_ms
 from venire.gateway.executor.pings import PING_INTERVAL_MS, Pinger
@@ -62,6 +72,9 @@ class Executor:
         self._batches: dict[int, Batch] = {}
         # The batches that are running or that await a reply.
         self._timed_batches: dict[Batch, None] = {}
+        self._peer_batches = PeerBatches(identity.name)
+        self._announcements: dict[Batch, Announcement] = {}  # Of the running batches.
+        self._log_time_ms = 0
         self._evictions: dict[bytes, list[Evict]] = {}  # Unverified, by public key.
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
         self._timer_time_ms = self._progress_time_ms = self._sweep_time_ms = now_ms
@@ -74,7 +87,9 @@ class Executor:
     def is_stalled(self, *, now_ms: float) -> bool:
         """Return whether batches have run for far longer than usual without any settlement."""
         duration_ms = self.scheduler.duration.median_ms
-        return self._has_work() and now_ms - self._progress_time_ms > compute_ttl_ms(duration_ms)
+        return self._has_work(now_ms) and now_ms - self._progress_time_ms > compute_ttl_ms(
+            duration_ms
+        )
 
     def handle_reply(self, public_key: bytes, reply: TaskReply, *, now_ms: float) -> list[Effect]:
         """`public_key` must be the authenticated sender of `reply`."""
@@ -94,6 +109,14 @@ class Executor:
         """Take the unexpired report of each other gateway, by its name."""
         self.detector.apply_reports(reports.values())
         self._pinger.set_gateways(self._identity.name, list(reports))
+
+    def handle_announcement(
+        self, name: str, announcement: Announcement, *, now_ms: float
+    ) -> list[Effect]:
+        """`name` must be that of the authenticated sender."""
+        self._peer_batches.add_announcement(name, announcement, now_ms)
+        batches = list(self._announcements)
+        return [effect for batch in batches for effect in self._defer_duplicate(batch, now_ms)]
 
     def handle_cached_delivery(
         self, task_id: int, public_keys: Iterable[bytes], fallback_ms: float, round_trip_count: int
@@ -118,7 +141,7 @@ class Executor:
     def handle_round(self, summary: RoundSummary, *, now_ms: float) -> list[Effect]:
         """Process each signed round in order."""
         header, epoch = summary.signed_header.header, summary.epoch
-        self.has_handled_round = True
+        self.has_handled_round, self._log_time_ms = True, header.time_ms
         if epoch is not self._epoch or header.dishonest_count != self._dishonest_count:
             self._epoch, self._dishonest_count = epoch, header.dishonest_count
             self.detector.set_epoch(epoch, dishonest_count=header.dishonest_count)
@@ -157,6 +180,7 @@ class Executor:
             self._sweep_time_ms = now_ms + PING_INTERVAL_MS
             self.scheduler.round_trip_ms = self.detector.round_trip_ms
             self.detector.expire_records(now_ms)
+            self._peer_batches.expire_announcements(now_ms)
         if self._evictions and now_ms >= self._eviction_time_ms:
             interval_ms = _EVICTION_INTERVAL_MS * len(self._epoch.policy.gateways)
             self._eviction_time_ms = now_ms + interval_ms
@@ -182,7 +206,31 @@ class Executor:
                 worker_pools=self._worker_pools[plan.requests[0].model_id],
             )
             self._timed_batches[batch] = None
-            effects += batch.advance(self._epoch, now_ms)
+            self._announcements[batch] = self._peer_batches.build_announcement(plan.requests)
+            effects.append(AnnounceBatch(self._announcements[batch]))
+            effects += self._defer_duplicate(batch, now_ms) + batch.advance(self._epoch, now_ms)
+        return effects
+
+    def _defer_duplicate(self, batch: Batch, now_ms: float) -> list[Effect]:
+        """The checks are most of a batch's cost. Half of its time to a deadline remains."""
+        own = self._announcements[batch]
+        if batch.has_committed() or own.is_settled:
+            return []
+        effects: list[Effect] = []
+        timeout_ms = self.scheduler.estimate_batch_timeout_ms()
+        if self._peer_batches.is_settled(batch.requests):
+            self._announcements[batch] = replace(own, is_settled=True)
+            effects.append(BindRequests([request.key for request in batch.requests]))
+            time_ms = now_ms + timeout_ms
+        else:
+            time_ms = self._peer_batches.compute_commit_time_ms(
+                batch.requests, rank=own.rank, timeout_ms=timeout_ms
+            )
+        if time_ms > now_ms:
+            remaining_ms = min(item.deadline_ms for item in batch.requests) - self._log_time_ms
+            max_time_ms = batch.plan.start_time_ms + min(remaining_ms / 2, MAX_DEFERRAL_MS)
+            batch.plan.is_deferred = True
+            batch.postpone_commit(min(time_ms, max_time_ms))
         return effects
 
     def _apply_policy(self) -> None:
@@ -197,11 +245,13 @@ class Executor:
             for model_id in manifests
         }
 
-    def _has_work(self) -> bool:
-        """Return whether a batch is running, or waits to be repeated."""
+    def _has_work(self, now_ms: float) -> bool:
+        """Return whether a batch is running and not deferred, or waits to be repeated."""
         scheduler = self.scheduler
         is_retrying = scheduler.requests and self._retry_time_ms > self._progress_time_ms
-        return bool(scheduler.plans or is_retrying)
+        return bool(is_retrying) or not all(
+            batch.is_deferred(now_ms) for batch in self._announcements
+        )
 
     def _find_batch(self, entry: Entry) -> Batch | None:
         if not isinstance(entry, Commit | Settle) or not self._timed_batches:
@@ -219,8 +269,9 @@ class Executor:
             self._progress_time_ms, self._retry_delay_ms = now_ms, MAINTENANCE_INTERVAL_MS
             report = batch.handle_settlement(logged.entry.evidence, logged.position, now_ms)
             self._collect_evictions(batch, now_ms)
+            announcement = replace(self._announcements[batch], is_settled=True)
             self._close_batch(batch, now_ms)
-            return [report]
+            return [report, AnnounceBatch(announcement)]
         if not batch.is_needed():
             self._close_batch(batch, now_ms)
         elif not batch.is_drawn() and not batch.is_allowed(summary.epoch):
@@ -242,7 +293,7 @@ class Executor:
             self._evictions.setdefault(proof.public_key, []).append(proof)
 
     def _expire_batches(self, *, cutoff_ms: float, now_ms: float) -> None:
-        if not self._has_work():
+        if not self._has_work(now_ms):
             self._progress_time_ms = now_ms
         for batch_id, batch in list(self._batches.items()):
             if batch.is_closed:
@@ -268,4 +319,5 @@ class Executor:
 
     def _close_batch(self, batch: Batch, now_ms: float) -> None:
         batch.close(now_ms)
+        del self._announcements[batch]
         self.scheduler.finish_batch(batch.plan, now_ms)

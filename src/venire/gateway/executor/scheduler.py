@@ -60,6 +60,7 @@ class BatchPlan:
     is_background: bool
     start_time_ms: float
     delay_ms: float = 0.0  # How long its stages have queued so far.
+    is_deferred: bool = False  # Whether it has waited for another gateway's batch.
 
 
 class Scheduler:
@@ -110,6 +111,10 @@ class Scheduler:
     def get_congestion(self) -> float:
         """Return the queueing delay as a share of its target, up to 1."""
         return min(self._get_delay_ms() / TARGET_DELAY_MS, 1.0)
+
+    def estimate_batch_timeout_ms(self) -> float:
+        """Return the time after which another gateway's batch is late."""
+        return max(TARGET_DELAY_MS, 2 * self.duration.median_ms, 2 * self._get_delay_ms())
 
     def count_overlapping_batches(self) -> float:
         """Return 1, plus the batches that start during another's round trips to the pool.
@@ -206,7 +211,7 @@ class Scheduler:
         if not (self.background.queue.flows or self._is_running(self.background)):
             self.background.window.restart()
         self.plans.remove(plan)
-        if not all(request.is_active for request in plan.requests):
+        if not (plan.is_deferred or all(request.is_active for request in plan.requests)):
             self.duration.add_sample(
                 cost_ms=sum(plan.costs_ms.values()), duration_ms=now_ms - plan.start_time_ms
             )

@@ -1,0 +1,87 @@
+"""Lets one gateway check a batch whose requests were sent to several at the same time.
+
+An announcement is advisory: a false one delays a commit by a bounded time, or binds a running
+request early.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator, Sequence
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from venire.gateway.executor.latency import MIN_TTL_MS
+from venire.gateway.executor.request import Request
+from venire.protocol.limits import MAX_BATCH_SIZE
+from venire.protocol.messages import Message
+
+MAX_DEFERRAL_MS: Final = MIN_TTL_MS
+# A false match only delays a commit.
+_PREFIX_SIZE_BYTES: Final = 8
+MAX_PREFIXES_SIZE_BYTES: Final = MAX_BATCH_SIZE * _PREFIX_SIZE_BYTES
+_MAX_RANK: Final = 255
+_MAX_COUNT_PER_GATEWAY: Final = 64
+
+
+class Announcement(Message, frozen=True):
+    """A batch that has started or settled. The lowest rank and gateway name take precedence."""
+
+    # Above that of each batch which was then known to contain this one.
+    rank: Annotated[int, Meta(ge=0, le=_MAX_RANK)]
+    # Of the input commitments, which only a gateway that knows the texts can compute.
+    prefixes: Annotated[bytes, Meta(max_length=MAX_PREFIXES_SIZE_BYTES)]
+    is_settled: bool = False
+
+
+class PeerBatches:
+    def __init__(self, gateway_name: str) -> None:
+        self._name = gateway_name
+        # By gateway name: its latest announcements, with their arrival times.
+        self._announcements: defaultdict[str, deque[tuple[float, Announcement]]] = defaultdict(
+            lambda: deque(maxlen=_MAX_COUNT_PER_GATEWAY)
+        )
+
+    def add_announcement(self, name: str, announcement: Announcement, now_ms: float) -> None:
+        self._announcements[name].append((now_ms, announcement))
+
+    def expire_announcements(self, now_ms: float) -> None:
+        for announcements in self._announcements.values():
+            while announcements and announcements[0][0] < now_ms - MAX_DEFERRAL_MS:
+                announcements.popleft()
+
+    def build_announcement(self, requests: Sequence[Request]) -> Announcement:
+        ranks = [item.rank + 1 for _, _, item in self._iterate_matches(requests)]
+        prefixes = [request.input_commitment[:_PREFIX_SIZE_BYTES] for request in requests]
+        return Announcement(min(max(ranks, default=0), _MAX_RANK), b"".join(prefixes))
+
+    def is_settled(self, requests: Sequence[Request]) -> bool:
+        return any(item.is_settled for _, _, item in self._iterate_matches(requests))
+
+    def compute_commit_time_ms(
+        self, requests: Sequence[Request], *, rank: int, timeout_ms: float
+    ) -> float:
+        """Return when each gateway with precedence has had `timeout_ms`, in turn, to settle.
+
+        Only its first announcement counts, so repeating a batch does not extend its time.
+        """
+        start_times_ms: dict[str, float] = {}
+        for name, time_ms, item in self._iterate_matches(requests):
+            if (item.rank, name) < (rank, self._name):
+                start_times_ms.setdefault(name, time_ms)
+        end_ms = 0.0
+        for time_ms in sorted(start_times_ms.values()):
+            end_ms = max(end_ms, time_ms) + timeout_ms
+        return end_ms
+
+    def _iterate_matches(
+        self, requests: Sequence[Request]
+    ) -> Iterator[tuple[str, float, Announcement]]:
+        """Yield the batches that contain all of `requests`. One more request shares the checks."""
+        first_prefix = requests[0].input_commitment[:_PREFIX_SIZE_BYTES]
+        for name, announcements in self._announcements.items():
+            for time_ms, item in announcements:
+                if first_prefix in item.prefixes and all(
+                    request.input_commitment[:_PREFIX_SIZE_BYTES] in item.prefixes
+                    for request in requests
+                ):
+                    yield name, time_ms, item
