@@ -352,6 +352,21 @@ async def test_cpu_budget_leaves_most_of_a_busy_loop_free():
     assert 20 * 0.002 / (time.monotonic() - start_time_s) < 0.2
 
 
+@pytest.mark.parametrize("is_key_valid", [True, False])
+async def test_first_request_counts_as_anonymous_only_without_a_valid_key(
+    server, monkeypatch, is_key_valid
+):
+    monkeypatch.setattr(connections, "_MAX_ANONYMOUS_SIZE_BYTES", 10_000)
+    await server.start()
+    api_key = server.api_keys[0] if is_key_valid else generate_api_key()
+    head = (
+        "POST /echo HTTP/1.1\r\nHost: localhost\r\nContent-Length: 8000\r\n"
+        f"Authorization: Bearer {api_key}\r\nConnection: close\r\n\r\n"
+    )
+    reader, _ = await server.connect(head.encode() + bytes(8000))
+    assert (await read_until_closed(reader))[:12] == b"HTTP/1.1 200" * is_key_valid
+
+
 def test_plain_http_is_refused_outside_loopback(monkeypatch):
     monkeypatch.setattr(socket, "create_server", None)
     with pytest.raises(ConfigError, match="not a loopback address"):

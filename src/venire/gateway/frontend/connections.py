@@ -147,7 +147,13 @@ class _Connection(web.RequestHandler):
             if self._waiter and not self._waiter.done():
                 self._waiter.set_result(None)
         self._input_size_bytes += len(data)
-        self._update_budget()
+        message = self._messages[0][0] if self._messages and not self._tenant_id else None
+        # A burst of first requests could exceed the anonymous budget before any handler runs.
+        if isinstance(message, RawRequestMessage) and "Authorization" in message.headers:
+            tenant_id = self._router.identify_tenant(message.headers["Authorization"])
+            self._update_caller(tenant_id, self._has_reservation)
+        else:
+            self._update_budget()
 
     async def serve_request(self, request: web.BaseRequest) -> web.StreamResponse:
         if request._message is ERROR:

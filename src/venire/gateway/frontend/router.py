@@ -73,6 +73,10 @@ class Router:
         self._response_counter.add_response(response.status, is_tenant_call=is_tenant_call)
         return response
 
+    def identify_tenant(self, authorization: str) -> bytes:
+        """Return an empty tenant ID unless `authorization` has a valid API key."""
+        return self._backend.authenticator.identify_caller(authorization).tenant.tenant_id
+
     def _match_route(self, method: str, path: str) -> tuple[Route, tuple[str, ...]]:
         routes, arguments = self._match_path(path)
         if route := routes.get(method):
