@@ -22,11 +22,28 @@ prefix must accept both. The other places for a check fail too:
 | A signer judges by its own clock | Signers on both sides of the limit cut different headers, and may sign no second one, so the network stops. |
 | A signer withholds its share | It would have to sign the same round later. |
 | The log member admits a `Settle` only for a recent commit | It cannot validate entries. A gateway could repeat the commit, and a restarted member knows no commit's age. |
+| The log member holds a `Settle` while log time is stale | It would have to compute log time, which takes the policy's signers, and so a ledger. |
 
-**Why it is open.** A fix needs a rules version in which a `Settle` carries a threshold of signers' timestamps, or
-takes effect only after three later readings. The first adds a round trip and a field to every settlement. The second
-adds up to a tick of 0.3 s to every answer, and settlements that stay pending across rounds to the ledger, catch-up and
-the audit. Neither was built.
+**Attempt.** `experiments/archive/rules_version_4.patch` adds a rules version 4. A valid `Settle` certifies its requests only
+once three signers' readings name its round or a later one, which shows that they followed it, and lie within the window. The
+prototype keeps the waiting settlements in memory, and omits restarts, catch-up and the audit. In the simulator, with 10 nodes
+and 200 requests for each of three seeds:
+
+| | Version 3 | Version 4 |
+| --- | --- | --- |
+| p50, simulated ms | 47 to 49 | 203 to 209 |
+| p99, simulated ms | 61 to 63 | 312 to 328 |
+| A `Settle` after three signers were down for 60 s | Certified | Dropped |
+| A timely `Settle`, 30 ms before that outage | Certified | Dropped |
+
+**Why it is open.** The rule closes the window, but it adds about 155 ms to the median answer, which takes 110 ms on 4,000 nodes,
+and an outage discards timely settlements, whose batches must run again. Signers that append a reading after each
+`Settle` would wait less, for five more entries and one more round per batch. The other rule, a threshold of signers'
+timestamps over the evidence inside the `Settle`, adds a round trip and a field instead. Neither variant was built.
+
+Any of them needs version 4 in every header, which clients of 0.3.0 reject: against a local network with the patch, their
+`venire infer` failed with ``Expected `int` <= 3``.
 
 **Test.** `test_settlement_is_invalid_a_minute_after_its_commit` in `tests/signer/test_clocks.py`, which
-is expected to fail.
+is expected to fail. It asserts the entry's verdict. Under the prototype's rule it would have to assert the request's outcome, and
+under timestamps it would have to delay the votes, since a late copy of timely evidence is harmless.
