@@ -11,14 +11,22 @@ beacon has signed, which it fetches from its source. It answers 503 until either
 signature would not do, because a key is rotated when it has leaked. Demanding the present key would stop the light
 gateways of every network that has rotated and not changed a tenant since.
 
-**Still open.** A source can replay an earlier entry, or, in a network that began with tenants files, omit the entry and
-forge a file. A signed round proves that an entry was valid, and not that it is the latest. Remembering the latest round
-would not survive a restart, nor stop a source that withholds a change. Proving that no later entry exists takes every
-round, which is what a light gateway exists to avoid, or the entry's hash in the signed header, which is a new header
-format for every verifier. The source can itself do all that a forged key allows.
+**Earlier tenants.** That left a source free to replay an earlier entry, or, in a network that began with tenants files, to
+omit the entry and forge a file. A signed round proves that an entry was valid, and not that it is the latest. The entry's
+hash in the header would, but clients of 0.3.0 reject such a header.
 
-**Tests.** `tests/gateway/test_light_tenants.py`. `test_light_gateway_rejects_earlier_tenants` is expected to fail. There is
-no script.
+A light gateway is connected to every ledger gateway, so each now sends it the signed round of the latest change, on
+connecting and on each change. It keeps the proof with the highest round. Its source's row counts only if it is that
+change, or names it in `previous_hash`. The round in the row would not do, because the source chooses it. The proof includes
+the previous header, without which the entries of several rounds could pass as the last one's.
 
-**Cost.** One signature check per change of the tenants. If the operator key has been rotated since that change, a light
-gateway starts about 0.2 s later.
+**Still open.** A source can hide a change until another ledger gateway's proof arrives, so for as long as the light gateway
+reaches no other. Refusing to serve then would make light gateways fail while one ledger gateway still serves, and reading
+the log costs what a light gateway exists to avoid. The source can itself do all that a hidden revocation allows.
+
+**Tests.** `tests/gateway/test_light_tenants.py`, from `test_light_gateway_rejects_earlier_tenants` on.
+`test_light_gateway_that_reaches_only_its_source_rejects_earlier_tenants` is expected to fail. There is no script.
+
+**Cost.** One pairing check per change of the tenants, and one copy of the entry from each ledger gateway. A new message,
+which only light gateways that announce it receive. A source of 0.3.0 sends none, so a change that lacks the present
+operator key's signature, or is two ahead of the latest proof, causes about 0.2 s of 503 while its proof is fetched.

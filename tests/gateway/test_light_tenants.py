@@ -8,19 +8,23 @@ from tests.gateway.test_light import alter_rounds
 from tests.gateway.test_tenant_directory import (
     FIRST,
     PLANTED,
-    append_entry,
+    SECOND,
     change_policy,
     list_accepted_keys,
+    publish_file,
     start_network,
     store_tenant,
 )
 from tests.simulation.clients import TENANT
 from venire.gateway.keyring import Keyring
+from venire.gateway.store.feed import _FeedConnection
+from venire.gateway.store.feed_messages import TenantsProof
 from venire.gateway.tenants import encrypt_tenants
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol import ed25519
 from venire.protocol.authorization import sign_tenants
-from venire.protocol.entries import ChangeTenants
+from venire.protocol.entries import ChangeTenants, encode_record, redact_round
+from venire.protocol.errors import VerificationError
 
 
 @pytest.mark.parametrize("is_rotated", [False, True])
@@ -58,15 +62,49 @@ def test_light_gateway_rejects_tenants_that_a_replaced_operator_key_signs(monkey
         assert "planted" not in list_accepted_keys(cluster, "gateway-2")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No header names the latest tenants")
+def append_change(cluster, api_keys):
+    keys = cluster.keys
+    value = encrypt_tenants([replace(TENANT, keys=api_keys)], Keyring(keys.gateway_secret, bytes))
+    previous = msgspec.msgpack.decode(get_tenants_row(cluster).value, type=ChangeTenants)
+    signer = {"network_id": keys.network_id, "operator_secret": keys.operator_secret}
+    cluster.log.append_record(encode_record(sign_tenants(value, previous, **signer)))
+
+
+def change_keys(cluster, api_keys):
+    append_change(cluster, api_keys)
+    cluster.loop.run_for(1.5)
+
+
+def alter_proofs(monkeypatch, alter_proof, *, names=("gateway-0",)):
+    """Pass each proof of the gateways `names` through `alter_proof`, which may return None."""
+    send_message = _FeedConnection.send_message
+
+    def send_altered(connection, message):
+        if isinstance(message, TenantsProof) and connection.transport.process.name in names:
+            message = alter_proof(message)
+        return message is None or send_message(connection, message)
+
+    monkeypatch.setattr(_FeedConnection, "send_message", send_altered)
+
+
+def replay_tenants(monkeypatch, row):
+    """Make gateway-0 present `row` as the latest tenants."""
+    alter_proofs(monkeypatch, lambda _: None)
+    alter_rounds(monkeypatch, lambda message: replace(message, records={TENANTS_RECORD_KEY: row}))
+
+
+def restart_gateway(cluster, name):
+    (machine := cluster.machines[name]).process.crash()
+    cluster.loop.run_for(0.1)
+    cluster.start_machine(machine)
+    cluster.loop.run_for(3)
+
+
 def test_light_gateway_rejects_earlier_tenants(monkeypatch):
     with start_network(3) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
-        keys, row = cluster.keys, get_tenants_row(cluster)
-        value = encrypt_tenants([replace(TENANT, keys=[])], Keyring(keys.gateway_secret, bytes))
-        previous = msgspec.msgpack.decode(row.value, type=ChangeTenants)
-        signer = {"network_id": keys.network_id, "operator_secret": keys.operator_secret}
-        append_entry(cluster, sign_tenants(value, previous, **signer))
+        row = get_tenants_row(cluster)
+        change_keys(cluster, [])
         if list_accepted_keys(cluster, "gateway-2"):
             pytest.fail("the revocation did not take effect")
         records = {TENANTS_RECORD_KEY: row}
@@ -75,17 +113,122 @@ def test_light_gateway_rejects_earlier_tenants(monkeypatch):
         assert list_accepted_keys(cluster, "gateway-2") == []
 
 
+@pytest.mark.parametrize(("round_offset", "expected"), [(0, ["second"]), (10**6, [])])
+def test_light_gateway_learns_of_a_change_that_its_source_hides(
+    monkeypatch, round_offset, expected
+):
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, keys=[FIRST])
+        row = get_tenants_row(cluster)
+        replay_tenants(monkeypatch, replace(row, version=row.version + round_offset))
+        change_keys(cluster, [SECOND])
+        assert list_accepted_keys(cluster, "gateway-2") == expected
+        restart_gateway(cluster, "gateway-2")
+        assert list_accepted_keys(cluster, "gateway-2") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No header names the latest tenants")
+def test_light_gateway_that_reaches_only_its_source_rejects_earlier_tenants(monkeypatch):
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, keys=[FIRST])
+        cluster.machines["gateway-1"].process.crash()
+        replay_tenants(monkeypatch, get_tenants_row(cluster))
+        change_keys(cluster, [])
+        assert list_accepted_keys(cluster, "gateway-2") == []
+
+
+def test_earlier_tenants_cannot_be_proven_for_a_later_round(monkeypatch):
+    with start_network(3) as (cluster, _):
+        proofs = []
+        alter_proofs(monkeypatch, lambda proof: proofs.append(proof) or proof)
+        store_tenant(cluster, keys=[FIRST])
+        change_keys(cluster, [SECOND])
+        first, tables = proofs[0], cluster.read_tables("gateway-0")
+        numbers = range(first.signed.header.round, get_tenants_row(cluster).version + 2)
+        rounds = [redact_round(tables.read_public_round(number)) for number in numbers]
+        joined = tuple(logged for signed in rounds for logged in signed.entries)
+        later_header = replace(first.signed.header, round=numbers[-1])
+        directory = cluster.gateways[cluster.machines["gateway-2"].process].tenant_directory
+        for forged in (
+            replace(first, signed=replace(rounds[-1], entries=joined)),
+            replace(first, signed=replace(first.signed, header=later_header)),
+            replace(first, signed=rounds[-1], previous=rounds[-2].header),
+        ):
+            with pytest.raises(VerificationError, match="no such change"):
+                directory.add_proof(forged)
+        cluster.loop.run_for(1)
+        assert list_accepted_keys(cluster, "gateway-2") == ["second"]
+
+
+def test_invalid_proofs_of_one_ledger_gateway_do_not_stop_a_light_gateway(monkeypatch):
+    with start_network(3) as (cluster, _):
+        alter_proofs(
+            monkeypatch,
+            lambda proof: replace(
+                proof, signed=replace(proof.signed, header=replace(proof.previous, round=10**6))
+            ),
+        )
+        store_tenant(cluster, keys=[FIRST])
+        assert list_accepted_keys(cluster, "gateway-2") == ["first"]
+
+
+@pytest.mark.parametrize("silent_names", [(), ("gateway-0",), ("gateway-0", "gateway-1")])
+def test_changes_of_the_tenants_do_not_interrupt_a_light_gateway(monkeypatch, silent_names):
+    """Ledger gateways of 0.3.0 send no proof."""
+    with start_network(3) as (cluster, _):
+        alter_proofs(monkeypatch, lambda _: None, names=silent_names)
+        store_tenant(cluster, keys=[FIRST])
+        for api_keys in ([FIRST, SECOND], [FIRST], [FIRST, SECOND]):
+            append_change(cluster, api_keys)
+            for _ in range(20):
+                cluster.loop.run_for(0.01)
+                assert "first" in list_accepted_keys(cluster, "gateway-2")
+        cluster.loop.run_for(1)
+        assert list_accepted_keys(cluster, "gateway-2") == ["first", "second"]
+
+
+def test_ledger_gateway_proves_a_change_that_it_installed_in_a_catch_up(monkeypatch):
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, keys=[FIRST])
+        (machine := cluster.machines["gateway-1"]).process.crash()
+        replay_tenants(monkeypatch, get_tenants_row(cluster))
+        change_keys(cluster, [SECOND])
+        cluster.loop.run_for(60)
+        cluster.start_machine(machine)
+        cluster.loop.run_for(5)
+        assert list_accepted_keys(cluster, "gateway-2") == ["second"]
+
+
+def test_light_gateway_ignores_a_forged_file_after_the_import(monkeypatch):
+    with start_network(2) as (cluster, _):
+        publish_file(cluster, "gateway-0", [PLANTED])
+        assert list_accepted_keys(cluster, "gateway-2") == ["planted"]
+
+        def omit_tenants(message):
+            records = {
+                key: row for key, row in message.records.items() if key != TENANTS_RECORD_KEY
+            }
+            return replace(message, records=records)
+
+        alter_proofs(monkeypatch, lambda _: None)
+        alter_rounds(monkeypatch, omit_tenants)
+        change_policy(cluster, rules_version=3)
+        store_tenant(cluster, keys=[FIRST])
+        assert list_accepted_keys(cluster, "gateway-2") == ["first"]
+
+
 def get_tenants_row(cluster):
     gateway = cluster.gateways[cluster.machines["gateway-0"].process]
     return gateway.follower.get_records()[TENANTS_RECORD_KEY]
 
 
-def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed():
+@pytest.mark.parametrize("silent_names", [(), ("gateway-0", "gateway-1")])
+def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed(
+    monkeypatch, silent_names
+):
     with start_network(3) as (cluster, _):
+        alter_proofs(monkeypatch, lambda _: None, names=silent_names)
         store_tenant(cluster, keys=[FIRST])
         change_policy(cluster, operator_key=ed25519.derive_public_key(b"\1" * 32))
-        (light := cluster.machines["gateway-2"]).process.crash()
-        cluster.loop.run_for(0.1)
-        cluster.start_machine(light)
-        cluster.loop.run_for(3)
+        restart_gateway(cluster, "gateway-2")
         assert list_accepted_keys(cluster, "gateway-2") == ["first"]

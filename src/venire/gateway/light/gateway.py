@@ -17,6 +17,7 @@ from venire.gateway.light.sources import Sources
 from venire.gateway.light.store import RemoteStore
 from venire.gateway.messages import CallHandler
 from venire.gateway.secret_file import SecretFile
+from venire.gateway.store.feed_messages import TenantsProof
 from venire.gateway.store.interface import RoundUpdate
 from venire.ledger.rocks import StoreError
 from venire.protocol.entries import Accept
@@ -37,7 +38,7 @@ class LightGateway(Gateway):
     ) -> None:
         genesis = decode_genesis(config.genesis_path.read_bytes())
         self._data_directory = config.data_directory
-        self._sources = Sources(config)
+        self._sources = Sources(config, self._handle_tenants_proof)
         self._remote_store = RemoteStore(config, genesis, self._sources, children.pools)
         self._calls = RemoteCalls(self._sources)
         # It only accepts subscriptions to failure reports.
@@ -57,6 +58,9 @@ class LightGateway(Gateway):
 
     def _create_frontend_handler(self) -> CallHandler:
         return BindingLookups(self._sources, self._router)
+
+    def _handle_tenants_proof(self, proof: TenantsProof) -> None:
+        self.tenant_directory.add_proof(proof)
 
     def _get_erased_round(self) -> int | None:
         """Return what a majority of the ledger gateways that report one have reached."""

@@ -64,6 +64,9 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
             self.heartbeat = message
         elif isinstance(message, feed.BoundKeys):
             self._finish_lookup(message)
+        elif isinstance(message, feed.TenantsProof):
+            # An invalid one raises, which ends the connection and so bounds the pairings.
+            self._sources.handle_tenants_proof(message)
         elif self._sources.rounds.full() or self._sources.results.full():
             raise PeerError(f"the source exceeded {_MAX_QUEUE_LENGTH=}")
         elif isinstance(message, feed.FeedRound):
@@ -84,8 +87,11 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
 
 
 class Sources:
-    def __init__(self, config: GatewayConfig) -> None:
+    def __init__(
+        self, config: GatewayConfig, handle_tenants_proof: Callable[[feed.TenantsProof], None]
+    ) -> None:
         self._config = config
+        self.handle_tenants_proof = handle_tenants_proof
         self._context = tls.create_client_context(config.tls)
         self._loop = asyncio.get_running_loop()
         self._addresses = SourceAddresses(config.data_directory)

@@ -153,7 +153,9 @@ class RemoteStore:
         while True:
             positions = list(self.abandoned_positions)
             sources.send_heartbeat(
-                feed.LightHeartbeat(self.is_serving, RULES_VERSION, positions, self._api_port)
+                feed.LightHeartbeat(
+                    self.is_serving, RULES_VERSION, positions, self._api_port, supports_proofs=True
+                )
             )
             source, now_s = sources.selected, self._loop.time()
             progress_time_s = min(self._round_time_s, self._commit_time_s)

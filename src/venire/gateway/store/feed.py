@@ -22,6 +22,7 @@ from venire.protocol.entries import (
     LoggedEntry,
     PutRecord,
     Settle,
+    redact_round,
 )
 from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import SignedHeader
@@ -167,6 +168,8 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         # Of the latest message in this subscription.
         self._epoch: Epoch | None = None
         self._time_ms = 0
+        # That of the latest `TenantsProof`, or None while the subscriber would reject one.
+        self._tenants_round: int | None = None
 
     def handle_open(self) -> None:
         self._follower.peers.revocations.admit_connection(self)
@@ -194,6 +197,9 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         else:
             self._follower.light_statuses[self._name] = message
             server.takeover.abandon_accepts(self._name, message.abandoned_positions)
+            if message.supports_proofs and self._tenants_round is None:
+                self._tenants_round = 0
+                self._send_tenants_proof()
 
     def send_result(self, result: Result) -> None:
         if not self._sender.add_item(result, Results):
@@ -202,6 +208,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
     def send_round(self, indexed: _IndexedRound) -> None:
         (completed, signature, epoch, _), by_gateway = indexed.update, indexed.entries_by_gateway
         header = completed.header
+        self._send_tenants_proof()
         if not self.is_open or self._round is None or header.round <= self._round:
             return
         entries = by_gateway.get(self._name, []) + by_gateway.get(None, [])
@@ -233,6 +240,24 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                 },
             )
         )
+
+    def _send_tenants_proof(self) -> None:
+        """It needs no subscription, and precedes the `FeedRound` that has the same change."""
+        row, tables = (
+            self._follower.get_records().get(TENANTS_RECORD_KEY),
+            self._follower.ledger.tables,
+        )
+        if row is None or self._tenants_round is None or not self.is_open:
+            return
+        if self._tenants_round < row.version <= self._follower.signed_header.round:
+            self._tenants_round = row.version
+            self._send_or_abort(
+                feed.TenantsProof(
+                    msgspec.msgpack.decode(row.value, type=ChangeTenants),
+                    redact_round(tables.read_public_round(row.version)),
+                    tables.rounds[row.version - 1].header,
+                )
+            )
 
     def _list_bound_keys(self, keys: tuple[bytes, ...]) -> tuple[bytes, ...]:
         """The subscriber may have lost its own pending requests, which a retry then restores."""

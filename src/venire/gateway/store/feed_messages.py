@@ -8,9 +8,9 @@ from venire.gateway.messages import Cancel, Perform, Read, Results
 from venire.gateway.store.interface import OutcomeCounts
 from venire.ledger.schema import SharedRecord
 from venire.protocol.encoding import Hash, Uint
-from venire.protocol.entries import LoggedEntry
+from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
-from venire.protocol.header import SignedHeader
+from venire.protocol.header import Header, SignedHeader
 from venire.protocol.messages import Message
 
 HEARTBEAT_INTERVAL_S: Final = 0.1
@@ -34,6 +34,8 @@ class LightHeartbeat(Message, frozen=True):
     # The sender's `Accept` entries that have pending requests which it does not execute.
     abandoned_positions: Annotated[list[Uint], Meta(max_length=1024)]
     api_port: Uint = 0  # As in `Status`.
+    # Releases up to 0.3.0 close the connection on `TenantsProof`.
+    supports_proofs: bool = False
 
 
 class Subscribe(Message, frozen=True):
@@ -94,5 +96,14 @@ class FeedRound(Message, frozen=True, kw_only=True):
     records: dict[bytes, SharedRecord]
 
 
+class TenantsProof(Message, frozen=True):
+    """The latest change of the tenants. Every ledger gateway sends it, so that none can hide it."""
+
+    entry: ChangeTenants
+    # The redacted round that holds `entry`, and the header before it.
+    signed: PublicRound
+    previous: Header
+
+
 LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys
-LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results | BoundKeys
+LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results | BoundKeys | TenantsProof

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from venire.errors import VenireError
 from venire.gateway.keyring import Keyring
 from venire.gateway.messages import ReadLog
+from venire.gateway.store.feed_messages import TenantsProof
 from venire.gateway.store.interface import Operations, Store
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.tenancy.migration import (
@@ -24,7 +25,7 @@ from venire.gateway.tenants import Tenant, decrypt_tenants
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.api import StoredTenants
 from venire.protocol.authorization import verify_entry_signatures
-from venire.protocol.entries import ChangeTenants, PublicRound
+from venire.protocol.entries import ChangeTenants, PublicRound, hash_payload
 from venire.protocol.errors import VerificationError
 from venire.protocol.inclusion import has_valid_entry, is_signed_round
 from venire.protocol.policy import Genesis
@@ -65,7 +66,7 @@ class TenantDirectory:
         self._rate_limits: dict[bytes, int | None] = {}
         self._source: object = None
         self._unreadable_row: SharedRecord | None = None
-        # The latest row that lacks the present operator key's signature, and one that the log has.
+        # The source's latest row that needs a proof, and the latest that a signed round holds.
         self._unproven_row: SharedRecord | None = None
         self._proven_row: SharedRecord | None = None
 
@@ -75,6 +76,8 @@ class TenantDirectory:
     def update(self) -> bool:
         """Return False if the store's tenants cannot be read, so that `tenants` is stale."""
         row = self._store.get_records().get(TENANTS_RECORD_KEY)
+        if self._proven_row and (row is None or row.version <= self._proven_row.version):
+            row = self._proven_row
         source = row or self._list_published_files()
         if source == self._source:
             return True
@@ -113,39 +116,56 @@ class TenantDirectory:
             self._store.name, self._entry_round, self._entry, file_record, fingerprints
         )
 
-    async def prove_entries(self, operations: Operations) -> None:
-        """Accept an entry of an earlier operator key once a signed round shows that it was valid.
+    def add_proof(self, proof: TenantsProof) -> None:
+        """Accept no change that is earlier than that of `proof`, or raise VerificationError."""
+        header, previous = proof.signed.header, proof.previous
+        if self._proven_row and header.round <= self._proven_row.version:
+            return
+        # With an earlier header as `previous`, the entries of earlier rounds would pass as these.
+        if not (
+            is_signed_round(proof.signed, header.round, self._genesis)
+            and header.previous_hash == previous.compute_hash()
+            and has_valid_entry(proof.signed, proof.entry, previous=previous)
+        ):
+            raise VerificationError(
+                f"signed round {header.round} has no such change of the tenants"
+            )
+        self._proven_row = SharedRecord(header.round, proof.entry.encode(), "")
+        self._source = None
 
-        That key's signature would not do: no policy lists the key, and it may have leaked.
+    async def prove_entries(self, operations: Operations) -> None:
+        """Fetch the proof of a row from a source of 0.3.0, which sends none.
+
+        An earlier operator key's signature would not do, because that key may have leaked.
         """
         while True:
             await asyncio.sleep(_PROOF_INTERVAL_S)
             row, self._unproven_row = self._unproven_row, None
             try:
                 if row:
-                    await self._verify_inclusion(row, operations)
-                    self._proven_row = row
+                    self.add_proof(await self._fetch_proof(row, operations))
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
                 if row != self._unreadable_row:
                     logger.error("cannot verify the tenants", extra={"error": error})
                 self._unreadable_row = row
 
-    async def _verify_inclusion(self, row: SharedRecord, operations: Operations) -> None:
+    async def _fetch_proof(self, row: SharedRecord, operations: Operations) -> TenantsProof:
         async def fetch_round(round_number: int) -> PublicRound:
             query = ReadLog("rounds", round_number, round_number + 1, is_redacted=True)
             line = await operations.perform_operation(query, is_authenticated=True)
-            signed = msgspec.json.decode(line, type=PublicRound)
-            if not is_signed_round(signed, round_number, self._genesis):
-                raise VerificationError(f"the source sent an invalid round {round_number}")
-            return signed
+            return msgspec.json.decode(line, type=PublicRound)
 
         entry = msgspec.msgpack.decode(row.value, type=ChangeTenants)
         previous = await fetch_round(max(row.version - 1, 0))
-        if not has_valid_entry(await fetch_round(row.version), entry, previous=previous.header):
-            raise VerificationError("the source sent tenants without the operator's signature")
+        return TenantsProof(entry, await fetch_round(row.version), previous.header)
 
     def _is_authorized(self, entry: ChangeTenants) -> bool:
-        """A ledger has checked the entry itself, but a light gateway has it from its source."""
+        """A ledger has checked the entry itself, but a light gateway has it from its source.
+
+        The round in the source's row is unproven, so only `previous_hash` shows that it is later.
+        """
+        if self._proven_row and entry.previous_hash != hash_payload(self._proven_row.value):
+            return False
         operator_key = self._store.get_epoch().policy.operator_key or self._genesis.operator_key
         network_id = self._genesis.compute_network_id()
         return self._has_ledger or verify_entry_signatures(entry, network_id, operator_key)
