@@ -20,6 +20,9 @@ def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_p
         header.time_ms += 1_000
         binding_times_ms.append(header.time_ms)
 
+    def advance_time(duration_s):
+        header.time_ms += int(1_000 * duration_s)
+
     def fetch_progress():
         """The sweeps advance by one round between two polls."""
         swept_rounds.append(len(swept_rounds))
@@ -44,7 +47,9 @@ def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_p
     )
     monkeypatch.setattr("venire.deploy.tenants.load_record_keyring", lambda *_: keyring)
     monkeypatch.setattr("venire.deploy.tenants._POLL_INTERVAL_S", 0)
+    monkeypatch.setattr("venire.deploy.tenants.time", SimpleNamespace(sleep=advance_time))
     TenantAdministrator(operator, network).erase_tenant("acme")
     [tenant] = decrypt_tenants(network.fetch_tenants().value, keyring)
-    assert tenant.erased_before_ms > binding_times_ms[0]
+    # No gateway has confirmed, so an append from the end of its lease can land 4 s later.
+    assert tenant.erased_before_ms > binding_times_ms[0] + 4_000
     assert swept_rounds[-1] == header.round

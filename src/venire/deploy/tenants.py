@@ -39,6 +39,8 @@ Result = TypeVar("Result")
 
 # An attempt fails only if a concurrent command succeeds.
 _MAX_ATTEMPT_COUNT: Final = 32
+# Twice the default `operation_timeout_s`. Members drop a write that arrives later.
+_MAX_WRITE_DURATION_S: Final = 4.0
 _POLL_INTERVAL_S: Final = 0.5
 
 
@@ -113,7 +115,9 @@ class TenantAdministrator:
             tenant.erased_before_ms = max(tenant.erased_before_ms, time_ms + 1)
 
         # The first cutoff makes the gateways bind the waiting requests, which the second covers.
-        self._edit_tenants(advance_cutoff)
+        _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
+        if not network.wait_out_leases(tenants_round):
+            time.sleep(_MAX_WRITE_DURATION_S)  # A gateway may append until its lease ends.
         # The final wait for the leases is for a later round, so it covers this one.
         _, tenants_round = self._edit_tenants(advance_cutoff, waits_for_leases=False)
         while True:

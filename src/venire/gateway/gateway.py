@@ -250,7 +250,8 @@ class Gateway(ABC):
             )
             for frontend in self._frontends
         ]
-        if all(acknowledgements) and not lease.may_have_retired_holder():
+        is_incomplete = lease.may_have_retired_holder() or self._requests.has_erased_appends()
+        if all(acknowledgements) and not is_incomplete:
             self._confirmed_round = lease.applied_round
 
 

@@ -146,9 +146,13 @@ class RequestService:
             for item in tenants
             if item.erased_before_ms > cutoffs_ms.get(item.tenant_id, 0)
         }
-        self._binder.bind_requests(
-            [key for key, item in self._binder.unbound.items() if item.tenant_id in tenant_ids]
-        )
+        if tenant_ids:
+            self._binder.bind_erased_requests(
+                [key for key, item in self._binder.unbound.items() if item.tenant_id in tenant_ids]
+            )
+
+    def has_erased_appends(self) -> bool:
+        return self._binder.has_erased_appends()
 
     def bind_bulk_item(self, request_key: bytes, callback: Callable[[], None]) -> None:
         """Call `callback` once no admitted bulk item with `request_key` awaits its append."""

@@ -9,7 +9,7 @@ from typing import Final
 from venire.gateway.executor.request import Request
 from venire.gateway.keyring import Keyring
 from venire.gateway.store.interface import Store
-from venire.gateway.store.lease import read_boot_time_ms
+from venire.gateway.store.lease import LEASE_WAIT_S, read_boot_time_ms
 from venire.protocol.entries import Accept, hash_payload
 from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
@@ -58,6 +58,9 @@ class RequestBinder:
         self._group: list[Request] = []
         self._size_bytes = 0
         self._lease_end_ms = -math.inf
+        # The appends that may still take effect, and those of them that precede an erasure.
+        self._open_appends: set[object] = set()
+        self._erased_appends: set[object] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue(
             _MAX_APPEND_COUNT
@@ -79,6 +82,16 @@ class RequestBinder:
             self._group.append(request)
             self._size_bytes += len(request.text)
 
+    def bind_erased_requests(self, request_keys: Iterable[bytes]) -> None:
+        """Append them at once. `has_erased_appends` also covers all earlier appends."""
+        self.bind_requests(request_keys)
+        self.flush()
+        self._erased_appends = set(self._open_appends)
+
+    def has_erased_appends(self) -> bool:
+        """Return whether an append from before the latest erasure may still take effect."""
+        return not self._erased_appends.isdisjoint(self._open_appends)
+
     def extend_lease(self, end_ms: float) -> None:
         """Allow appends until `end_ms`, by `read_boot_time_ms`.
 
@@ -95,7 +108,8 @@ class RequestBinder:
             self._timer.cancel()
         if self._group:
             if read_boot_time_ms() < self._lease_end_ms:
-                self._tasks.start(self._append_requests(self._group))
+                self._open_appends.add(token := object())
+                self._tasks.start(self._append_requests(self._group, token))
             else:
                 self._tasks.start(self._appends.put(([item.key for item in self._group], False)))
             self._group, self._size_bytes = [], 0
@@ -104,7 +118,7 @@ class RequestBinder:
         """Return the keys of the next entry whose append ends, and whether it was confirmed."""
         return await self._appends.get()
 
-    async def _append_requests(self, requests: list[Request]) -> None:
+    async def _append_requests(self, requests: list[Request], token: object) -> None:
         log_time = datetime.fromtimestamp(self._store.estimate_log_time_ms() / 1000, UTC)
         entry, payload = build_accept(
             requests,
@@ -114,4 +128,7 @@ class RequestBinder:
             billing_month=f"{log_time:%Y-%m}",
         )
         is_durable = await self._store.append_entry(entry, payload)
+        # A write outlives an append that has timed out.
+        delay_s = 0 if is_durable else LEASE_WAIT_S
+        asyncio.get_running_loop().call_later(delay_s, self._open_appends.remove, token)
         await self._appends.put((entry.request_keys, is_durable))
