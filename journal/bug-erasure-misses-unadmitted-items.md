@@ -22,5 +22,4 @@ has admitted, and waits for the append.
 **Scripts.** `erase_misses_disconnected_bulk_items`, `delete_misses_item_behind_backlog`.
 
 **Cost.** A call that overlaps `admin erase` can get 429. After a pause of 5 s, a gateway's unbound requests get 503 instead
-of an answer, as new calls do. Only the gateway that holds an unbound item knows it, so a `DELETE` at another gives 404
-(`test_deletion_at_another_gateway_reaches_a_bulk_item_behind_a_backlog`, expected to fail).
+of an answer, as new calls do. A `DELETE` at another gateway needed [a further fix](bug-deletion-misses-unbound-requests.md).

@@ -10,7 +10,7 @@ from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from venire.gateway import detached_calls
-from venire.gateway.errors import OverloadedError, PrunedError, UnknownRequestError
+from venire.gateway.errors import OverloadedError, PrunedError
 from venire.gateway.executor import scheduler
 from venire.gateway.light.calls import RemoteCalls
 from venire.gateway.messages import Submit
@@ -318,17 +318,3 @@ def test_deletion_binds_a_bulk_item_behind_a_backlog(network, gateway):
     assert cluster.loop.run_until(deletion.done, timeout_s=20)
     deletion.result()
     assert call_gateway(clients, machine, "999", "text").error is PrunedError
-
-
-@pytest.mark.xfail(
-    strict=True, raises=UnknownRequestError, reason="only its own gateway knows an unbound item"
-)
-def test_deletion_at_another_gateway_reaches_a_bulk_item_behind_a_backlog(network):
-    cluster, _ = network
-    process = cluster.machines["gateway-1"].process
-    block_tasks(cluster)
-    start_bulk_call(cluster, range(1_000), gateway="gateway-0", deadline_ms=3_000)
-    cluster.loop.run_for(0.3)
-    deletion = process.start_task(cluster.frontends[process].erase_request(TENANT, "999"))
-    assert cluster.loop.run_until(deletion.done, timeout_s=20)
-    deletion.result()

@@ -42,6 +42,7 @@ from venire.gateway.store.operations import LedgerOperations
 from venire.gateway.store.reads import LedgerReads
 from venire.gateway.store.records import SharedRecords
 from venire.gateway.store.takeover import Takeover
+from venire.gateway.store.unbound_keys import UnboundKeyFinder
 from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.gateway.tenancy.usage import UsageMeter, UsagePublisher
@@ -110,13 +111,14 @@ class Gateway(ABC):
             has_ledger=config.has_ledger,
         )
         self._usage_publisher = UsagePublisher(config.name, self._records, store_operations)
+        self._rate_limits = RateLimits(store, self._records, self.tenant_directory)
         self._requests = RequestService(
             store=store,
             reads=reads,
             binder=binder,
             driver=self.driver,
             keyring=keyring,
-            rate_limits=RateLimits(store, self._records, self.tenant_directory),
+            rate_limits=self._rate_limits,
             health=self._health,
         )
         reporter = StatusReporter(
@@ -278,7 +280,12 @@ class LedgerGateway(Gateway):
             store=follower,
             reads=self._reads,
             store_operations=LedgerOperations(
-                follower, self._eraser, self._usage, lambda: self.tenant_directory.tenants
+                follower,
+                self._eraser,
+                self._usage,
+                lambda: self.tenant_directory.tenants,
+                may_be_held=lambda key: self._key_finder.may_be_held(key),
+                take_read_token=lambda tenant_id: self._rate_limits.take_read_token(tenant_id),
             ),
             registrar=self._ledger_registrar,
             peers=follower.peers,
@@ -286,6 +293,8 @@ class LedgerGateway(Gateway):
         self._feed = FeedServer(
             follower, self._reads, self._takeover, self._router, self._get_erased_round
         )
+        self._key_finder = UnboundKeyFinder(follower, self._feed)
+        follower.find_unbound_keys = self._requests.find_unbound_keys
         register_replica_metrics(follower, self._registry)
 
     def _list_store_tasks(self) -> list[Coroutine[Any, Any, None]]:
@@ -297,6 +306,7 @@ class LedgerGateway(Gateway):
             self._eraser.reseal_payloads(),
             self._eraser.erase_expired_requests(self.tenant_directory),
             self._feed.run(),
+            self._key_finder.run(),
             self._usage.run(),
             self._adopt_requests(),
         ]

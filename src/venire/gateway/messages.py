@@ -110,6 +110,7 @@ class EraseRequest(Message, frozen=True):
     request_key: bytes
     # The call fails if one of these is bound, because the caller may have meant that request.
     ambiguous_keys: tuple[bytes, ...] = ()
+    tenant_id: bytes = b""
 
 
 class GetLogHead(Message, frozen=True):

@@ -9,9 +9,10 @@ A call costs no task or future here: the frontends hold those.
 
 import asyncio
 import time
-from collections import OrderedDict
-from collections.abc import Callable, Iterable, Sequence
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import Final, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
@@ -41,6 +42,8 @@ _MAX_GROUP_COUNT: Final = 4096
 _MAX_SHED_COUNT: Final = 2048
 # A bulk item cannot be shed once it is bound, so it needs the rest of its time for its batch.
 _BULK_QUEUE_TIME_SHARE: Final = 0.5
+# A gateway admits nothing after a failed append, so only those then in flight can follow it.
+_MAX_UNCONFIRMED_APPEND_COUNT: Final = 1024
 
 _Queue: TypeAlias = OrderedDict[CallKey, Submit | Read]
 
@@ -81,6 +84,8 @@ class RequestService:
         self._unappended: dict[bytes, _UnappendedRequest] = {}
         # By some of those keys: what `bind_bulk_item` calls once the append has ended.
         self._append_callbacks: dict[bytes, list[Callable[[], None]]] = {}
+        # The keys of the latest appends that failed, and may still reach the log.
+        self._unconfirmed_keys: deque[Sequence[bytes]] = deque(maxlen=_MAX_UNCONFIRMED_APPEND_COUNT)
         self._group_admissions: OrderedDict[tuple[Caller, int | None], _Admission] = OrderedDict()
         # Reads and bulk submissions, by tenant and type. The queues are served in rotation.
         self._queues: OrderedDict[tuple[bytes, type], _Queue] = OrderedDict()
@@ -161,6 +166,23 @@ class RequestService:
             self._binder.bind_requests([request_key])
         else:
             callback()
+
+    def find_unbound_keys(self, request_keys: Iterable[bytes]) -> set[bytes]:
+        """Return those of `request_keys` whose `Accept` this gateway may still add to the log."""
+        groups: list[Mapping[CallKey, Submit | Read]] = [
+            self._atomic_calls.submits,
+            *self._leases.values(),
+            *(queue for (_, call_type), queue in self._queues.items() if call_type is Submit),
+        ]
+        unadmitted_keys = (
+            call.read.request_key
+            for calls in groups
+            for call in calls.values()
+            if isinstance(call, Submit)
+        )
+        return set(request_keys).intersection(
+            chain(unadmitted_keys, self._unappended, *self._unconfirmed_keys)
+        )
 
     async def run(self) -> None:
         await run_together(self._tasks.run(), self._serve_queues(), self._follow_appends())
@@ -376,6 +398,7 @@ class RequestService:
         while True:
             keys, is_durable = await self._binder.wait_for_append()
             if not is_durable:
+                self._unconfirmed_keys.append(keys)
                 # If the entry appears in the log after all, `Takeover` schedules it again.
                 self._driver.remove_requests([key for key in keys if not self._reads.is_bound(key)])
             self._release_reads(keys)

@@ -21,6 +21,9 @@ MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
 )
 # Fits the announcement of a full batch on a roster of 100,000.
 MAX_QUERY_SIZE_BYTES: Final = 32 * 1024
+MAX_QUERY_KEY_COUNT: Final = 512
+
+_QueryKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_QUERY_KEY_COUNT)]
 
 
 class Poll(Message, frozen=True):
@@ -47,6 +50,8 @@ class Status(Message, frozen=True, kw_only=True):
     has_new_store: bool = False
     # Gateways only: the port of the client API. Releases up to 0.3.0 report none.
     api_port: Uint = 0
+    # Gateways only. Releases up to 0.3.0 close the connection on `FindUnboundKeys`.
+    supports_queries: bool = False
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -99,5 +104,25 @@ class SubscribeFailures(Message, frozen=True):
     """Asks a gateway to stream its failure reports on this connection, and nothing else."""
 
 
-Query: TypeAlias = OpenFeed | SubscribeFailures | Poll | Announcement | FetchRounds | TakeSnapshot
-Response: TypeAlias = Status | Share | EncodedTransfer | SnapshotTaken
+class FindUnboundKeys(Message, frozen=True):
+    """Asks a gateway for `UnboundKeys`. A light gateway gets it on its feed connection."""
+
+    request_keys: _QueryKeys
+
+
+class UnboundKeys(Message, frozen=True):
+    """Those of the keys of which the gateway holds a submission that it may still bind."""
+
+    request_keys: _QueryKeys
+
+
+Query: TypeAlias = (
+    OpenFeed
+    | SubscribeFailures
+    | Poll
+    | Announcement
+    | FetchRounds
+    | TakeSnapshot
+    | FindUnboundKeys
+)
+Response: TypeAlias = Status | Share | EncodedTransfer | SnapshotTaken | UnboundKeys

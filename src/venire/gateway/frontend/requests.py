@@ -153,6 +153,7 @@ class RequestClient:
         operation = EraseRequest(
             compute_request_key(tenant.tenant_id, request_id),
             tuple([compute_request_key(tenant.tenant_id, item) for item in ambiguous_ids]),
+            tenant.tenant_id,
         )
         await self._backend.perform_operation(operation, tenant.tenant_id)
 

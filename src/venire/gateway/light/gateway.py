@@ -57,7 +57,11 @@ class LightGateway(Gateway):
         ProcessCollector(registry=self._registry)
 
     def _create_frontend_handler(self) -> CallHandler:
-        return BindingLookups(self._sources, self._router)
+        lookups = BindingLookups(self._sources, self._router)
+        self._sources.find_unbound_keys = lambda keys: (
+            lookups.find_delayed_keys(keys) | self._requests.find_unbound_keys(keys)
+        )
+        return lookups
 
     def _handle_tenants_proof(self, proof: TenantsProof) -> None:
         self.tenant_directory.add_proof(proof)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from itertools import count
 from typing import Final
 
@@ -52,6 +53,12 @@ class BindingLookups:
             calls.append(call)
         else:
             self._handler.handle_call(caller, call)
+
+    def find_delayed_keys(self, request_keys: Iterable[bytes]) -> set[bytes]:
+        calls = (calls[0] for calls in self._delayed_calls.values())
+        return set(request_keys).intersection(
+            call.read.request_key for call in calls if isinstance(call, Submit)
+        )
 
     def _can_look_up(self, source: SourceConnection, tenant_id: bytes) -> bool:
         bucket = self._buckets[tenant_id]

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Final
 
 import msgspec
@@ -13,7 +13,7 @@ from venire.gateway.light.addresses import SourceAddresses
 from venire.gateway.store import feed_messages as feed
 from venire.ledger.schema import SharedRecord
 from venire.protocol.epochs import Epoch
-from venire.replica.messages import OpenFeed
+from venire.replica.messages import FindUnboundKeys, OpenFeed, UnboundKeys
 from venire.replica.peers import dial_peer
 from venire.runtime import run_together
 from venire.transport import tls
@@ -64,6 +64,9 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
             self.heartbeat = message
         elif isinstance(message, feed.BoundKeys):
             self._finish_lookup(message)
+        elif isinstance(message, FindUnboundKeys):
+            held_keys = self._sources.find_unbound_keys(message.request_keys)
+            self.send_message(UnboundKeys(tuple(sorted(held_keys))))
         elif isinstance(message, feed.TenantsProof):
             # An invalid one raises, which ends the connection and so bounds the pairings.
             self._sources.handle_tenants_proof(message)
@@ -99,6 +102,8 @@ class Sources:
         self._connections: dict[str, SourceConnection] = {}
         self._penalty_ends_s: dict[str, float] = {}
         self.revocations = RevocationSet(config.tls.ca_path)
+        # Returns those of the keys that this gateway may still bind.
+        self.find_unbound_keys: Callable[[Collection[bytes]], set[bytes]] = set
         self.selected: SourceConnection | None = None
         # Without a source, a ledger gateway that is not current still serves its public log and
         # its status.

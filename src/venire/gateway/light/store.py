@@ -154,7 +154,12 @@ class RemoteStore:
             positions = list(self.abandoned_positions)
             sources.send_heartbeat(
                 feed.LightHeartbeat(
-                    self.is_serving, RULES_VERSION, positions, self._api_port, supports_proofs=True
+                    self.is_serving,
+                    RULES_VERSION,
+                    positions,
+                    self._api_port,
+                    supports_proofs=True,
+                    supports_queries=True,
                 )
             )
             source, now_s = sources.selected, self._loop.time()

@@ -6,11 +6,12 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from venire.gateway.errors import ConflictError, UnknownRequestError
+from venire.gateway.errors import ConflictError, PrunedError, UnknownRequestError
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.messages import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
 from venire.gateway.store.inputs import Input
 from venire.gateway.store.payloads import PayloadReader
+from venire.gateway.store.tombstones import is_tombstone
 from venire.ledger.ledger import Ledger, build_commitment_tree
 from venire.ledger.schema import Outcome, PendingRequest
 from venire.protocol.certificate import Inclusion
@@ -62,6 +63,8 @@ class AnswerReader:
             state.accept_position
         ):
             raise UnknownRequestError("the request ID is not bound to a model of this name")
+        if is_tombstone(state):
+            raise PrunedError("the request was erased before it was bound")
         self._payloads.require_unerased(state)
         if read.text is None:
             return None

@@ -12,6 +12,7 @@ from venire.gateway.errors import ConflictError, UnavailableError, UnknownReques
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.tenant_sweep import PAYLOADS_PER_STEP, TenantSweep
+from venire.gateway.store.tombstones import build_tombstones
 from venire.gateway.tenancy.directory import TenantDirectory
 from venire.ledger.ledger import Ledger
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, RecordTooLargeError
@@ -26,6 +27,7 @@ from venire.protocol.entries import (
     encode_record,
     hash_payload,
 )
+from venire.protocol.limits import MAX_BATCH_SIZE
 from venire.protocol.payloads import encode_mask, hash_items
 from venire.runtime import split_chunks
 
@@ -38,6 +40,9 @@ _DELAY_PER_GATEWAY_S: Final = 3.0
 _RESEALS_PER_STEP: Final = 16
 # How long the erasure of one request lets others join its group.
 _GROUP_DELAY_S: Final = 0.005
+_UNSUPPORTED_DETAIL: Final = (
+    "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
+)
 
 
 class ErasureUnsupportedError(ConflictError):
@@ -85,6 +90,30 @@ class Eraser:
         # The task that erases the next group of single requests, and their masks by position.
         self._group: asyncio.Task[None] | None = None
         self._group_masks: defaultdict[int, int] = defaultdict(int)
+        # Likewise for the next group of tombstones.
+        self._tombstone_group: asyncio.Task[None] | None = None
+        self._tombstone_keys: list[bytes] = []
+
+    async def append_tombstone(self, request_key: bytes) -> None:
+        """Return once a signed round binds `request_key`, to a tombstone or an earlier request."""
+        if self._follower.signed_header.rules_version == 1:
+            raise ErasureUnsupportedError(_UNSUPPORTED_DETAIL)
+        if self._tombstone_group is None:
+            self._tombstone_group = asyncio.create_task(self._append_tombstone_group())
+        self._tombstone_keys.append(request_key)
+        await asyncio.shield(self._tombstone_group)
+        if self._ledger.requests.get_state(request_key) is None:  # The entry was invalid.
+            raise UnavailableError("the log did not confirm the erasure")
+
+    async def _append_tombstone_group(self) -> None:
+        await asyncio.sleep(_GROUP_DELAY_S)
+        keys, self._tombstone_keys, self._tombstone_group = self._tombstone_keys, [], None
+        await self._append_entries(
+            [
+                build_tombstones(chunk, self._keyring, gateway=self._follower.name)
+                for chunk in split_chunks(keys, MAX_BATCH_SIZE)
+            ]
+        )
 
     async def erase_request(self, request_key: bytes) -> None:
         """Return once a signed round has erased the request, and no gateway can still serve it."""
@@ -93,9 +122,7 @@ class Eraser:
             raise UnknownRequestError("no request has been acknowledged under this ID")
         masks = [(state.accept_position, 1 << state.accept_index)]
         if follower.signed_header.rules_version == 1 and self._select_targets(masks):
-            raise ErasureUnsupportedError(
-                "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
-            )
+            raise ErasureUnsupportedError(_UNSUPPORTED_DETAIL)
         if self._group is None:
             self._group = asyncio.create_task(self._erase_group())
         self._group_masks[state.accept_position] |= 1 << state.accept_index

@@ -3,6 +3,7 @@
 import asyncio
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 import msgspec
@@ -27,6 +28,7 @@ from venire.protocol.entries import (
 from venire.protocol.epochs import Epoch, list_required_epochs
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import SETTLE_WINDOW_MS
+from venire.replica.messages import FindUnboundKeys, UnboundKeys
 from venire.runtime import run_together
 from venire.transport.batching import BatchSender
 from venire.transport.messaging import MessageConnection
@@ -77,6 +79,18 @@ class FeedServer:
         finally:
             for connection in self._connections.values():
                 connection.abort()
+
+    async def send_query(
+        self, name: str, query: FindUnboundKeys, *, timeout_s: float
+    ) -> UnboundKeys | None:
+        """Return None unless the light gateway `name` answers. Calls must not overlap."""
+        connection = self._connections[name]
+        connection.response = asyncio.get_running_loop().create_future()
+        if connection.send_message(query):
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(connection.response, timeout_s)
+        connection.abort()  # A late response would be taken for that of the next query.
+        return None
 
     async def _accept_connections(self) -> None:
         while True:
@@ -162,6 +176,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         self._follower = server.follower
         self._name = name
         self.silent_interval_count = 0
+        self.response: asyncio.Future[UnboundKeys] | None = None
         self._sender = BatchSender(self)
         # The latest round that the subscriber has, or None without a subscription.
         self._round: int | None = None
@@ -187,6 +202,9 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         elif isinstance(message, feed.LookUpKeys):
             keys = self._list_bound_keys(message.request_keys)
             self._send_or_abort(feed.BoundKeys(message.lookup_id, keys))
+        elif isinstance(message, UnboundKeys):
+            if self.response and not self.response.done():
+                self.response.set_result(message)
         elif isinstance(message, feed.Subscribe):
             self._round, self._epoch = message.after_round, None
             rounds = list(server.rounds)

@@ -12,6 +12,7 @@ from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicRound
 from venire.protocol.epochs import EpochRecord
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.messages import Message
+from venire.replica.messages import FindUnboundKeys, UnboundKeys
 
 HEARTBEAT_INTERVAL_S: Final = 0.1
 # A peer is down after this many intervals of the local loop without a message, and is then
@@ -36,6 +37,7 @@ class LightHeartbeat(Message, frozen=True):
     api_port: Uint = 0  # As in `Status`.
     # Releases up to 0.3.0 close the connection on `TenantsProof`.
     supports_proofs: bool = False
+    supports_queries: bool = False  # As in `Status`.
 
 
 class Subscribe(Message, frozen=True):
@@ -105,5 +107,7 @@ class TenantsProof(Message, frozen=True):
     previous: Header
 
 
-LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys
-LedgerMessage: TypeAlias = LedgerHeartbeat | FeedRound | Results | BoundKeys | TenantsProof
+LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys | UnboundKeys
+LedgerMessage: TypeAlias = (
+    LedgerHeartbeat | FeedRound | Results | BoundKeys | TenantsProof | FindUnboundKeys
+)

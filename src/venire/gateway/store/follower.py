@@ -5,7 +5,7 @@ import logging
 import math
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import suppress
 from typing import Final
 
@@ -27,7 +27,15 @@ from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_GATEWAY_COUNT
-from venire.replica.messages import OpenFeed, Proposal, Query, Share, Status
+from venire.replica.messages import (
+    FindUnboundKeys,
+    OpenFeed,
+    Proposal,
+    Query,
+    Share,
+    Status,
+    UnboundKeys,
+)
 from venire.replica.peers import InboundPeer
 from venire.replica.replica import Replica, VerifierPools
 from venire.transport.dialing import parse_address
@@ -53,6 +61,8 @@ class Follower(Replica):
         # The light gateways that have just connected, and the latest heartbeat of the live ones.
         self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
         self.light_statuses: dict[str, LightHeartbeat] = {}
+        # Returns those of the keys that this gateway may still bind.
+        self.find_unbound_keys: Callable[[Collection[bytes]], set[bytes]] = set
         # Its consumer never waits for anything else, so it is emptied in each loop iteration.
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._updated_round = self.signed_header.round
@@ -66,7 +76,12 @@ class Follower(Replica):
         self._signer_monitor = SignerMonitor(self.ledger)
 
     def get_status(self) -> Status:
-        return replace(super().get_status(), is_serving=self.is_serving, api_port=self._api_port)
+        return replace(
+            super().get_status(),
+            is_serving=self.is_serving,
+            api_port=self._api_port,
+            supports_queries=True,
+        )
 
     def is_current(self) -> bool:
         is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
@@ -205,6 +220,9 @@ class Follower(Replica):
             peer.abort()
         elif isinstance(query, OpenFeed):
             self.feed_peers.put_nowait(peer)
+        elif isinstance(query, FindUnboundKeys) and peer.role == "gateway":
+            held_keys = self.find_unbound_keys(query.request_keys)
+            peer.send_message(UnboundKeys(tuple(sorted(held_keys))))
         else:
             super()._handle_query(peer, query)
 

@@ -1,6 +1,6 @@
 """Performs the operations that need the ledger, within a share of the loop."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Final
 
 import msgspec
@@ -28,11 +28,16 @@ class LedgerOperations:
         eraser: Eraser,
         usage: UsageMeter,
         get_tenants: Callable[[], Sequence[Tenant]],
+        *,
+        may_be_held: Callable[[bytes], Awaitable[bool]],
+        take_read_token: Callable[[bytes], None],
     ) -> None:
         self._follower = follower
         self._eraser = eraser
         self._usage = usage
         self._get_tenants = get_tenants
+        self._may_be_held = may_be_held
+        self._take_read_token = take_read_token
         self._usage_budget = CpuBudget()
         self._public_log = PublicLog(follower)
         # Separate, so that anonymous callers cannot delay the epoch records that clients need.
@@ -66,13 +71,7 @@ class LedgerOperations:
                 async with cpu_slice:
                     return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
             case messages.EraseRequest():
-                await self._follower.wait_for_barrier()
-                if any(map(self._follower.ledger.requests.get_state, operation.ambiguous_keys)):
-                    raise ConflictError(
-                        "a proxy may have normalized the path of another bound ID into this one: "
-                        "use DELETE /v1/requests/?request_id=ID"
-                    )
-                await self._eraser.erase_request(operation.request_key)
+                await self._erase_request(operation)
                 return b""
             case messages.GetLogHead():
                 return await self._public_log.fetch_head()
@@ -86,6 +85,22 @@ class LedgerOperations:
                 async with cpu_slice:
                     check_operator_signature(self._follower.ledger, operation.entry)
                 return await apply_operator_entry(self._follower, operation.entry)
+
+    async def _erase_request(self, operation: messages.EraseRequest) -> None:
+        await self._follower.wait_for_barrier()
+        get_state = self._follower.ledger.requests.get_state
+        if any(map(get_state, operation.ambiguous_keys)):
+            raise ConflictError(
+                "a proxy may have normalized the path of another bound ID into this one: "
+                "use DELETE /v1/requests/?request_id=ID"
+            )
+        if get_state(operation.request_key) is None:
+            if await self._may_be_held(operation.request_key):
+                self._take_read_token(operation.tenant_id)  # Each tombstone enlarges the ledger.
+                await self._eraser.append_tombstone(operation.request_key)
+            else:  # A gateway may have bound it just before the query.
+                await self._follower.wait_for_barrier()
+        await self._eraser.erase_request(operation.request_key)
 
     def _describe_network(self) -> NetworkStatus:
         follower = self._follower
