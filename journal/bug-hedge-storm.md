@@ -36,5 +36,7 @@ The runs with a delay below 1.5 s failed for requests that were not certified. S
 **Cost.** While the mean latency is above 0.75 s, a call leaves a stalled gateway after up to 3 s instead of 1.5 s. With its budget spent, a client hedges
 once in 2 s, so on a starved network a call can wait for one slow gateway until its timeout.
 
+A later failure on idle cores had another cause, the [duplicate executions](bug-retry-executed-again.md).
+
 **Open.** The original bound of `noisy-tenant`, on the slowest request, is `test_noisy_tenant_delays_no_request_of_another_tenant_beyond_the_bound`. It is expected to fail,
 but not strictly, because it depends on timing. `TimedNetwork` with slowdowns of 2 to 8 did not reproduce it.
