@@ -12,4 +12,7 @@ joined files that each have a byte order mark. `venire verify` accepts all three
 **Tests.** `test_concatenated_files_of_any_layout_are_verified` and `test_file_boundaries_inside_a_string_do_not_split_a_reply`
 in `tests/web/test_agreement.py`.
 
-**Cost.** One more linear scan of the file. An empty array among other records fails as one reply, whereas `venire verify` skips it.
+**Cost.** One more linear scan of the file.
+
+**Remainder.** An empty array among other records failed as a reply (`t8/browser_rejects_empty_array`), and so did a nested one. Both readers
+now take the elements of arrays at any depth (`test_empty_and_nested_arrays_give_the_replies_of_the_python_reader`).

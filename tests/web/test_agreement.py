@@ -4,6 +4,7 @@ import copy
 import json
 import re
 import string
+from io import StringIO
 
 import jsonpatch
 import msgspec
@@ -25,6 +26,7 @@ from tests.web.inputs import (
     build_bundle_inputs,
     create_reports,
 )
+from venire.client.reply_files import iterate_documents
 from venire.protocol.errors import VerificationError
 from venire.protocol.policy import ModelSettings
 from web.build import run_node_command
@@ -261,6 +263,22 @@ def test_concatenated_files_of_any_layout_are_verified(tmp_path):
         for name, report in create_reports(inputs, tmp_path).items()
     }
     assert statuses == {name: ["certified"] * 3 for name in inputs}
+
+
+def test_empty_and_nested_arrays_give_the_replies_of_the_python_reader(tmp_path):
+    layouts = ["[]\n@", "@\n[ ]\n@\n", "@[]", "[@][][@]", "[@,[]]", "[[@],[],[@,@]]", "[]\n[[@]]"]
+    layouts.append("[" * 20_000 + "@" + "]" * 20_000)
+    contents = [layout.replace("@", json.dumps(BASE["reply"])) for layout in layouts]
+    inputs = {
+        str(index): build_answer_inputs(BASE) | {"evidence": content}
+        for index, content in enumerate(contents)
+    }
+    reports = create_reports(inputs, tmp_path)
+    for index, layout in enumerate(layouts):
+        documents = [document for _, document in iterate_documents(StringIO(contents[index]))]
+        assert documents == [BASE["reply"]] * layout.count("@")
+        statuses = [row.get("status") for row in reports[str(index)].get("rows", ())]
+        assert statuses == ["certified"] * len(documents), f"{index=}"
 
 
 def test_file_boundaries_inside_a_string_do_not_split_a_reply(tmp_path):

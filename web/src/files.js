@@ -82,20 +82,30 @@ function* splitFiles(text) {
 /** Yield a loader for each array element and each other record of the joined files in `text`. */
 function* iterateJoinedLoaders(text) {
   for (const fileText of splitFiles(text)) {
-    const elements = parseArrayElements(fileText);
-    for (const element of elements) yield () => element;
-    if (elements.length > 0) continue;
-    for (const record of iterateRecords(fileText)) yield () => parseJson(record);
+    const array = parseArray(fileText);
+    if (array) for (const element of iterateLeaves(array)) yield () => element;
+    else for (const record of iterateRecords(fileText)) yield () => parseJson(record);
   }
 }
 
-/** Return [] unless `text` is a well-formed array. */
-function parseArrayElements(text) {
+/** Yield `json`, or its elements if it is an array, at any depth and without recursion. */
+function* iterateLeaves(json) {
+  const iterators = [[json].values()];
+  while (iterators.length > 0) {
+    const { done, value } = iterators.at(-1).next();
+    if (done) iterators.pop();
+    else if (Array.isArray(value)) iterators.push(value.values());
+    else yield value;
+  }
+}
+
+/** Return null unless `text` is a well-formed array. */
+function parseArray(text) {
   try {
-    return /^[ \t\r\n]*\[/.test(text) ? parseJson(text) : [];
+    return /^[ \t\r\n]*\[/.test(text) ? parseJson(text) : null;
   } catch (error) {
     if (!(error instanceof VerificationError)) throw error;
-    return [];
+    return null;
   }
 }
 
@@ -148,7 +158,7 @@ export async function readEvidence(files) {
       return createReplyLoaders([text], parseJson);
     }
     if (isBundle) return { bundleJson: json };
-    return createReplyLoaders(Array.isArray(json) ? json : [json], (value) => value);
+    return createReplyLoaders(iterateLeaves(json), (value) => value);
   });
   return evidence;
 }
