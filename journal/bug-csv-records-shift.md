@@ -10,7 +10,9 @@ quotation marks became one text. An encoding error named no line.
 
 **Fix.** An empty row that precedes another record is a record, except among training examples, whose position
 means nothing. In a TSV file, a quoted cell of several lines is an error if each line has a full row's tabs
-and the cell has no doubled quotation mark. A file of one column has no such evidence, and is read as quoted.
+and the cell has no doubled quotation mark. A file of one column has no such evidence, and is read as quoted:
+the unquoted texts `"a` and `b"` have the same bytes as Python's `csv` module writes for one text of two lines
+(`test_single_column_is_read_as_a_quoting_writer_means_it`). A mark that nothing closes is an error.
 
 **Test.** In `tests/model/test_datasets.py`, `test_empty_row_before_another_record_keeps_its_index` and
 `test_read_records_names_file_line_and_cause`.

@@ -1,3 +1,5 @@
+import csv
+
 import pytest
 
 from venire.client.file_job import RequestRecord
@@ -79,6 +81,23 @@ def test_optional_column_may_be_spelled_in_words(tmp_path, column):
     path = tmp_path / "a.csv"
     path.write_text(f"{column},Text\n007,a\n")
     assert [record.request_id for record in read_records(path, RequestRecord)] == ["007"]
+
+
+def test_single_column_is_read_as_a_quoting_writer_means_it(tmp_path):
+    path = tmp_path / "a.tsv"
+    with path.open("w", newline="") as file:
+        csv.writer(file, csv.excel_tab).writerows([["text"], ["a\r\nb"], ["c"]])
+    # A writer that quotes no cell saves the three texts '"a', 'b"' and 'c' as the same bytes.
+    assert path.read_bytes() == b'text\r\n"a\r\nb"\r\nc\r\n'
+    assert [record.text for record in read_records(path, TextRecord)] == ["a\r\nb", "c"]
+
+
+@pytest.mark.parametrize("content", ['text\n"a\nb\n', 'text\n"a\nb "c" d\n', 'text\n"a\n"b" c\n'])
+def test_unclosed_quotation_mark_in_a_single_column_is_an_error(tmp_path, content):
+    path = tmp_path / "a.tsv"
+    path.write_text(content)
+    with pytest.raises(DatasetError, match=r"line 2: .*wrongly quoted"):
+        list(read_records(path, TextRecord))
 
 
 def test_single_column_keeps_unquoted_delimiters(tmp_path):
