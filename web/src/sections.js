@@ -26,6 +26,7 @@ const SIGNED_NUMBER = new RegExp(
 );
 const BARE_NUMBER = new RegExp(String.raw`^(\p{Nd}{1,3})${TITLE_START}`, "u");
 const LETTER_LABEL = new RegExp(String.raw`^([IVX]{2,7}|[A-Z])\.${TITLE_START}`, "u");
+const POSSIBLE_REFERENCE = /^[A-Za-z]+ [0-9.]*[0-9] [A-Z]/;
 const DATE = /^[0-9]+ (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[.,]? [0-9]{4}/i;
 const ROMAN_VALUES = { I: 1, V: 5, X: 10, L: 50 };
 const PRECEDING_NUMERALS = { V: "IV", X: "IX" };
@@ -54,6 +55,15 @@ function parseNumbers(label) {
   ];
 }
 
+/** Return whether `numbers` directly follows `previous`, as 2.2, 2.1.1 and 3.1 follow 2.1. */
+function isSuccessor(numbers, previous) {
+  const parts = [...previous, 0];
+  const index = numbers.findIndex((number, index) => number !== parts[index]);
+  return (
+    numbers[index] === parts[index] + 1 && numbers.slice(index + 1).every((number) => number <= 1)
+  );
+}
+
 function isHeadingText(text) {
   const words = text.match(/\S+/g) ?? [];
   return (
@@ -68,6 +78,8 @@ function isHeadingText(text) {
 class Outline {
   section = "";
   numbers = [];
+  decimalNumbers = [];
+  rejectedNumbers = [];
   topLevelNumber = 0;
   listItemNumber = 0;
   hasMarkedNumbers = false;
@@ -116,12 +128,34 @@ class Outline {
     );
   }
 
+  isOutOfSequence(label, text, isHeading) {
+    const numbers = parseNumbers(label);
+    const predecessors = [this.numbers, this.decimalNumbers, this.rejectedNumbers];
+    if (predecessors.some((item) => item.length > 0 && isSuccessor(numbers, item))) return false;
+    if (!/^\p{Nd}/u.test(label))
+      return this.numbers.length > 0 && POSSIBLE_REFERENCE.test(text) && !isHeading;
+    const [topLevelNumber = 1] = this.numbers;
+    return (
+      numbers.length > 1 &&
+      (numbers[0] < topLevelNumber || numbers[0] > topLevelNumber + 1) &&
+      !isSuccessor(numbers, []) &&
+      (text.includes(" | ") || (this.numbers.length > 0 && numbers.at(-1) !== 1)) &&
+      !(isHeading && text.endsWith("."))
+    );
+  }
+
   addLabel(label, text, isHeading) {
     const numbers = parseNumbers(label);
     const isInteger = /^\p{Nd}+$/u.test(label);
     const isRoman = /^§ [IVXL]+$/.test(label);
     const isCapitalizedHeading = isHeading && !/[a-z]/.test(text);
-    if (label[0] === "§" && this.topLevelNumber > 0 && this.topLevelNumber < numbers[0] - 1) {
+    if (this.isOutOfSequence(label, text, isHeading)) {
+      [this.section, this.rejectedNumbers] = ["", numbers];
+    } else if (
+      label[0] === "§" &&
+      this.topLevelNumber > 0 &&
+      this.topLevelNumber < numbers[0] - 1
+    ) {
       this.section = "";
     } else if (isRoman && this.numbers.length && !(this.hasRomanSections || isCapitalizedHeading)) {
       this.section = "";
@@ -142,6 +176,7 @@ class Outline {
       this.startSection(label);
       this.hasMarkedNumbers ||= isInteger;
     }
+    if (this.numbers.length > 1) this.decimalNumbers = this.numbers;
   }
 
   addBareNumber(label, text, hasBodyStarted) {

@@ -22,6 +22,8 @@ _SIGNED_NUMBER: Final = re.compile(
 )
 _BARE_NUMBER: Final = re.compile(rf"(\d{{1,3}}){_TITLE_START}")
 _LETTER_LABEL: Final = re.compile(rf"([IVX]{{2,7}}|[A-Z])\.{_TITLE_START}")
+# No punctuation follows the number, as in "Article 28 GDPR applies".
+_POSSIBLE_REFERENCE: Final = re.compile(r"[A-Za-z]+ [0-9.]*[0-9] [A-Z]")
 _ROMAN_NUMERAL: Final = re.compile("[IVXL]+")
 _LOWERCASE_LETTER: Final = re.compile("[a-z]")
 _DIGIT: Final = re.compile("[0-9]")
@@ -41,6 +43,9 @@ class _Outline:
     section: str = ""
     # The parts of the last section number.
     numbers: tuple[int, ...] = ()
+    # Those of the last number with several parts, and of the last that was out of sequence.
+    decimal_numbers: tuple[int, ...] = ()
+    rejected_numbers: tuple[int, ...] = ()
     top_level_number: int = 0
     list_item_number: int = 0
     # Whether the last top-level number had a full stop, a keyword or a section sign.
@@ -83,11 +88,33 @@ class _Outline:
     def is_continued_by(self, numbers: tuple[int, ...]) -> bool:
         return () < self.numbers < numbers < (self.numbers[0] + 2,) and max(numbers) > 1
 
+    def is_out_of_sequence(self, label: str, clause: str) -> bool:
+        """Return whether `label` can be a value, such as "99.5", or a reference in a sentence."""
+        numbers = _parse_numbers(label)
+        predecessors = (self.numbers, self.decimal_numbers, self.rejected_numbers)
+        if any(_is_successor(numbers, item) for item in predecessors if item):
+            return False
+        if not label[0].isdigit():
+            return bool(
+                self.numbers and _POSSIBLE_REFERENCE.match(clause) and not is_heading(clause)
+            )
+        top_level_number = self.numbers[0] if self.numbers else 1
+        return (
+            len(numbers) > 1
+            and not top_level_number <= numbers[0] <= top_level_number + 1
+            and not _is_successor(numbers, ())
+            # An excerpt can start at any section.
+            and (CELL_SEPARATOR in clause or (len(self.numbers) > 0 and numbers[-1] != 1))
+            and not (is_heading(clause) and clause.endswith("."))
+        )
+
     def add_label(self, label: str, clause: str) -> None:
         numbers = _parse_numbers(label)
         is_roman = _ROMAN_NUMERAL.fullmatch(label.removeprefix("\xa7 ")) is not None
         is_capitalized_heading = is_heading(clause) and not _LOWERCASE_LETTER.search(clause)
-        if label[0] == "\xa7" and 0 < self.top_level_number < numbers[0] - 1:
+        if self.is_out_of_sequence(label, clause):
+            self.section, self.rejected_numbers = "", numbers
+        elif label[0] == "\xa7" and 0 < self.top_level_number < numbers[0] - 1:
             self.section = ""  # It can be the number of a quoted statute.
         elif is_roman and self.numbers and not (self.has_roman_sections or is_capitalized_heading):
             self.section = ""  # It can be a list's item, or a person's initial.
@@ -107,6 +134,8 @@ class _Outline:
         else:
             self._start_section(label)
             self.has_marked_numbers |= label.isdigit()
+        if len(self.numbers) > 1:
+            self.decimal_numbers = self.numbers
 
     def add_bare_number(self, label: str, clause: str, *, has_body_started: bool) -> None:
         """Only its sequence tells "3 Governing law" from "3 Main Street" or a table's row."""
@@ -135,6 +164,14 @@ def _parse_numbers(label: str) -> tuple[int, ...]:
         pairs = zip(values, [*values[1:], 0], strict=True)
         return (sum(-value if value < next_value else value for value, next_value in pairs),)
     return tuple(map(int, re.findall(r"\d+", label)))
+
+
+def _is_successor(numbers: tuple[int, ...], previous: tuple[int, ...]) -> bool:
+    """Return whether `numbers` directly follows `previous`, as 2.2, 2.1.1 and 3.1 follow 2.1."""
+    for index, (number, previous_number) in enumerate(zip(numbers, (*previous, 0), strict=False)):
+        if number != previous_number:
+            return number == previous_number + 1 and max(numbers[index + 1 :], default=0) <= 1
+    return False
 
 
 def _find_bare_labels(clauses: Sequence[str]) -> list[str]:
