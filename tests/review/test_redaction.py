@@ -198,6 +198,22 @@ def list_redacted_texts(*texts, **options):
         ("Pay, as required by law, 48500 now.", "Pay, as required by law, [AMOUNT] now."),
         ("Pay 1500/month.", "Pay [AMOUNT]/month."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
+        ("Pay Seven Hundred Fifty ($750.00) Dollars.", "Pay [AMOUNT] ($[AMOUNT]) Dollars."),
+        (
+            "Pay five (5) percent or ten (10%).",
+            "Pay [AMOUNT] ([AMOUNT]) percent or [AMOUNT] ([AMOUNT]%).",
+        ),
+        (
+            "Pay $500 (five hundred) in year one (5%).",
+            "Pay $[AMOUNT] ([AMOUNT]) in year one ([AMOUNT]%).",
+        ),
+        (
+            "Pay $25,000 one hundred twenty days later.",
+            "Pay $[AMOUNT] one hundred twenty days later.",
+        ),
+        ("Pay $2 million forty-five days later.", "Pay $[AMOUNT] forty-five days later."),
+        ("Pay 7 1/2% or 33\u2153%.", "Pay [AMOUNT]% or [AMOUNT]\u2153%."),
+        ("Pay twelve and a half percent.", "Pay [AMOUNT] a [AMOUNT] percent."),
     ],
 )
 def test_confidential_value_is_replaced(text, expected):
@@ -222,6 +238,8 @@ def test_confidential_value_is_replaced(text, expected):
         "It ends after 10,000 operational hours, or 1,095 uninterrupted days.",
         "It has a 2,000-hour warranty, and lasts 104 further weeks.",
         "It lasts 100,000 hours, 500,000 minutes or 1,000 years, with a 2,000 man-hour limit.",
+        "It lasts 100,000 working hours, 1,200 calendar months or 100,000 operating hours.",
+        "It lasts 1,820.50 working hours or 1,095 (one thousand ninety-five) days.",
         "The Tenant pays a deposit of 3 winter months' rent.",
         "The warranty lasts for 2500 operating hours, or 12,000 engine flight hours.",
         "Invoices are paid in USD 30 days after delivery.",

@@ -11,11 +11,18 @@ from venire.review.structure import CELL_SEPARATOR
 
 # Every repetition is bounded, so the time is linear in the length of a text.
 _NUMBER_WORDS: Final = rf"(?:{PATTERNS['number_word']}|{PATTERNS['scale_word']})\b"
+_SPELLED_NUMBER: Final = (
+    rf"(?i:{_NUMBER_WORDS}(?:(?:[ -]|,? and |, (?=[a-z]+ hundred)){_NUMBER_WORDS}){{0,16}})"
+)
+# Only a scale continues digits. Another word starts a new number, as in "$500 forty-five days".
 _NUMBER: Final = (
-    rf"(?i:(?:\d(?:[\d,.'\u2019]{{0,24}}\d)?(?: \d{{3}}\b){{0,4}}(?:,\d\d\b)?"
-    rf"(?:mm|m|k|bn|b)?|{_NUMBER_WORDS})"
-    rf"(?:(?:[ -]|(?<=[a-z]),? and |, (?=[a-z]+ hundred)){_NUMBER_WORDS}){{0,16}}"
-    r"(?: and \d\d/100)?)"
+    rf"(?i:(?:\d(?:[\d,.'\u2019]{{0,24}}\d)?(?: \d{{3}}\b){{0,4}}(?:,\d\d\b)?(?:mm|m|k|bn|b)?"
+    rf"(?:[ -](?:hundred|thousand|million|billion|{PATTERNS['scale_word']})\b){{0,3}}"
+    rf"|{_SPELLED_NUMBER})(?: and \d\d/100)?)"
+)
+_FRACTION: Final = (
+    r"(?: ?[\xbc-\xbe\u2150-\u215e]|(?:(?:[ -]| and )\d\d?)?[/\u2044]\d{1,3}"
+    r"|(?i:(?: and a)?[ -](?:half|(?:third|quarter|fourth|fifth|eighth|tenth)s?)))"
 )
 _CURRENCY: Final = (
     r"[$\xa2-\xa5\u20a0-\u20bf]|(?<![A-Za-z])(?:USD|EUR|GBP|CHF|JPY|CNY|RMB|CAD|AUD|NZD|HKD|SGD|INR|SEK|NOK|DKK"
@@ -82,7 +89,10 @@ _CELL_DATE: Final = re.compile(_DATE)
 _BIRTH_LABEL: Final = re.compile(rf"\b(?i:{PATTERNS['birth_label']})\b")
 _DATE_HEADER: Final = re.compile(rf"\b(?i:dates?)\b|{_BIRTH_LABEL.pattern}")
 _PERIOD_UNIT: Final = re.compile(
-    rf"(?: \([\d,]{{1,12}}(?=\)))?(?i:{PATTERNS['qualified_period_unit']})"
+    rf"(?: \((?:[\d,]{{1,12}}|{_SPELLED_NUMBER})(?=\)))?(?i:{PATTERNS['qualified_period_unit']}"
+    # A number of any size is a period before these.
+    rf"|(?:{PATTERNS['period_unit']})(?<=s)"
+    r"|\)?[ -](?:operating|running|engine|flight|machine|man|person|labou?r)[ -]hours\b)"
     # A singular unit can describe a payment instead, as in "year-end bonus" or "day rate".
     r"(?i:(?<=s)|(?![ -](?:end|rate|fee|bonus|salary|retainer)s?\b|-(?:on|over|to)-))"
 )
@@ -113,6 +123,15 @@ _SPACED_RANGE_START: Final = (
     rf"(?:\b[a-z]{{1,20}} |[(:|] ?)(?!(?:19|20)\d\d\b)({_NUMBER}) (?:[-\u2013]|to) {_NUMBER} ?"
     rf"(?:{_UNIT})(?! ?\d)"
 )
+# Words that digits repeat, as in "fifteen (15%)" and "five (5) percent".
+_REPEATED_AMOUNT: Final = (
+    rf"\b({_SPELLED_NUMBER}{_FRACTION}?(?: and \d\d/100)?) ?\("
+    rf"(?=(?:US ?)?(?:{_CURRENCY})|{_NUMBER}{_FRACTION}?\)? ?(?:{_UNIT}))\D{{0,5}}"
+    r"(\d{1,3}(?:,\d{3}){0,4})"
+)
+_WORD_VALUES: Final = dict(
+    zip(PATTERNS["number_word"].split("|"), [*range(20), *range(20, 100, 10)], strict=False)
+)
 _PHONE_NUMBER: Final = r"\b((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"
 # A clause of the DFARS, such as "252.227-7014", has the form of a telephone number.
 _DFARS_NUMBER: Final = re.compile(r"252\.2\d\d-7")
@@ -141,7 +160,13 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("phone", r"\+ ?\(?(\d(?:[ ()./-]{0,3}\d){6,16})"),
     ("account", r"\b([A-Z]{2}\d\d(?: ?[A-Z\d]{4}){3,7}(?: ?\d{1,3})?)\b"),
     ("amount", rf"(?:{_CURRENCY}) ?\.?({_NUMBER})"),
+    ("amount", rf"\b({_NUMBER}{_FRACTION})\)? ?(?:%|(?i:per ?cent))"),
     ("amount", rf"\b({_NUMBER})\)? ?(?:{_UNIT})"),
+    ("amount", _REPEATED_AMOUNT),
+    (
+        "amount",
+        rf"(?:(?:{_CURRENCY}) ?{_NUMBER}|\d ?(?:{_UNIT})) \(({_SPELLED_NUMBER})(?i: only)?\)",
+    ),
     # The ends of a range share one unit or currency.
     ("amount", _RANGE_START),
     ("amount", _SPACED_RANGE_START),
@@ -208,6 +233,7 @@ def find_formatted_values(texts: Iterable[str]) -> Iterator[list[Replacement]]:
             for match in pattern.finditer(text)
             if not (may_be_reference and _is_reference(text, match.start(1)))
             and not (pattern.pattern == _PHONE_NUMBER and _is_dfars_clause(text, match.start(1)))
+            and not (pattern.pattern == _REPEATED_AMOUNT and _is_label(match[1], match[2]))
         ]
         yield [*(item for item in candidates if not _is_period(text, item)), *table.add_text(text)]
 
@@ -301,6 +327,12 @@ def _is_dfars_clause(text: str, start: int) -> bool:
         _is_reference(text, start)
         or _DFARS_NAME.search(text, max(start - 500, 0), start + 100) is not None
     )
+
+
+def _is_label(words: str, digits: str) -> bool:
+    """Return whether `words` is one word for another value than `digits`: "Year One (5%)"."""
+    value = int(digits.replace(",", ""))
+    return _WORD_VALUES.get(words.lower(), value) != value
 
 
 def _is_reference(text: str, start: int) -> bool:
