@@ -12,4 +12,5 @@ rising numbers left of all other text are removed under the conditions in bug-va
 **Test.** `tests/review/test_pdf_margins.py`.
 
 **Open.** Line numbers that are stored with their lines stay (`test_line_numbers_stored_with_their_lines_are_omitted`, expected
-to fail). Removing them also removed values. A page's only line number stays, and so do those of a rotated page or in the right margin.
+to fail). Removing them also removed values, so they give a notice if they rise with the lines and interrupt a sentence
+(`test_line_numbers_stored_with_their_lines_have_notice`). None of 137 other PDFs gained it. A page's only line number stays, and so do those of a rotated page or in the right margin.

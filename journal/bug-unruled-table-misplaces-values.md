@@ -16,5 +16,18 @@ middle column, so no rule can tell them apart. Placeholders have no width.
 **Cost.** A centered value between two empty cells loses its placeholders even if it spans nothing, and the test of generated tables
 now expects the notice there. The 38 files of bug-empty-table-cells.md give 9 notices instead of 6.
 
-**Open.** A table ends without a notice at a large gap (`test_row_after_a_large_gap_keeps_its_column_or_has_notice`, expected to
-fail). Keeping its columns for later aligned rows gave false notices in 13 of 28 contracts in justified prose.
+**Second fix.** A table also ended without a notice at a large gap, at an unaligned row after a subheading, and at a value that reaches
+under two headers. Only the row directly after the break can now resume it, and rows with empty cells then get the notice. The tests are
+`test_row_after_a_large_gap_keeps_its_column_or_has_notice`, `test_unaligned_row_after_a_subheading_keeps_its_columns_or_has_notice` and
+`test_right_aligned_value_that_reaches_another_column_has_notice`. Keeping the columns for any later aligned row had given false notices in 13 of
+28 contracts in justified prose, whose words pass for a header. So the header's cells must be far apart, and none in lowercase.
+
+Of 137 PDFs, 68 of them contracts of CUAD printed as prose or as fixed-width text, 9 gained one notice each. All 9 are among those 68, and most are at
+addresses, signatures or tables whose lines CUAD has run together.
+
+**Open,** each with a test that is expected to fail:
+
+- A right-aligned value that spans columns and fits into the last has the position of that column's value
+  (`test_right_aligned_value_that_spans_columns_has_no_placeholders`). A notice would be due for every ordinary table of amounts with an empty cell.
+- An unaligned row of new words after a subheading looks like a signature block or the next table's header
+  (`test_unaligned_row_of_new_words_after_a_subheading_keeps_its_column_or_has_notice`).

@@ -10,6 +10,7 @@ from tests.review.test_pdf_layout import list_clauses
 
 LINES = textwrap.wrap(" ".join(CLAUSES[-3:-1]).lower().capitalize(), 60, break_on_hyphens=False)
 NOTICE = "[Not reviewed: numbers in the left margin.]"
+UNCERTAINTY_NOTICE = "[Not reviewed: whether numbers in the text are line numbers.]"
 
 
 def read_pages(pages, *, labels=("", ""), step=0, is_interleaved=False):
@@ -54,6 +55,18 @@ def test_line_numbers_stored_with_their_lines_are_omitted(step):
     assert text.removesuffix(f" {NOTICE}") == " ".join(LINES)
 
 
+@pytest.mark.parametrize("step", [1, 2])
+def test_line_numbers_stored_with_their_lines_have_notice(step):
+    text = read_pages([LINES], labels=[""], step=step, is_interleaved=True)
+    assert text.endswith(UNCERTAINTY_NOTICE)
+
+
+@pytest.mark.parametrize("ending", [".", ";", "; and", ", or"])
+def test_numbers_of_list_items_have_no_notice(ending):
+    lines = [f"the Buyer pays for each pump that is delivered to it{ending}"] * 3
+    assert "[" not in read_pages([lines], labels=[""], step=1, is_interleaved=True)
+
+
 @pytest.mark.parametrize(
     ("values", "order"),
     [((30, 60, 90), "rows"), ((1, 2, 3), "rows"), ((1, 2, 3), "columns"), ((30, 60, 90), "last")],
@@ -77,3 +90,42 @@ def test_evenly_rising_values_are_kept(values, order):
 def test_numbers_of_rows_are_kept():
     text = read_pages([["pump", "valve", "hose"]], labels=[""], step=1, is_interleaved=True)
     assert text == "1 pump 2 valve 3 hose"
+
+
+def read_pages_with_headers(pages, *, body_top=700):
+    canvas = Canvas(None)
+    for header, lines in pages:
+        canvas.drawString(72, 800, header)
+        for index, line in enumerate(lines):
+            canvas.drawString(72, body_top - 14 * index, line)
+        canvas.showPage()
+    return " ".join(list_clauses(canvas.getpdfdata()))
+
+
+SENTENCE_PAGES = [["The Buyer pays for the"], ["delivery of each pump."]]
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [["Terms", "Terms", "Prices", "Prices"], ["Terms", "Prices", "Terms", "Prices"]],
+    ids=["sections", "odd and even pages"],
+)
+def test_header_of_some_pages_stays_out_of_sentences(headers):
+    text = read_pages_with_headers(zip(headers, SENTENCE_PAGES * 2, strict=True))
+    assert text.count("The Buyer pays for the delivery of each pump.") == 2
+    assert all(header in text for header in headers)
+
+
+def test_header_that_starts_an_exhibit_stays_in_place():
+    pages = [("Terms", ["Signed for the"]), ("Terms", ["Buyer and for the"])]
+    pages += [("Exhibit A", lines) for lines in SENTENCE_PAGES]
+    assert "Exhibit A The Buyer pays for the delivery" in read_pages_with_headers(pages)
+
+
+def test_body_line_in_the_margin_that_starts_some_pages_stays_in_place():
+    pages = [
+        (first, [f"lot {'abcde'[index]} of {name} and the" for name in ("pumps", "valves", "hoses")])
+        for index, first in enumerate(["Buy the", "goods of", "parts of", "goods of", "rest of"])
+    ]
+    text = read_pages_with_headers(pages, body_top=786)
+    assert text == " ".join(line for first, lines in pages for line in (first, *lines))

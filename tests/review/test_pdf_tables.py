@@ -15,6 +15,7 @@ from tests.review.test_visible_text import WORDS
 
 HEADER = ["Duty", "Seller", "Buyer"]
 NOTICE = "[Not reviewed: the columns of a table on page 1.]"
+SUBHEADING = "Other duties that arise after the delivery"
 
 
 def read_rows(*pages, is_ruled=False):
@@ -186,9 +187,6 @@ def test_uncertain_row_has_notice_instead_of_placeholders(rows):
     assert read_rows(rows) == " ".join([*(text for row in rows for text in row if text), NOTICE])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a table without rules ends at a gap of four lines"
-)
 def test_row_after_a_large_gap_keeps_its_column_or_has_notice():
     text = read_rows([HEADER, ["Tax", "Yes"], [], [], [], ["Freight", "", "Yes"]])
     assert "Freight [empty] Yes" in text or NOTICE in text
@@ -210,9 +208,6 @@ def test_value_that_ends_each_page_is_no_footer(rules):
     assert read_flowables([table]).split() == " ".join(map(" ".join, rows)).split()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a line that only ends most pages counts as a footer"
-)
 def test_only_value_of_each_page_is_no_footer():
     pages = [[[f"The charge for {name} is"], ["Included"]] for name in ("hosting", "support")]
     assert read_rows(*pages, is_ruled=True).count("Included") == 2
@@ -245,7 +240,6 @@ def test_margin_line_that_recurs_in_the_body_stays_out_of_sentences(margin_y):
     assert text.count("Acme Limited") == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row is taken for a new header")
 def test_unaligned_row_after_a_subheading_keeps_its_columns_or_has_notice():
     rows = [
         ["Service", "Basic", "Standard", "Premium"],
@@ -255,3 +249,72 @@ def test_unaligned_row_after_a_subheading_keeps_its_columns_or_has_notice():
     ]
     text = read_rows(rows)
     assert NOTICE in text or "Training [empty] $75" in text
+
+
+@pytest.mark.parametrize("separator", [[[SUBHEADING], []], [[], [], []]], ids=["subheading", "gap"])
+def test_unaligned_row_with_a_value_of_an_earlier_row_has_notice(separator):
+    rows = [HEADER, ["Tax", "Yes", "No"], *separator, ["Freight", (345, "Yes")]]
+    assert read_rows(rows).endswith(f"Freight Yes {NOTICE}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the row looks like a signature block or a header"
+)
+def test_unaligned_row_of_new_words_after_a_subheading_keeps_its_column_or_has_notice():
+    text = read_rows([HEADER, ["Tax", "Yes", "No"], [SUBHEADING], [], ["Freight", (345, "Half")]])
+    assert NOTICE in text or "Freight [empty] Half" in text
+
+
+def test_table_with_its_own_header_after_a_large_gap_has_placeholders():
+    rows = [HEADER, ["Tax", "Yes"], [], [], [], ["Item", "Net", "Gross"], ["Pump", "", "$9"]]
+    assert read_rows(rows).endswith("Item Net Gross Pump [empty] $9")
+
+
+def build_table_with_a_right_aligned_span(value):
+    rows = [["Service", "Year 1", "Year 2", "Year 3"], ["Support", value, "", ""]]
+    style = [("ALIGN", (1, 0), (-1, -1), "RIGHT"), ("SPAN", (1, 1), (3, 1))]
+    return Table(rows, colWidths=100, style=style)
+
+
+def test_right_aligned_value_that_reaches_another_column_has_notice():
+    table = build_table_with_a_right_aligned_span("Free of charge in each of the years")
+    assert read_flowables([table]).endswith(f"of the years {NOTICE}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is drawn exactly like a value of the last column"
+)
+def test_right_aligned_value_that_spans_columns_has_no_placeholders():
+    table = build_table_with_a_right_aligned_span("Free")
+    assert "Support Free" in read_flowables([table])
+
+
+def read_pages_with_a_last_line(bodies, last_line, *, top, gap):
+    canvas = Canvas(None)
+    for body in bodies:
+        canvas.drawString(72, top, body)
+        canvas.drawString(72, top - gap, last_line)
+        canvas.showPage()
+    return " ".join(list_clauses(canvas.getpdfdata()))
+
+
+CHARGES = [f"The monthly charge that is due for {name} is" for name in ("hosting", "support")]
+
+
+@pytest.mark.parametrize("top", [700, 60], ids=["body", "margin"])
+def test_last_line_that_always_adjoins_the_body_stays_in_place(top):
+    text = read_pages_with_a_last_line(CHARGES, "Included", top=top, gap=16)
+    assert text == " ".join(f"{charge} Included" for charge in CHARGES)
+
+
+def test_last_line_that_adjoins_the_body_inside_a_sentence_is_a_footer():
+    bodies = ["The Buyer pays for the", "delivery of each pump."]
+    text = read_pages_with_a_last_line(bodies, "Confidential", top=700, gap=16)
+    assert text == " ".join([*bodies, "Confidential"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a repeated last line after a gap counts as a footer"
+)
+def test_value_that_ends_each_page_after_a_gap_is_no_footer():
+    assert read_pages_with_a_last_line(CHARGES, "Included", top=700, gap=48).count("Included") == 2

@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 from venire.review.extraction.pdf_cells import Row, Span
 from venire.review.extraction.pdf_layout import is_in_margin
 from venire.review.extraction.pdf_objects import Bounds, Point
+from venire.review.structure import FUNCTION_WORD, MAX_HEADING_WORD_COUNT
 
 # With two columns, an empty cell looks like an indentation.
 _MIN_COLUMN_COUNT: Final = 3
@@ -17,9 +18,11 @@ _MAX_ALIGNMENT_OFFSET_POINTS: Final = 1
 # In units of the font size.
 _MAX_ROW_GAP: Final = 4
 _MAX_SUBHEADING_HEIGHT: Final = 2
+_MIN_HEADER_GAP: Final = 1.5
 # Of the gaps above two consecutive rows.
 _MAX_GAP_RATIO: Final = 1.5
 _LIST_LABEL: Final = re.compile(r"\(?(?:\d{1,3}(?:\.\d+)*|[A-Za-z]|[ivx]+|[IVX]+)[.)]|\u2022")
+_AMOUNT: Final = re.compile(r"(?:[A-Z]{2,3} ?)?\W{0,2}\d")
 # A list's label, a page number, a sentence, or a form's label or blank.
 _NON_HEADER: Final = re.compile(
     rf"{_LIST_LABEL.pattern}|\d{{1,3}}(?:\.\d+)*|[^\w#%$]"
@@ -38,7 +41,7 @@ class Table(NamedTuple):
     columns: list[Column]
     # The rows under the header.
     rows: list[Row]
-    # Whether a line across the columns precedes `rows`. It is a subheading or the table's end.
+    # Whether a subheading or a large gap precedes `rows`, which can be beyond the table's end.
     is_interrupted: bool = False
 
 
@@ -53,6 +56,7 @@ def find_tables(
     table = previous_table
     previous_row: Row = []
     previous_gap = math.inf
+    values: set[str] = set()
     for row, next_row in pairwise([*rows, []]):
         is_outside = all(is_in_margin(cell.words[0], page_bounds) for cell in row)
         if is_outside and len(row) == 1:
@@ -76,7 +80,20 @@ def find_tables(
             if len(row) > 1:
                 table.columns[:] = columns
             table.rows.append(row)
+            values.update(cell.text for cell in row[1:])
             previous_gap = gap
+        elif (
+            table
+            and gap > 0
+            and not is_outside
+            and _has_distinct_header(table)
+            and (
+                _can_resume_table(row, table, values)
+                or (is_adjacent and not is_separate and _has_spanning_cell(row, table))
+            )
+        ):
+            tables.append(table := Table(list(table.columns), [row], is_interrupted=True))
+            previous_gap = math.inf
         elif header_columns:
             table, previous_gap = Table(header_columns, []), math.inf
         elif is_outside:
@@ -128,6 +145,46 @@ def _measure_gap(upper_row: Row, row: Row) -> float:
 
 def _is_subheading(row: Row) -> bool:
     return len(row) == 1 and row[0].top - row[0].bottom <= _MAX_SUBHEADING_HEIGHT * row[0].size
+
+
+def _has_distinct_header(table: Table) -> bool:
+    """The words of a justified line can pass for a header too."""
+    return all(
+        second.left - first.right >= _MIN_HEADER_GAP * first.size
+        and not FUNCTION_WORD.fullmatch(second.text)
+        and not second.text.islower()
+        for first, second in pairwise(column.header for column in table.columns)
+    )
+
+
+def _can_resume_table(row: Row, table: Table, values: set[str]) -> bool:
+    """Return whether `row`, after a gap or a subheading, can belong to `table`.
+
+    `values` holds the texts of earlier rows' cells, apart from their labels.
+    """
+    return (
+        len(row) > 1
+        and len(_read_header(row, [])) < len(table.columns)
+        and bool(_extend_columns(row, table.columns))
+        and (
+            _is_aligned_row(row, table.columns)
+            or any(cell.text in values or _AMOUNT.match(cell.text) for cell in row[1:])
+        )
+    )
+
+
+def _has_spanning_cell(row: Row, table: Table) -> bool:
+    """Return whether `row` has a label in the first column, and a short value across others."""
+    return (
+        1 < len(row) < len(table.columns)
+        and _is_aligned(row[0], table.columns[0])
+        and _list_overlapped_columns(row[0], table.columns) == [0]
+        and any(
+            len(cell.words) <= MAX_HEADING_WORD_COUNT
+            and len(_list_overlapped_columns(cell, table.columns)) > 1
+            for cell in row
+        )
+    )
 
 
 def _is_aligned_row(row: Row, columns: Sequence[Column | Span]) -> bool:

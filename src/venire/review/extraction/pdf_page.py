@@ -18,8 +18,9 @@ from venire.review.extraction.pdf_layout import (
     format_line,
     format_text,
     is_in_margin,
+    list_blocks,
 )
-from venire.review.extraction.pdf_margins import remove_line_numbers
+from venire.review.extraction.pdf_margins import has_line_numbers_in_sentences, remove_line_numbers
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
 from venire.review.extraction.pdf_tables import Tables
 from venire.review.extraction.pdf_visibility import VisibleText
@@ -40,11 +41,13 @@ _EMBEDDED_CONTENT: Final = {
 class PageContent(NamedTuple):
     text: str
     margin_lines: list[str]
+    blocks: list[list[str]]
     has_image: bool
     omissions: list[str]
     graphics: set[Graphic]
     has_struck_text: bool
     has_line_numbers: bool
+    has_uncertain_numbers: bool
 
 
 class _Annotations(NamedTuple):
@@ -90,11 +93,13 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         margin_lines=[
             format_line(line) for line in arranged_lines if is_in_margin(line, page_bounds)
         ],
+        blocks=[list(map(format_line, block)) for block in list_blocks(arranged_lines)],
         has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
         graphics=graphics,
         has_struck_text=bool(visible_text.struck_indices),
         has_line_numbers=has_line_numbers,
+        has_uncertain_numbers=has_line_numbers_in_sentences(body_lines, page_bounds),
     )
 
 
