@@ -124,7 +124,10 @@ def test_header_that_starts_an_exhibit_stays_in_place():
 
 def test_body_line_in_the_margin_that_starts_some_pages_stays_in_place():
     pages = [
-        (first, [f"lot {'abcde'[index]} of {name} and the" for name in ("pumps", "valves", "hoses")])
+        (
+            first,
+            [f"lot {'abcde'[index]} of {name} and the" for name in ("pumps", "valves", "hoses")],
+        )
         for index, first in enumerate(["Buy the", "goods of", "parts of", "goods of", "rest of"])
     ]
     text = read_pages_with_headers(pages, body_top=786)
