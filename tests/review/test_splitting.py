@@ -103,3 +103,13 @@ def test_unpunctuated_text_fits_request_limit(unit):
 @pytest.mark.parametrize("text", ["The fee is Rs. 500.", "Pay to Acct. 4821 at Apt. 12."])
 def test_value_stays_in_the_clause_of_its_label(text):
     assert list(split_clauses([text])) == [text]
+
+
+def test_rating_with_a_minus_stays_a_word():
+    text = (
+        "It is rated A- VII, AA- by one and BBB- at least, as Exhibit A- 1 and the NDA- form say."
+    )
+    expected = (
+        "It is rated A- VII, AA- by one and BBB- at least, as Exhibit A-1 and the NDA-form say."
+    )
+    assert list(split_clauses([text])) == [expected]

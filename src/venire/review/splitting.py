@@ -42,7 +42,10 @@ _LIGATURE: Final = re.compile(r"[\ufb00-\ufb06]")
 _COMPOSABLE_RUN: Final = re.compile(r".?[^\x00-\x7f]{1,256}")
 # These two look behind only after their first character, so that `re` can scan for it.
 _HORIZONTAL_RULE: Final = re.compile(r"[-=](?<!\S.)[-=]{3,}(?!\S)")
-_SPACE_AFTER_HYPHEN: Final = re.compile(r"-(?<=\w-) (?!(?:and|or) )(?=\w)")
+_SPACE_AFTER_HYPHEN: Final = re.compile(
+    # A rating, such as "A-" or "BBB-", is a whole word, but "Exhibit A-1" can be wrapped.
+    r"-(?<=\w-)(?:(?<!\b[AB]-)(?<!\bAA-|\bBB-)(?<!\bBBB-)|(?= \d)) (?!(?:and|or) )(?=\w)"
+)
 _SENTENCE_END: Final = re.compile(
     rf"[.!?][\"'\u201d\u2019)\]]{{0,3}}(?:[{SUPERSCRIPT_DIGITS},]{{0,8}}[{SUPERSCRIPT_DIGITS}])?$"
 )
