@@ -382,3 +382,21 @@ def test_every_redaction_passes_verification(texts):
     assert is_accepted(redactions)
     for text, redaction in zip(texts, redactions, strict=True):
         assert "".join(part for part, _ in redaction.split_text()) == text
+
+
+def list_texts_with_customer(name):
+    return list_redacted_texts(
+        f'This Agreement is between Zentrex Inc. (the "Supplier") and {name} (the "Customer").',
+        f"Invoices go to {name}, and reports to the Environmental Protection Agency.",
+    )
+
+
+def test_party_that_is_named_like_an_authority_is_replaced():
+    assert list_texts_with_customer("Hartwell Insurance Agency")[1] == (
+        "Invoices go to [NAME], and reports to the Environmental Protection Agency."
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names of jurisdictions are kept")
+def test_party_that_is_named_like_jurisdictions_is_replaced():
+    assert "Washington" not in list_texts_with_customer("Virginia Washington")[1]

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import Final
 
-from venire.review.redaction.public_terms import ROLE, is_public_term
+from venire.review.redaction.public_terms import ROLE, is_defined_party, is_public_term
 from venire.review.redaction.replacements import Replacement
 from venire.review.redaction.rules import WORD, is_in_class, is_ordinary_word, is_proper_noun
 from venire.review.structure import is_heading
@@ -148,6 +148,8 @@ class NameFinder:
         # A surname can be a public term, as in "Margaret Court".
         if label == "PER" and len(keys) > 1 and keys[-1] != "act" and not ROLE.fullmatch(keys[-1]):
             return True
+        if label == "ORG" and is_defined_party(keys, _read_defined_term(words, indices[-1])):
+            return True
         if is_public_term(keys) or (words.names_law(indices) and label in ("LOC", "MISC")):
             return False
         if all(words.words[index].islower() for index in indices):
@@ -176,11 +178,16 @@ class NameFinder:
         core = [word.casefold() for word in words.words[start:stop] if not _is_ending(word)]
         if core and not is_public_term(core) and (len(core) > 1 or not is_ordinary_word(core[0])):
             self._add_name(core)
-        if match := _DEFINITION.match(words.text, words.matches[stop - 1].end()):
-            term = _Words(match["term"] or match["bare_term"]).keys
-            term = term[1:] if term[:1] == ["the"] else term
-            if term and not is_public_term(term) and _is_short_name(term, keys):
-                self._add_name(term)
+        term = _read_defined_term(words, stop - 1)
+        if term and not is_public_term(term) and _is_short_name(term, keys):
+            self._add_name(term)
+
+
+def _read_defined_term(words: _Words, index: int) -> list[str]:
+    """Return the case-folded words of the term that is defined after the word at `index`."""
+    match = _DEFINITION.match(words.text, words.matches[index].end())
+    term = _Words(match["term"] or match["bare_term"]).keys if match else []
+    return term[1:] if term[:1] == ["the"] else term
 
 
 def _is_uppercase_noun(word: str) -> bool:

@@ -129,7 +129,7 @@ _REPEATED_AMOUNT: Final = (
     rf"(?=(?:US ?)?(?:{_CURRENCY})|{_NUMBER}{_FRACTION}?\)? ?(?:{_UNIT}))\D{{0,5}}"
     r"(\d{1,3}(?:,\d{3}){0,4})"
 )
-_WORD_VALUES: Final = dict(
+_WORD_VALUES: Final[dict[str, int]] = dict(
     zip(PATTERNS["number_word"].split("|"), [*range(20), *range(20, 100, 10)], strict=False)
 )
 _PHONE_NUMBER: Final = r"\b((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"

@@ -48,6 +48,17 @@ _PUBLIC_NAMES: Final = re.compile(
 )
 
 
+def is_defined_party(keys: Sequence[str], term: Sequence[str]) -> bool:
+    """Return whether an entity, such as "Hartwell Agency", has a party's role as its `term`."""
+    return (
+        len(term) == 1
+        and ROLE.fullmatch(term[0]) is not None
+        and not _PUBLIC_HEAD.fullmatch(term[0])
+        and _PUBLIC_HEAD.fullmatch(keys[-1]) is not None
+        and not all(is_public_term([key]) for key in keys)
+    )
+
+
 def is_public_term(keys: Sequence[str]) -> bool:
     """`keys` holds the case-folded words of an entity."""
     words = [key.replace(".", "") for key in keys if sum(map(str.isalpha, key)) > 1]
