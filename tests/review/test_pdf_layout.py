@@ -235,3 +235,21 @@ def test_row_that_continues_on_a_page_has_no_empty_cells(text):
     font = HELVETICA + b"/Encoding/WinAnsiEncoding"
     clauses = list_clauses(build_pdf(build_stream(rules + draw_text(272, 700, text)), font=font))
     assert " ".join(clauses) == f"{FIRST_PAGE_TEXT} {text}"
+
+
+@pytest.mark.parametrize("spacing", [0, 1, 1.5, 2, 3, 5])
+def test_expanded_letter_spacing_splits_no_word(spacing):
+    text = "It is not liable to John Smith for $50,000 in a year."
+    canvas = Canvas(None)
+    canvas.setFont("Helvetica", 11)
+    # LibreOffice stores the spacing as an offset after each character.
+    offsets = "".join(f"({character}){-1000 * spacing / 11:.0f}" for character in text)
+    canvas.addLiteral(f"BT 20 700 Td [{offsets}] TJ ET")
+    assert list_clauses(canvas.getpdfdata()) == [text]
+
+
+def test_gaps_between_letters_stay_in_a_line_without_stored_spaces():
+    canvas = Canvas(None)
+    canvas.setFont("Helvetica", 11)
+    canvas.addLiteral("BT 20 700 Td [(A)-330(B)-330(C)-330(D)-330(E)-330(F)] TJ ET")
+    assert list_clauses(canvas.getpdfdata()) == ["A B C D E F"]

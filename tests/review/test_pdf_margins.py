@@ -132,3 +132,26 @@ def test_body_line_in_the_margin_that_starts_some_pages_stays_in_place():
     ]
     text = read_pages_with_headers(pages, body_top=786)
     assert text == " ".join(line for first, lines in pages for line in (first, *lines))
+
+
+@pytest.mark.parametrize(
+    ("label", "size", "is_moved"), [("1", 9, True), ("1", 12, False), ("2", 9, False)]
+)
+def test_footnote_stays_out_of_the_sentence_that_crosses_its_page(label, size, is_moved):
+    canvas = Canvas(None)
+    text = canvas.beginText(72, 700)
+    text.textOut("Tax is due.")
+    text.setFont("Helvetica", 7)
+    text.setRise(4)
+    text.textOut("1")
+    text.setRise(0)
+    canvas.drawText(text)
+    canvas.setFont("Helvetica", 12)
+    canvas.drawString(72, 686, "The Buyer pays for the")
+    canvas.setFont("Helvetica", size)
+    canvas.drawString(72, 100, note := f"{label} Exports are exempt.")
+    canvas.showPage()
+    canvas.drawString(72, 700, "delivery of each pump.")
+    parts = ["delivery of each pump.", note] if is_moved else [note, "delivery of each pump."]
+    expected = " ".join(["Tax is due.\xb9 The Buyer pays for the", *parts])
+    assert " ".join(list_clauses(canvas.getpdfdata())) == expected

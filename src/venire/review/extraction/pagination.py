@@ -139,7 +139,8 @@ def _find_final_values(
     pages: list[Page], bodies: list[Page], adjacent_lines: Container[tuple[str, str]]
 ) -> set[str]:
     """Return the stripped last lines that always adjoin the body and interrupt no sentence."""
-    values, footers = set(), set()
+    values: set[str] = set()
+    footers: set[str] = set()
     for page, body, next_body in zip(pages, bodies, [*bodies[1:], []], strict=False):
         lines = [line for line in page if line.strip()][-MAX_RUNNING_LINE_COUNT - 1 :]
         last_line = next(filter(str.strip, reversed(body)), None)

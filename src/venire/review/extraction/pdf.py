@@ -14,6 +14,7 @@ from venire.review.extraction.pagination import (
     is_inside_sentence,
     separate_running_lines,
 )
+from venire.review.extraction.pdf_footnotes import remove_interrupting_footnotes
 from venire.review.extraction.pdf_margins import find_page_labels
 from venire.review.extraction.pdf_page import PageContent, read_page
 from venire.review.extraction.pdf_streams import (
@@ -49,6 +50,7 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     )
     if not any(pages) and (not running_lines or any(item.has_image for item in contents)):
         raise DocumentError("the PDF is damaged or has no text layer: run OCR on a scan first")
+    footnotes = remove_interrupting_footnotes(pages, [item.footnote_lines for item in contents])
     _append_page_notices(pages, contents)
     if any(item.has_struck_text for item in contents):
         notices.append(format_omission_notice("struck text"))
@@ -57,11 +59,12 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     if any(item.has_uncertain_numbers for item in contents):
         notices.append(format_omission_notice("whether numbers in the text are line numbers"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
-    return [*unwrap_lines([lines]), CLAUSE_BREAK, *notices, *running_lines, *embedded_lines]
+    body = unwrap_lines([lines])
+    return [*body, CLAUSE_BREAK, *footnotes, *notices, *running_lines, *embedded_lines]
 
 
 def _collect_positions(contents: list[PageContent]) -> LinePositions:
-    detached_lines = set()
+    detached_lines: set[str] = set()
     for content in contents:
         line_counts, margin_lines = Counter(chain(*content.blocks)), set(content.margin_lines)
         for block in content.blocks:

@@ -10,6 +10,7 @@ from pypdfium2 import raw
 
 from venire.review.errors import DocumentError
 from venire.review.extraction.pdf_fields import read_annotation_bounds, read_field, separate_values
+from venire.review.extraction.pdf_footnotes import list_footnote_lines
 from venire.review.extraction.pdf_glyphs import read_lines
 from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
 from venire.review.extraction.pdf_layout import (
@@ -42,6 +43,7 @@ class PageContent(NamedTuple):
     text: str
     margin_lines: list[str]
     blocks: list[list[str]]
+    footnote_lines: list[str]
     has_image: bool
     omissions: list[str]
     graphics: set[Graphic]
@@ -94,6 +96,7 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
             format_line(line) for line in arranged_lines if is_in_margin(line, page_bounds)
         ],
         blocks=[list(map(format_line, block)) for block in list_blocks(arranged_lines)],
+        footnote_lines=list_footnote_lines(arranged_lines),
         has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
         graphics=graphics,

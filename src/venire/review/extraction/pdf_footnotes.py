@@ -1,0 +1,48 @@
+"""The footnotes of a PDF, which can stand inside the sentence that crosses their page."""
+
+import re
+from collections.abc import Sequence
+from statistics import median_low
+from typing import Final
+
+from venire.review.extraction.pagination import Page, is_inside_sentence
+from venire.review.extraction.pdf_glyphs import SPACE
+from venire.review.extraction.pdf_layout import Line, format_line
+from venire.review.extraction.symbols import format_superscript
+from venire.review.extraction.wrapping import unwrap_lines
+from venire.review.structure import CLAUSE_BREAK, SUPERSCRIPT_DIGITS
+
+_LABEL: Final = re.compile(r" ?([0-9]{1,3})(?![0-9]|[.,][0-9])")
+_MARK: Final = re.compile(f"[{SUPERSCRIPT_DIGITS}]+")
+
+
+def list_footnote_lines(lines: Sequence[Line]) -> list[str]:
+    """Return the run of small lines that starts with the number of a mark in a larger line."""
+    sizes = [median_low([item.size for item in line if item is not SPACE] or [0]) for line in lines]
+    sizes_by_mark: dict[str, float] = {}
+    for index, text in enumerate(map(format_line, lines)):
+        label = _LABEL.match(text)
+        body_size = sizes_by_mark.get(format_superscript(label[1]), 0) if label else 0
+        if round(sizes[index], 1) < round(body_size, 1):
+            ends = (end for end in range(index, len(lines)) if sizes[end] >= body_size)
+            return list(map(format_line, lines[index : next(ends, None)]))
+        sizes_by_mark |= dict.fromkeys(_MARK.findall(text), sizes[index])
+    return []
+
+
+def remove_interrupting_footnotes(pages: list[Page], footnotes: Sequence[list[str]]) -> list[str]:
+    """Remove the `footnotes` that end their page inside a sentence, and return their paragraphs."""
+    paragraphs = []
+    for page, next_page, lines in zip(pages, pages[1:], footnotes, strict=False):
+        if not (lines and next_page and lines[0] in page):
+            continue
+        start = len(page) - 1 - page[::-1].index(lines[0])
+        last_index = max((index for index in range(start) if page[index]), default=None)
+        if (
+            last_index is not None
+            and set(page[start:]) <= {"", *lines}
+            and is_inside_sentence(page[last_index], next_page[0])
+        ):
+            paragraphs += [*unwrap_lines([page[start:]]), CLAUSE_BREAK]
+            del page[last_index + 1 :]
+    return paragraphs
