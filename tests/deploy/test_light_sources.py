@@ -1,11 +1,19 @@
-"""A light gateway knows the present ledger gateways at its first start."""
+"""At its first start, a light gateway knows the present ledger gateways, and they accept it."""
 
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
-from tests.deploy.test_moves import LIGHT_SETTINGS, build_inventory, change_settings, plan_rollout
+import pytest
+
+from tests.deploy.test_moves import (
+    COUNTS,
+    LIGHT_SETTINGS,
+    build_inventory,
+    change_settings,
+    plan_rollout,
+)
 from tests.deploy.test_start_order import create_client
-from venire.deploy import joining
+from venire.deploy import joining, rollout
 from venire.gateway.light.addresses import SourceAddresses
 
 
@@ -25,3 +33,18 @@ def test_join_stores_the_addresses_of_the_ledger_gateways(tmp_path, monkeypatch)
     addresses = SourceAddresses(tmp_path / "machine/gateway/data").update_addresses(genesis_epoch)
     specs = inventory.list_gateway_specs()[:2]
     assert addresses == {spec.name: spec.peer_address for spec in specs}
+
+
+@pytest.mark.parametrize("name", ["gateway-2", "gateway-3"])
+def test_new_or_switched_light_gateway_is_listed_before_it_starts(tmp_path, monkeypatch, name):
+    def add_gateway(spec):
+        assert not any("start" in mailbox.sent for mailbox in plan._mailboxes.values())
+        listed_specs.append(spec)
+
+    inventory, listed_specs = build_inventory(counts=COUNTS | {"gateway": 4}), []
+    inventory = change_settings(inventory, name, LIGHT_SETTINGS)
+    plan = plan_rollout(tmp_path, monkeypatch, build_inventory(), inventory)
+    monkeypatch.setattr(plan, "_wait_for_file", MagicMock())
+    monkeypatch.setattr(rollout, "Administrator", lambda *_: MagicMock(add_gateway=add_gateway))
+    plan._start_machines()
+    assert [(spec.name, spec.has_ledger) for spec in listed_specs] == [(name, False)]

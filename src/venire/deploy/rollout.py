@@ -437,6 +437,7 @@ class Rollout:
                 "current; if none was restored from a copy, repeat the command with --trust-data"
             )
         self._check_keyless_signers()
+        self._add_light_gateways()
         self._broadcast_file("start-stopped", b"")
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
@@ -469,6 +470,15 @@ class Rollout:
                 f"{', '.join(sorted(keyless_names))}, whose keys are lost; repeat the command "
                 "with --reshare"
             )
+
+    def _add_light_gateways(self) -> None:
+        """A light gateway gets no source, or exits, unless the policy lists it as light."""
+        if not (self._policy and self._statuses):
+            return
+        listed_names = {spec.name for spec in self._policy.gateways if not spec.has_ledger}
+        for spec in self._inventory.list_gateway_specs():
+            if not spec.has_ledger and spec.name not in listed_names:
+                Administrator(self._operator, self._find_network()).add_gateway(spec)
 
     def _list_unconfirmable_roles(self) -> list[str]:
         """Return the roles that lost so many processes that the others cannot confirm a restart.
