@@ -23,16 +23,15 @@ A model's reading of that fix found a double count. The entries of rules version
 the scan's cursor. After a crash in between, the simulator reported 8 requests instead of 5. Rows and cursor are now one write
 (`test_crash_while_leaving_rules_version_1_counts_no_request_twice`).
 
-**Still open.** A request that is bound and erased while its gateway's ledger is down or behind does not count, once that gateway
-publishes a later position. Its payload is gone by then. The other gateways know the count, but taking their word would let one gateway
-change another's totals. Keeping the sizes in the entry itself needs a new rules version, and would defeat their erasure.
-So would keeping the preamble, which is the only record of them that `items_hash` authenticates: it would outlive the erasure for as long
-as the gateway is down. Under the present entry format, each of these trades the lost count for another promise. A fix needs a
-commitment to the per-tenant totals in the `Accept`, against which the returning gateway checks a peer's row. It was not attempted.
+**Erased during a catch-up.** A request that was erased while its gateway was down did not count, once that gateway published a later
+position. An independent tester, a model, showed a report that fell from 200 to 1 after a lost disk. The other gateways knew the count,
+so a gateway now asks them after each catch-up, before it reports or publishes. It cannot verify their word, so it checks only the
+entry and its number of requests, and keeps those totals under both names. The count is still lost if no gateway that has it answers:
+the sizes were erased, and waiting for every gateway would stop the publications during an outage.
 
-**Tests.** `tests/gateway/test_usage.py`, whose `test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts` is expected to fail.
+**Tests.** `tests/gateway/test_usage.py`.
 
-**Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`. A cluster of 0.3.0 with three light gateways was
+**Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`, `t7/restored_gateway_discards_reported_usage`. A cluster of 0.3.0 with three light gateways was
 also upgraded gateway by gateway, and two were then killed. Once the ledger gateways were upgraded, all six reported the exact totals.
 
 **Cost.** About 3 bytes per request in the payload. Each ledger gateway decrypts one preamble, and writes and deletes one row, per `Accept`.

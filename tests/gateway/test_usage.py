@@ -1,6 +1,7 @@
 """Usage equals the bindings in the log, in the simulator. gateway-2 is a light gateway."""
 
 import pytest
+from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tests.gateway.test_admission import block_tasks, count_statuses, start_call
@@ -8,10 +9,12 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.storage import LogConnection
+from tests.simulation.storage import DiskStore, LogConnection
+from venire.gateway.store.records import UsageRecord
 from venire.gateway.tenancy.usage import UsageMeter
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record, encode_record
+from venire.replica.messages import ErasedUsage
 
 
 @pytest.fixture
@@ -188,9 +191,6 @@ def test_crash_while_leaving_rules_version_1_counts_no_request_twice(delay_s):
         assert read_totals(cluster, "gateway-0") == read_totals(cluster, "gateway-1") == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its gateway publishes a total without the request"
-)
 def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(network, monkeypatch):
     async def hold_accepts(connection, data):
         if isinstance(decode_record(data)[0], Accept):
@@ -212,3 +212,51 @@ def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(netwo
     cluster.loop.run_for(5)
     call_gateway(clients, machine, "other", "text")
     assert read_request_count(cluster) == first_count + 2
+
+
+def erase_request_during_disk_loss(network):
+    """gateway-0 binds a request, and returns without its disk. Return the expected totals."""
+    cluster, clients = network
+    machine = cluster.machines["gateway-0"]
+    cluster.loop.run_for(11)
+    request_count, size_bytes = read_totals(cluster, "gateway-1")
+    assert call_gateway(clients, machine, "id", "text").has_outcome()
+    machine.process.crash()
+    erase_request(cluster, "id")
+    machine.store = DiskStore()
+    cluster.start_machine(machine)
+    cluster.loop.run_for(5)
+    assert call_gateway(clients, machine, "other", "text").has_outcome()
+    cluster.loop.run_for(15)
+    return request_count + 2, size_bytes + 2 * len("text")
+
+
+def test_erased_request_counts_after_its_gateway_loses_its_disk(network):
+    cluster, _ = network
+    expected = erase_request_during_disk_loss(network)
+    for name in ("gateway-0", "gateway-1"):
+        assert read_totals(cluster, name) == expected
+        assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 4)
+        assert not list(cluster.read_tables(name).unpublished_usage.scan())
+
+
+def test_witness_can_falsify_only_the_totals_that_name_it(network):
+    def forge_rows(_, __, message):
+        [position] = [decode(data, type=UsageRecord).position for data in message.rows]
+        records = [
+            UsageRecord("2020-01", {b"": (1, 1)}, position),
+            UsageRecord("2020-01", {TENANT.tenant_id: (2, 1)}, position),
+            *(
+                UsageRecord(month, {TENANT.tenant_id: (1, 900)}, item)
+                for item in range(2 * position)
+            ),
+        ]
+        return [ErasedUsage([b"invalid", *map(encode, records)])]
+
+    cluster, _ = network
+    month = read_usage(cluster, "gateway-1")[0].month
+    cluster.loop.intercept_messages(ErasedUsage, forge_rows)
+    request_count, size_bytes = erase_request_during_disk_loss(network)
+    for name in ("gateway-0", "gateway-1"):
+        assert read_totals(cluster, name) == (request_count, size_bytes - 4 + 900)
+        assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 900)

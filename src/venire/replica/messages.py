@@ -22,6 +22,8 @@ MAX_RESPONSE_SIZE_BYTES: Final = 2 * TRANSFER_SIZE_BYTES + (
 # Fits the announcement of a full batch on a roster of 100,000.
 MAX_QUERY_SIZE_BYTES: Final = 32 * 1024
 MAX_QUERY_KEY_COUNT: Final = 512
+# A gateway appends at most about 2,000 `Accept` entries between two publications of its usage.
+MAX_USAGE_ROW_COUNT: Final = 16_384
 
 _QueryKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_QUERY_KEY_COUNT)]
 
@@ -50,7 +52,7 @@ class Status(Message, frozen=True, kw_only=True):
     has_new_store: bool = False
     # Gateways only: the port of the client API. Releases up to 0.3.0 report none.
     api_port: Uint = 0
-    # Gateways only. Releases up to 0.3.0 close the connection on `FindUnboundKeys`.
+    # Gateways only. Up to 0.3.0, `FindUnboundKeys` or `ListErasedUsage` closes the connection.
     supports_queries: bool = False
 
 
@@ -116,6 +118,16 @@ class UnboundKeys(Message, frozen=True):
     request_keys: _QueryKeys
 
 
+class ListErasedUsage(Message, frozen=True):
+    """Asks a ledger gateway for `ErasedUsage`."""
+
+
+class ErasedUsage(Message, frozen=True):
+    """The unpublished usage that the gateway counted from payloads which are now erased."""
+
+    rows: Annotated[list[bytes], Meta(max_length=MAX_USAGE_ROW_COUNT)]  # Each is a `UsageRecord`.
+
+
 Query: TypeAlias = (
     OpenFeed
     | SubscribeFailures
@@ -124,5 +136,6 @@ Query: TypeAlias = (
     | FetchRounds
     | TakeSnapshot
     | FindUnboundKeys
+    | ListErasedUsage
 )
-Response: TypeAlias = Status | Share | EncodedTransfer | SnapshotTaken | UnboundKeys
+Response: TypeAlias = Status | Share | EncodedTransfer | SnapshotTaken | UnboundKeys | ErasedUsage

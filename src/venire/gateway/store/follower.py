@@ -28,7 +28,9 @@ from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_reco
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_GATEWAY_COUNT
 from venire.replica.messages import (
+    ErasedUsage,
     FindUnboundKeys,
+    ListErasedUsage,
     OpenFeed,
     Proposal,
     Query,
@@ -63,6 +65,7 @@ class Follower(Replica):
         self.light_statuses: dict[str, LightHeartbeat] = {}
         # Returns those of the keys that this gateway may still bind.
         self.find_unbound_keys: Callable[[Collection[bytes]], set[bytes]] = set
+        self.list_erased_usage: Callable[[], list[bytes]] = list
         # Its consumer never waits for anything else, so it is emptied in each loop iteration.
         self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
         self._updated_round = self.signed_header.round
@@ -223,6 +226,8 @@ class Follower(Replica):
         elif isinstance(query, FindUnboundKeys) and peer.role == "gateway":
             held_keys = self.find_unbound_keys(query.request_keys)
             peer.send_message(UnboundKeys(tuple(sorted(held_keys))))
+        elif isinstance(query, ListErasedUsage) and peer.role == "gateway":
+            peer.send_message(ErasedUsage(self.list_erased_usage()))
         else:
             super()._handle_query(peer, query)
 

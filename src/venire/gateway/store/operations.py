@@ -62,12 +62,14 @@ class LedgerOperations:
                 async with cpu_slice:
                     return self._merge_revocations(operation.pem)
             case messages.GetUsage():
+                await self._usage.recover_erased_rows()
                 async with self._usage_budget.acquire_slice(is_busy=True):
                     tenants = self._get_tenants()
                     return self._usage.build_report(
                         [item for item in tenants if operation.tenant_id in (None, item.tenant_id)]
                     )
             case messages.ListUsageWrites():
+                await self._usage.recover_erased_rows()
                 async with cpu_slice:
                     return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
             case messages.EraseRequest():

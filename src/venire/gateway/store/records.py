@@ -11,7 +11,7 @@ from venire.gateway.keyring import Keyring, Month, UnreadablePayloadError
 from venire.gateway.store.interface import RoundUpdate, Store
 from venire.gateway.tenancy.migration import TenantsRecord
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
-from venire.protocol.encoding import Uint
+from venire.protocol.encoding import Name, Uint
 from venire.protocol.entries import PutRecord, derive_owner_prefix
 from venire.protocol.messages import Message
 
@@ -30,6 +30,10 @@ class UsageRecord(Message, frozen=True, tag="usage/1"):
     month: Month
     totals: dict[bytes, tuple[Uint, Uint]]
     position: Uint = 0  # The log position through which `totals` counts. Up to 0.3.0 it is absent.
+    # By another gateway's name: further totals that only it could count, before their erasure.
+    witnessed_totals: dict[Name, dict[bytes, tuple[Uint, Uint]]] = msgspec.field(
+        default_factory=dict
+    )
 
 
 RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord

@@ -12,8 +12,12 @@ from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import RoundUpdate
+from venire.gateway.store.records import UsageRecord
 from venire.ledger.ledger import Ledger
 from venire.protocol.entries import Accept, LoggedEntry
+from venire.protocol.requests import TENANT_ID_SIZE_BYTES
+from venire.replica.messages import MAX_USAGE_ROW_COUNT, ErasedUsage, ListErasedUsage
+from venire.replica.peers import RECONNECT_TIMEOUT_S
 
 Key = TypeVar("Key")
 # The requests and their bytes of text.
@@ -28,6 +32,7 @@ class EntryUsage(NamedTuple):
     gateway: str
     month: str
     totals: Totals[bytes]  # By tenant ID.
+    witness: str = ""  # The other gateway that counted it, if this one lacked the payload.
 
 
 def add_totals(totals: Totals[Key], addends: Totals[Key]) -> None:
@@ -77,6 +82,9 @@ class UnpublishedUsage:
         self._header = self._ledger.header  # Of the latest round that was handled.
         self.rows: dict[int, EntryUsage] = {}  # By log position.
         self._unstored_positions: set[int] = set()
+        # Rise with each catch-up, and once the peers were asked for what it may have omitted.
+        self._catch_up_count, self._recovered_count = 1, 0
+        follower.list_erased_usage = self._list_erased_rows
         # By gateway and month: the row that sums the entries of rules version 1.
         self._version_1_positions: dict[tuple[str, str], int] = {}
         for key, data in self._ledger.tables.unpublished_usage.scan():
@@ -87,6 +95,7 @@ class UnpublishedUsage:
     def handle_round(self, update: RoundUpdate) -> None:
         """Count a round's entries before a later round can erase them."""
         previous, self._header = self._header, update.completed.header
+        self._catch_up_count += not (update.is_single_round and self._follower.is_current())
         if not update.is_single_round or self._ledger.header.rules_version == 1:
             return
         for logged in update.completed.entries:
@@ -111,6 +120,9 @@ class UnpublishedUsage:
             self._store_rows()
         return self.position >= end_position
 
+    def is_recovered(self) -> bool:
+        return self._recovered_count == self._catch_up_count
+
     async def run(self) -> None:
         budget, ledger = CpuBudget(), self._ledger
         while True:
@@ -119,6 +131,7 @@ class UnpublishedUsage:
                 async with budget.acquire_slice(is_busy=bool(ledger.requests.pending)):
                     if self.scan_entries():
                         break
+            await self.recover_erased_rows()
             if ledger.header.rules_version > 1:
                 for position in [
                     key for key, row in self.rows.items() if self._is_published(key, row)
@@ -127,6 +140,49 @@ class UnpublishedUsage:
                     self._unstored_positions.discard(position)
                 self._store_rows()
                 ledger.tables.cursors[_CURSOR_NAME] = self.position
+
+    def _list_erased_rows(self) -> list[bytes]:
+        records = (
+            msgspec.msgpack.encode(UsageRecord(row.month, row.totals, position))
+            for position, row in self.rows.items()
+            if not row.witness and self._ledger.erasures.get_dropped_mask(position)
+        )
+        return list(islice(records, MAX_USAGE_ROW_COUNT))
+
+    async def recover_erased_rows(self) -> None:
+        """A catch-up omits erased payloads, but the other gateways may have counted them."""
+        if self.is_recovered() or not self._follower.is_current():
+            return
+        catch_up_count, peers = self._catch_up_count, self._follower.peers
+        for name in self._follower.get_gateway_statuses():
+            if (live_peer := peers.get_live_peers().get(name)) and live_peer[1].supports_queries:
+                response = await live_peer[0].send_query(
+                    ListErasedUsage(), timeout_s=RECONNECT_TIMEOUT_S
+                )
+                for data in response.rows if isinstance(response, ErasedUsage) else ():
+                    with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+                        self._add_witnessed_row(
+                            name, msgspec.msgpack.decode(data, type=UsageRecord)
+                        )
+        self._recovered_count = max(self._recovered_count, catch_up_count)
+
+    def _add_witnessed_row(self, witness: str, record: UsageRecord) -> None:
+        tables, position = self._ledger.tables, record.position
+        logged = tables.entries.get(position)
+        if (
+            logged
+            and logged.is_valid
+            and isinstance(logged.entry, Accept)
+            and logged.entry.items_hash  # The entries of rules version 1 share a row.
+            and position not in self.rows
+            and tables.payloads.get(position) is None
+            and all(len(tenant_id) == TENANT_ID_SIZE_BYTES for tenant_id in record.totals)
+            and sum(count for count, _ in record.totals.values()) <= len(logged.entry.request_keys)
+        ):
+            row = EntryUsage(logged.entry.gateway, record.month, record.totals, witness)
+            if not self._is_published(position, row):
+                self.rows[position] = row
+                self._unstored_positions.add(position)
 
     def _count_entry(self, logged: LoggedEntry) -> None:
         position = logged.position

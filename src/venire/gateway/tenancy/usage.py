@@ -2,11 +2,13 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from copy import deepcopy
 from typing import Final, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from venire.gateway.errors import RequestError
 from venire.gateway.keyring import Keyring
@@ -54,24 +56,34 @@ class UsageMeter:
     async def run(self) -> None:
         await self._unpublished.run()
 
+    async def recover_erased_rows(self) -> None:
+        await self._unpublished.recover_erased_rows()
+
     def build_report(self, tenants: Sequence[Tenant]) -> UsageReport:
         self._unpublished.scan_entries()
         rows = [
-            EntryUsage(stored.gateway, stored.value.month, stored.value.totals)
+            EntryUsage(stored.gateway, stored.value.month, totals, witness)
             for stored in self._records.iterate_values()
             if isinstance(stored.value, UsageRecord)
+            for witness, totals in [
+                ("", stored.value.totals),
+                *stored.value.witnessed_totals.items(),
+            ]
         ]
         # By tenant ID, month and gateway.
         totals: dict[bytes, defaultdict[str, Totals[str]]] = {
             tenant.tenant_id: defaultdict(dict) for tenant in tenants
         }
-        for gateway, month, row_totals in rows:
-            for tenant_id in row_totals.keys() & totals.keys():
-                add_totals(totals[tenant_id][month], {gateway: row_totals[tenant_id]})
+
+        def add_row(row: EntryUsage, tenant_ids: Iterable[bytes]) -> None:
+            name = f"{row.gateway} via {row.witness}" if row.witness else row.gateway
+            for tenant_id in filter(totals.__contains__, tenant_ids):
+                add_totals(totals[tenant_id][row.month], {name: row.totals[tenant_id]})
+
+        for row in rows:
+            add_row(row, row.totals)
         for position, row in self._unpublished.rows.items():
-            for tenant_id in self._iterate_unpublished_tenants(position, row):
-                if tenant_id in totals:
-                    add_totals(totals[tenant_id][row.month], {row.gateway: row.totals[tenant_id]})
+            add_row(row, self._iterate_unpublished_tenants(position, row))
         return UsageReport(
             [
                 MonthlyUsage(
@@ -89,7 +101,7 @@ class UsageMeter:
 
     def list_writes(self, gateway: str) -> list[UsageWrite]:
         """Return the new values of the records of `gateway`."""
-        if not self._unpublished.scan_entries():
+        if not (self._unpublished.scan_entries() and self._unpublished.is_recovered()):
             return []
         writes: dict[tuple[str, int], UsageWrite] = {}
         for position, row in self._unpublished.rows.items():
@@ -99,10 +111,18 @@ class UsageMeter:
                 month, shard = key = row.month, compute_shard(tenant_id)
                 if key not in writes:
                     version, stored = self._get_record(gateway, month, shard)
-                    totals = dict(stored.totals) if stored else {}
-                    record = UsageRecord(month, totals, self._unpublished.position)
+                    record = replace(
+                        deepcopy(stored or UsageRecord(month, {})),
+                        position=self._unpublished.position,
+                    )
                     writes[key] = UsageWrite(shard, version, record)
-                add_totals(writes[key].record.totals, {tenant_id: row.totals[tenant_id]})
+                record = writes[key].record
+                add_totals(
+                    record.witnessed_totals.setdefault(row.witness, {})
+                    if row.witness
+                    else record.totals,
+                    {tenant_id: row.totals[tenant_id]},
+                )
         return list(writes.values())
 
     def _get_record(self, gateway: str, month: str, shard: int) -> tuple[int, UsageRecord | None]:
