@@ -29,7 +29,7 @@ so a gateway now asks them after each catch-up, before it reports or publishes. 
 entry and its number of requests, and keeps those totals under both names. The count is still lost if no gateway that has it answers:
 the sizes were erased, and waiting for every gateway would stop the publications during an outage.
 
-**Tests.** `tests/gateway/test_usage.py`.
+**Tests.** `tests/gateway/test_usage.py`, whose `test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down` is expected to fail.
 
 **Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`, `t7/restored_gateway_discards_reported_usage`. A cluster of 0.3.0 with three light gateways was
 also upgraded gateway by gateway, and two were then killed. Once the ledger gateways were upgraded, all six reported the exact totals.

@@ -214,7 +214,7 @@ def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(netwo
     assert read_request_count(cluster) == first_count + 2
 
 
-def erase_request_during_disk_loss(network):
+def erase_request_during_disk_loss(network, *, is_witness_paused=False):
     """gateway-0 binds a request, and returns without its disk. Return the expected totals."""
     cluster, clients = network
     machine = cluster.machines["gateway-0"]
@@ -224,6 +224,7 @@ def erase_request_during_disk_loss(network):
     machine.process.crash()
     erase_request(cluster, "id")
     machine.store = DiskStore()
+    cluster.machines["gateway-1"].process.is_paused = is_witness_paused
     cluster.start_machine(machine)
     cluster.loop.run_for(5)
     assert call_gateway(clients, machine, "other", "text").has_outcome()
@@ -260,3 +261,14 @@ def test_witness_can_falsify_only_the_totals_that_name_it(network):
     for name in ("gateway-0", "gateway-1"):
         assert read_totals(cluster, name) == (request_count, size_bytes - 4 + 900)
         assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 900)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the gateways that answer are asked for counts"
+)
+def test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down(network):
+    cluster, _ = network
+    expected = erase_request_during_disk_loss(network, is_witness_paused=True)
+    cluster.machines["gateway-1"].process.resume()
+    cluster.loop.run_for(15)
+    assert read_totals(cluster, "gateway-1") == expected
