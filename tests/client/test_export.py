@@ -1,3 +1,6 @@
+import asyncio
+import contextlib
+
 import pytest
 from msgspec.json import encode
 from msgspec.structs import replace
@@ -80,3 +83,31 @@ async def test_export_of_an_auditor_is_private_in_an_existing_directory(network,
     async with serve_gateways(network, 1) as [gateway]:
         await export_public_log(gateway.url, tmp_path, auditor_key="key")
     assert {path.stat().st_mode & 0o777 for path in tmp_path.rglob("*.json*")} == {0o600}
+
+
+async def test_overlapping_exports_leave_no_short_page(network, tmp_path, monkeypatch):
+    """The first export writes its last, partial page after the second has completed that page."""
+
+    async def export_series(endpoints, directory, series, *arguments, **options):
+        is_first = asyncio.current_task() is first
+        if series is not public_log.EPOCHS and is_first:
+            monkeypatch.setattr(export, "_read_valid_lines", lambda *_: [])
+            started_event.set()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(written_event.wait(), 1)
+        await original(endpoints, directory, series, *arguments, **options)
+        if series is not public_log.EPOCHS and not is_first:
+            written_event.set()
+            await first
+
+    original, started_event, written_event = export._export_series, asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(export, "_export_series", export_series)
+    while not len(network.list_rounds()) % 3:
+        network.infer(f"Before {len(network.list_rounds())}.")
+    async with serve_gateways(network, 1) as [gateway]:
+        first = asyncio.create_task(export_public_log(gateway.url, tmp_path))
+        await started_event.wait()
+        for index in range(3):
+            network.infer(f"After {index}.")
+        await export_public_log(gateway.url, tmp_path)
+    assert encode(list(public_log.iterate_rounds(tmp_path))) == encode(network.list_rounds())

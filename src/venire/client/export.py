@@ -1,8 +1,10 @@
 """Downloads the public log into a directory, or brings an earlier export up to date."""
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import aclosing
+import fcntl
+import os
+from collections.abc import AsyncIterator, Sequence
+from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any, Final
 
@@ -22,6 +24,7 @@ from venire.runtime import cancel_tasks, run_together
 _READ_TIMEOUT_S: Final = 8.0
 _DOWNLOADS_PER_GATEWAY: Final = 2
 _ATTEMPTS_PER_GATEWAY: Final = 4
+_LOCK_POLL_INTERVAL_S: Final = 0.1
 
 
 async def export_public_log(
@@ -35,13 +38,40 @@ async def export_public_log(
     """Export from one gateway, or from several in parallel. Check `is_current` of the result.
 
     Verifying replies needs only the epoch records; an audit also needs the rounds. With
-    `auditor_key`, the rounds include the request keys, so the export is confidential.
+    `auditor_key`, the rounds include the request keys, so the export is confidential. Exports into
+    one directory wait for each other.
     """
     urls = list(map(parse_gateway_url, [urls] if isinstance(urls, str) else urls))
     if auditor_key:
         for url in urls:
             require_private_transport(url)
-        create_directory(output_directory, mode=0o700)
+    create_directory(output_directory, mode=0o700 if auditor_key else 0o777)
+    async with _lock_directory(output_directory):
+        return await _update_export(urls, output_directory, include_rounds, ca_path, auditor_key)
+
+
+@asynccontextmanager
+async def _lock_directory(directory: Path) -> AsyncIterator[None]:
+    """An overlapping export of an earlier head could shorten a page that the manifest covers."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+async def _update_export(
+    urls: list[str],
+    output_directory: Path,
+    include_rounds: bool,
+    ca_path: Path | None,
+    auditor_key: str | None,
+) -> LogManifest:
     # An auditor's export must stay private in a directory that already existed too.
     mode = 0o600 if auditor_key else 0o644
     manifest_path = output_directory / public_log.MANIFEST_NAME
