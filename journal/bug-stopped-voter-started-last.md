@@ -8,7 +8,9 @@
 **Cause.** Only machines without any running process started first. The others restarted in turn, so a stopped member on
 one of them was queued behind restarts that need its confirmation. A stopped signer was queued likewise.
 
-**Fix.** Every machine first starts its stopped log member and signer. Restarts begin once those log members are ready.
+**Fix.** Every machine first starts its stopped log member and signer. Restarts begin once those are ready. At first only log
+members were awaited. A later script, `empty_signer_beside_restart_stops_network`, showed that a signer with an empty store
+and a restarted one then wait for each other.
 
 **Test.** `tests/deploy/test_start_order.py`.
 

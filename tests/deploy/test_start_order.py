@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -169,3 +170,13 @@ def test_no_signer_restarts_if_it_would_wait_for_those_without_keys(
     with pytest.raises(DeploymentError, match="--reshare") if is_refused else nullcontext():
         plan._start_machines()
     assert {"start" in mailbox.sent for mailbox in plan._mailboxes.values()} == {not is_refused}
+
+
+def test_restarts_wait_until_a_stopped_signer_is_ready(tmp_path, monkeypatch):
+    """A signer with an empty store confirms no other before it has been admitted itself."""
+    is_process_ready = MagicMock(side_effect=[False, False, False, True])
+    monkeypatch.setattr(joining, "is_process_ready", is_process_ready)
+    setup = MagicMock(_directory=tmp_path, _running_roles={"gateway"})
+    setup._wait_until_ready = partial(joining.MachineSetup._wait_until_ready, setup)
+    joining.MachineSetup._start_stopped_voters(setup, ["signer", "gateway"], uses_systemd=False)
+    assert is_process_ready.call_count == 4

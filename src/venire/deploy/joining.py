@@ -222,8 +222,8 @@ class MachineSetup:
             if not is_process_ready(role, self._directory / role / "config.toml")
         ]
         self._start_processes(stopped_roles, (), uses_systemd=uses_systemd)
-        # A log member needs a quorum of the others to catch up, so none may restart before.
-        self._wait_until_ready({"log"}.intersection(stopped_roles))
+        # Each needs the others' confirmation before it can confirm theirs, so none may restart yet.
+        self._wait_until_ready(stopped_roles)
         return stopped_roles
 
     def _start_processes(
