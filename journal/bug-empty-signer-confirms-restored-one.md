@@ -18,5 +18,9 @@ ones. So do three peers without a signed round, so that a new network starts wit
 **Tests.** In `tests/signer/test_admission.py`, `test_empty_and_restored_signers_do_not_confirm_each_other`. The
 two after it show the starts that need no override.
 
+**A regression.** An independent tester, a model, showed that `apply` could then [restart a signer beside an empty
+one](bug-stopped-voter-started-last.md). By reading, it also found that a change of the CA waits if one signer is omitted and another is
+empty, and that `apply --trust-data` did not end that wait. It now does: `test_signers_can_skip_the_confirmation_beside_one_omitted`.
+
 **Cost.** If one signer is down, one is empty and a third restarts before the empty one is admitted, both wait for
 the first or for `--trust-data`. `Status` has two more fields. Signers of 0.3.0 ignore them, and count as admitted.

@@ -11,6 +11,7 @@ returned. After 20 s its etcd had 640 MB, and was still growing. With lower bits
 anomaly is left to etcd. A timeout would take a slow disk for a damaged one, and a scan of all pages would take a
 gateway's record for a page header.
 
-**Test.** `tests/log/test_admission.py::test_member_with_damaged_overflow_counts_rejoins`.
+**Test.** `tests/log/test_admission.py::test_member_with_damaged_overflow_counts_rejoins`. Its first version damaged only
+some pages, and another model showed that it passed without the fix, because etcd then panics.
 
 **Cost.** One more read of each page's header at a start, which was not measured. The check knows only version 2 of bbolt's format.

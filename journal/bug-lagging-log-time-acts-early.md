@@ -16,7 +16,7 @@ clock can thus only delay a refusal. Retention and `prune --older-than` add 6 s 
 because a period of seconds should not be multiplied.
 
 **Tests.** In `tests/signer/test_clocks.py`, the three whose names end in `_early`, and
-`test_wrong_clock_of_a_gateway_moves_no_deadline`.
+`test_wrong_clock_of_a_gateway_moves_no_deadline`; `tests/deploy/test_prune_margin.py`. There is no script.
 
 **Cost.** A refusal can be 5.7 s late if log time lags or the gateway's clock is fast. Beyond 3 s, a waiting POST gets 202
 first. Retention is up to 6 s later. Periods below a minute, and lags above 6 s, remain limits.

@@ -33,6 +33,18 @@ def test_restart_skips_the_confirmation_only_on_request(tmp_path, monkeypatch, t
     assert start_files == {b"signer" if trust_data else None}
 
 
+@pytest.mark.parametrize("trust_data", [False, True])
+def test_signers_can_skip_the_confirmation_beside_one_omitted(tmp_path, monkeypatch, trust_data):
+    """One of the other four may have an empty store, which confirms nothing."""
+    applied, options = build_inventory(), {"has_new_authority": True, "trust_data": trust_data}
+    inventory = omit_machines(applied, "signer-4")
+    plan = plan_rollout(tmp_path, monkeypatch, applied, inventory, **options)
+    monkeypatch.setattr(plan, "_wait_for_file", MagicMock())
+    plan._start_machines()
+    start_files = {mailbox.sent["start"] for mailbox in plan._mailboxes.values()}
+    assert start_files == {b"signer" if trust_data else b""}
+
+
 def test_later_command_reshares_for_a_signer_without_keys(tmp_path, monkeypatch):
     inventory = build_inventory()
     plan = plan_rollout(tmp_path, monkeypatch, inventory, inventory, has_new_authority=True)

@@ -166,10 +166,11 @@ async def test_member_with_damaged_overflow_counts_rejoins(cluster):
     assert not has_excessive_overflow(path)
     content = bytearray(path.read_bytes())
     for offset in range(0, len(content), mmap.PAGESIZE):
-        is_leaf = content[offset : offset + 9] == struct.pack("=QB", offset // mmap.PAGESIZE, 2)
-        if is_leaf and payloads[49] in content[offset : offset + 8 * mmap.PAGESIZE]:
-            content[offset + 15] ^= 1
+        # With only some leaf pages damaged, etcd meets a page twice and panics instead of hanging.
+        if content[offset : offset + 9] == struct.pack("=QB", offset // mmap.PAGESIZE, 2):
+            content[offset + 15] ^= 0x40
     path.write_bytes(content)
+    assert has_excessive_overflow(path)
     cluster.start_members(0)
     await cluster.wait_for_voters(0)
     assert "fenced" in cluster.read_output(0)

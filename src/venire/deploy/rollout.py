@@ -490,6 +490,8 @@ class Rollout:
         started_counts["signer"] -= sum(
             "lacks-keys" in mailbox.received for mailbox in self._mailboxes.values()
         )
+        if self._trust_data and started_counts["signer"] < counts["signer"]:
+            started_counts["signer"] -= 1  # One may have an empty store, which confirms nothing.
         return [
             role
             for role in ("log", "signer")
