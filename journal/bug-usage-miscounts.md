@@ -36,3 +36,4 @@ also upgraded gateway by gateway, and two were then killed. Once the ledger gate
 
 **Cost.** About 3 bytes per request in the payload. Each ledger gateway decrypts one preamble, and writes and deletes one row, per `Accept`.
 After the upgrade or a lost disk, it scans all payloads once, within its CPU budget, and publishes only after that.
+After each catch-up, it sends one query of a new message type to each upgraded ledger gateway, and a report waits up to 3 s for each.
