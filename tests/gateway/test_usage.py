@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.gateway.test_admission import block_tasks, count_statuses, start_call
 from tests.gateway.test_light import call_gateway
-from tests.gateway.test_tenant_directory import start_network, store_tenant
+from tests.gateway.test_tenant_directory import change_policy, start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import DiskStore, LogConnection
@@ -214,7 +214,7 @@ def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(netwo
     assert read_request_count(cluster) == first_count + 2
 
 
-def erase_request_during_disk_loss(network, *, is_witness_paused=False):
+def erase_request_during_disk_loss(network, *, is_pruned=False, is_witness_paused=False):
     """gateway-0 binds a request, and returns without its disk. Return the expected totals."""
     cluster, clients = network
     machine = cluster.machines["gateway-0"]
@@ -222,7 +222,11 @@ def erase_request_during_disk_loss(network, *, is_witness_paused=False):
     request_count, size_bytes = read_totals(cluster, "gateway-1")
     assert call_gateway(clients, machine, "id", "text").has_outcome()
     machine.process.crash()
-    erase_request(cluster, "id")
+    if is_pruned:
+        change_policy(cluster, pruned_round=cluster.read_header().round)
+        cluster.loop.run_for(5)
+    else:
+        erase_request(cluster, "id")
     machine.store = DiskStore()
     cluster.machines["gateway-1"].process.is_paused = is_witness_paused
     cluster.start_machine(machine)
@@ -232,9 +236,10 @@ def erase_request_during_disk_loss(network, *, is_witness_paused=False):
     return request_count + 2, size_bytes + 2 * len("text")
 
 
-def test_erased_request_counts_after_its_gateway_loses_its_disk(network):
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_erased_request_counts_after_its_gateway_loses_its_disk(network, is_pruned):
     cluster, _ = network
-    expected = erase_request_during_disk_loss(network)
+    expected = erase_request_during_disk_loss(network, is_pruned=is_pruned)
     for name in ("gateway-0", "gateway-1"):
         assert read_totals(cluster, name) == expected
         assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 4)

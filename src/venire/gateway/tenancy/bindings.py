@@ -142,10 +142,12 @@ class UnpublishedUsage:
                 ledger.tables.cursors[_CURSOR_NAME] = self.position
 
     def _list_erased_rows(self) -> list[bytes]:
+        pruned_position, erasures = self._ledger.get_pruned_position(), self._ledger.erasures
         records = (
             msgspec.msgpack.encode(UsageRecord(row.month, row.totals, position))
             for position, row in self.rows.items()
-            if not row.witness and self._ledger.erasures.get_dropped_mask(position)
+            if not row.witness
+            and (position <= pruned_position or erasures.get_dropped_mask(position))
         )
         return list(islice(records, MAX_USAGE_ROW_COUNT))
 
