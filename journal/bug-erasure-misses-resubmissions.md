@@ -1,4 +1,4 @@
-# Erasing an ID leaves the text under the IDs of its resubmissions
+# Erasing an ID leaves the text under the IDs of its resubmissions (open)
 
 **Found by** a model's reading of the client.
 
@@ -12,6 +12,7 @@ unrelated request.
 **Decision.** An erasure reaches exactly the ID that it names, as in every release, and needs no read. docs/api.md says to erase the
 refused IDs too. Retention and `admin erase` cover them all.
 
-**Test.** `tests/client/test_request_paths.py::test_erasure_sends_no_read`.
+**Test.** `tests/client/test_request_paths.py::test_erasure_sends_no_read`. `tests/system/test_resubmissions.py` shows the bug, and is
+expected to fail.
 
 **Cost.** None.
