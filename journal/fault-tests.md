@@ -101,7 +101,7 @@ samples, so starvation as the trigger is inferred. The scheduler turned it into 
    leaves were duplicates. The timeout is now 3 times the last batch's duration, from 3 to 6 s.
 4. **With no gateway serving, each executed every request.** Each now keeps its own.
 
-`tests/scheduling/stalls.py` reproduces it in the simulator. With 30 nodes and 25 requests/s, these
+`tests/executor/stalls.py` reproduces it in the simulator. With 30 nodes and 25 requests/s, these
 of 1,250 requests were certified, by a node's time for the smallest task (seeds 0 / 1 / 2, or 1):
 
 | Changes | 80 ms | 120 ms | 160 ms | 300 ms |

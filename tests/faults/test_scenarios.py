@@ -1,6 +1,7 @@
 """Every scenario of `venire chaos`. `make chaos` runs these, and `make test` does not."""
 
 import json
+import shutil
 from functools import cache
 
 import pytest
@@ -41,6 +42,7 @@ def test_scenario_violates_no_promise(run_scenario, name):
         assert len(report["measurements"]) == len(STEPS) == 7
     processes = LocalCluster(directory / "cluster").list_processes()
     assert not any(process.pid for process in processes)
+    shutil.rmtree(directory / "cluster")
 
 
 @pytest.mark.xfail(

@@ -9,7 +9,7 @@ from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.executor import effects
-from venire.gateway.executor.announcements import Announcement
+from venire.gateway.executor.announcements import BatchAnnouncement
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import MAINTENANCE_INTERVAL_MS, Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
@@ -61,7 +61,7 @@ class Driver:
         # The requests without an outcome that this gateway executes, by key.
         self.requests: Mapping[bytes, Request] = self.executor.scheduler.requests
         self.statistics = BatchStatistics()
-        self.announcement_listeners: list[Callable[[Announcement], None]] = []
+        self.announcement_listeners: list[Callable[[BatchAnnouncement], None]] = []
 
     def add_request(self, request: Request) -> None:
         """Queue an admitted or adopted request in place of any other with its key."""
@@ -90,7 +90,7 @@ class Driver:
         self.sender.set_epoch(summary.epoch)
         self._perform_effects(self.executor.handle_round(summary, now_ms=read_clock_ms()))
 
-    def handle_announcement(self, name: str, announcement: Announcement) -> None:
+    def handle_announcement(self, name: str, announcement: BatchAnnouncement) -> None:
         now_ms = read_clock_ms()
         self._perform_effects(self.executor.handle_announcement(name, announcement, now_ms=now_ms))
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
-from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, Announcement
+from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, BatchAnnouncement
 from venire.gateway.store.interface import Store
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
@@ -44,7 +44,7 @@ class FailureReport(Message, frozen=True):
     members: bytes  # A bitmap of invite indices.
     cache_addresses: Annotated[list[str], Meta(max_length=MAX_CACHE_COUNT)]
     announcements: Annotated[
-        tuple[Announcement, ...], Meta(max_length=_MAX_ANNOUNCEMENT_COUNT)
+        tuple[BatchAnnouncement, ...], Meta(max_length=_MAX_ANNOUNCEMENT_COUNT)
     ] = ()
 
 
@@ -55,7 +55,7 @@ class _Subscription(MessageConnection[FailureReport]):
         self,
         mesh: PeerMesh,
         budget: TokenBucket,
-        handle_announcement: Callable[[Announcement], None],
+        handle_announcement: Callable[[BatchAnnouncement], None],
     ) -> None:
         super().__init__(max_frame_size_bytes=_MAX_REPORT_SIZE_BYTES, max_buffer_size_bytes=1024)
         self._mesh = mesh
@@ -94,7 +94,7 @@ class ReportExchange:
         self._subscriptions: dict[str, _Subscription] = {}
         self._report = FailureReport(b"", [])
         self._names: list[str] = []  # Of the other gateways.
-        self._unsent: deque[Announcement] = deque(maxlen=_MAX_ANNOUNCEMENT_COUNT)
+        self._unsent: deque[BatchAnnouncement] = deque(maxlen=_MAX_ANNOUNCEMENT_COUNT)
         rate = _EARLY_REPORTS_PER_SECOND
         self._early_budget = TokenBucket(tokens_per_second=rate, capacity=rate)
         driver.announcement_listeners.append(self._announce_batch)
@@ -131,7 +131,7 @@ class ReportExchange:
             address for report in reports.values() for address in report.cache_addresses
         )
 
-    def _announce_batch(self, announcement: Announcement) -> None:
+    def _announce_batch(self, announcement: BatchAnnouncement) -> None:
         self._unsent.append(announcement)
         if self._early_budget.take_token(read_clock_ms() / 1000):
             self._send_report()

@@ -23,7 +23,7 @@ _MAX_RANK: Final = 255
 _MAX_COUNT_PER_GATEWAY: Final = 64
 
 
-class Announcement(Message, frozen=True):
+class BatchAnnouncement(Message, frozen=True):
     """A batch that has started or settled. The lowest rank and gateway name take precedence."""
 
     # Above that of each batch which was then known to contain this one.
@@ -37,11 +37,11 @@ class PeerBatches:
     def __init__(self, gateway_name: str) -> None:
         self._name = gateway_name
         # By gateway name: its latest announcements, with their arrival times.
-        self._announcements: defaultdict[str, deque[tuple[float, Announcement]]] = defaultdict(
+        self._announcements: defaultdict[str, deque[tuple[float, BatchAnnouncement]]] = defaultdict(
             lambda: deque(maxlen=_MAX_COUNT_PER_GATEWAY)
         )
 
-    def add_announcement(self, name: str, announcement: Announcement, now_ms: float) -> None:
+    def add_announcement(self, name: str, announcement: BatchAnnouncement, now_ms: float) -> None:
         self._announcements[name].append((now_ms, announcement))
 
     def expire_announcements(self, now_ms: float) -> None:
@@ -49,10 +49,10 @@ class PeerBatches:
             while announcements and announcements[0][0] < now_ms - MAX_DEFERRAL_MS:
                 announcements.popleft()
 
-    def build_announcement(self, requests: Sequence[Request]) -> Announcement:
+    def build_announcement(self, requests: Sequence[Request]) -> BatchAnnouncement:
         ranks = [item.rank + 1 for _, _, item in self._iterate_matches(requests)]
         prefixes = [request.input_commitment[:_PREFIX_SIZE_BYTES] for request in requests]
-        return Announcement(min(max(ranks, default=0), _MAX_RANK), b"".join(prefixes))
+        return BatchAnnouncement(min(max(ranks, default=0), _MAX_RANK), b"".join(prefixes))
 
     def is_settled(self, requests: Sequence[Request]) -> bool:
         return any(item.is_settled for _, _, item in self._iterate_matches(requests))
@@ -75,7 +75,7 @@ class PeerBatches:
 
     def _iterate_matches(
         self, requests: Sequence[Request]
-    ) -> Iterator[tuple[str, float, Announcement]]:
+    ) -> Iterator[tuple[str, float, BatchAnnouncement]]:
         """Yield the batches that contain all of `requests`. One more request shares the checks."""
         first_prefix = requests[0].input_commitment[:_PREFIX_SIZE_BYTES]
         for name, announcements in self._announcements.items():

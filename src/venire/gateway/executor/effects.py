@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Final, TypeAlias
 
-from venire.gateway.executor.announcements import Announcement
+from venire.gateway.executor.announcements import BatchAnnouncement
 from venire.protocol.entries import Entry
 from venire.protocol.messages import Task
 
@@ -38,7 +38,7 @@ class PrepareInputs:
 class AnnounceBatch:
     """The other gateways' drivers pass it to `Executor.handle_announcement`."""
 
-    announcement: Announcement
+    announcement: BatchAnnouncement
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
-from venire.gateway.executor.announcements import MAX_DEFERRAL_MS, Announcement, PeerBatches
+from venire.gateway.executor.announcements import MAX_DEFERRAL_MS, BatchAnnouncement, PeerBatches
 from venire.gateway.executor.batch import Batch, GatewayIdentity
 from venire.gateway.executor.effects import (
     AnnounceBatch,
@@ -73,7 +73,7 @@ class Executor:
         # The batches that are running or that await a reply.
         self._timed_batches: dict[Batch, None] = {}
         self._peer_batches = PeerBatches(identity.name)
-        self._announcements: dict[Batch, Announcement] = {}  # Of the running batches.
+        self._announcements: dict[Batch, BatchAnnouncement] = {}  # Of the running batches.
         self._log_time_ms = 0
         self._evictions: dict[bytes, list[Evict]] = {}  # Unverified, by public key.
         self._retry_delay_ms = MAINTENANCE_INTERVAL_MS
@@ -111,7 +111,7 @@ class Executor:
         self._pinger.set_gateways(self._identity.name, list(reports))
 
     def handle_announcement(
-        self, name: str, announcement: Announcement, *, now_ms: float
+        self, name: str, announcement: BatchAnnouncement, *, now_ms: float
     ) -> list[Effect]:
         """`name` must be that of the authenticated sender."""
         self._peer_batches.add_announcement(name, announcement, now_ms)
