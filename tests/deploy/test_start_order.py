@@ -180,3 +180,21 @@ def test_restarts_wait_until_a_stopped_signer_is_ready(tmp_path, monkeypatch):
     setup._wait_until_ready = partial(joining.MachineSetup._wait_until_ready, setup)
     joining.MachineSetup._start_stopped_voters(setup, ["signer", "gateway"], uses_systemd=False)
     assert is_process_ready.call_count == 4
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_moved_log_member_is_revoked_before_its_replacement_starts(tmp_path, monkeypatch, is_moved):
+    def submit_revocations(crl_pem):
+        assert not any("start-stopped" in box.sent for box in plan._mailboxes.values())
+        submitted_pems.append(crl_pem)
+        return {"gateway-0"}
+
+    inventories = build_inventory(), build_inventory(["log-2"] * is_moved)
+    plan = plan_rollout(tmp_path, monkeypatch, *inventories, renewed_machines=["log-2"])
+    crl_pem, submitted_pems = "-----BEGIN X509 CRL-----", []
+    plan._mailboxes["log-2"].sent["chain-log"] = f"certificates\n{crl_pem}".encode()
+    plan._find_network().submit_revocations = submit_revocations
+    monkeypatch.setattr(plan, "_wait_for_file", MagicMock())
+    monkeypatch.setattr(rollout, "time", MagicMock())
+    plan._start_machines()
+    assert submitted_pems == [crl_pem] * is_moved

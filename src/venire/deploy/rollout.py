@@ -45,6 +45,8 @@ from venire.protocol.threshold import compute_threshold
 
 _INVITE_VALIDITY_S: Final = 7 * 86_400
 _REPORT_INTERVAL_S: Final = 15.0
+# A revocation reaches etcd on every log member within about this time.
+_REVOCATION_DELAY_S: Final = 2.0
 
 
 class _Attempts(msgspec.Struct, frozen=True, kw_only=True):
@@ -438,6 +440,7 @@ class Rollout:
             )
         self._check_keyless_signers()
         self._add_light_gateways()
+        self._revoke_moved_log_members()
         self._broadcast_file("start-stopped", b"")
         for names in (self._mailboxes.keys() - running, *([name] for name in running)):
             for name in names:
@@ -479,6 +482,21 @@ class Rollout:
         for spec in self._inventory.list_gateway_specs():
             if not spec.has_ledger and spec.name not in listed_names:
                 Administrator(self._operator, self._find_network()).add_gateway(spec)
+
+    def _revoke_moved_log_members(self) -> None:
+        """Otherwise the old process restarts after its removal, and removes its replacement."""
+        previous = [item.get_addresses("log") for item in self._list_previous_inventories()]
+        chains = [
+            self._mailboxes[machine_name].sent.get("chain-log", b"").decode()
+            for role, name, machine_name, machine in self._processes
+            if role == "log"
+            and {item.get(name) for item in previous} - {machine.get_address("log")}
+        ]
+        crl_pem = "".join("".join(chain.partition("-----BEGIN X509 CRL")[1:]) for chain in chains)
+        if crl_pem and self._statuses:
+            if not self._find_network().submit_revocations(crl_pem):
+                raise DeploymentError("no gateway stored the moved log member's revocation")
+            time.sleep(_REVOCATION_DELAY_S)
 
     def _list_unconfirmable_roles(self) -> list[str]:
         """Return the roles that lost so many processes that the others cannot confirm a restart.
