@@ -1,5 +1,6 @@
 """A light gateway answers retries and the public routes as a ledger gateway does."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import msgspec
@@ -51,6 +52,18 @@ def test_cancellation_does_not_overtake_its_delayed_submission(cluster, clients,
     cluster.loop.run_for(2)
     assert call_gateway(clients, light, "id", wait_ms=0).get_status() == "UnknownRequestError"
     assert call_gateway(clients, light, "id", "other").get_status() == "certified"
+
+
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_repeated_erasure_does_not_report_an_unused_id(cluster, clients, light, is_bound):
+    """The copy that the former source receives later would erase a new request with that ID."""
+    if is_bound:
+        call_gateway(clients, light, "id", "text")
+    source = cluster.gateways[light.process]._store._sources.call_target
+    cluster.loop.block_links([(light.name, source.name), (source.name, light.name)])
+    erasure = cluster.frontends[light.process].erase_request(TENANT, "id")
+    with nullcontext() if is_bound else pytest.raises(UnavailableError, match="former source"):
+        await_result(cluster, light, erasure)
 
 
 def test_source_of_an_earlier_release_gets_no_lookup(cluster, clients, light, monkeypatch):

@@ -22,6 +22,8 @@ class _ForwardedCall(NamedTuple):
     original_call_id: int
     call: Read | Perform
     is_appended: bool
+    # A former source has a copy, which it may receive at any later time.
+    is_resent: bool = False
 
 
 class _OperationCaller:
@@ -82,7 +84,7 @@ class RemoteCalls:
             self._connection, self._has_source = target, has_source
             for forwarded in list(self._calls.values()) if is_new_target or has_lost_source else ():
                 if is_new_target or isinstance(forwarded.call, Read):
-                    self._add_call(forwarded)
+                    self._add_call(forwarded._replace(is_resent=True))
 
     def _add_call(self, forwarded: _ForwardedCall) -> None:
         call = forwarded.call
@@ -111,12 +113,24 @@ class RemoteCalls:
                 result = messages.Failure.from_error(
                     0, UnavailableError("the source sent an invalid result")
                 )
+            elif isinstance(result, messages.Failure) and _is_resent_erasure(forwarded):
+                detail = f"a former source may still perform this erasure; {result.detail}"
+                result = messages.Failure.from_error(0, UnavailableError(detail))
             forwarded.caller.send_result(replace(result, call_id=forwarded.original_call_id))
 
     def _send_call(self, call: Read | Cancel | Perform, *, is_appended: bool = False) -> None:
         build_message = _build_appended_reads if is_appended else _build_calls
         if self._connection and not self._connection.sender.add_item(call, build_message):
             self._connection.abort()
+
+
+def _is_resent_erasure(forwarded: _ForwardedCall) -> bool:
+    call = forwarded.call
+    return (
+        forwarded.is_resent
+        and isinstance(call, Perform)
+        and isinstance(call.operation, messages.EraseRequest)
+    )
 
 
 def _is_new_operation(call: Read | Perform) -> bool:
