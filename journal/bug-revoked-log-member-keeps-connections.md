@@ -18,6 +18,9 @@ one TLS handshake per pair of members, repeated every second while one is unreac
 
 **Open.**
 
+- Records still reach the member until its removal, about a second after the others learn the revocation or start. Making
+  appends wait for the first check would let one unreachable member delay the log after every start, and would not cover
+  a revocation that arrives while the members run.
 - While another member is down or revoked, or with an even number of members, nobody is removed. Removing one of three
   then would stop the log, with a stopped member that waits for a quorum that needs its own vote. Going from four to
   three, or from five to three, would commit on two disks in place of three.
@@ -30,5 +33,6 @@ one TLS handshake per pair of members, repeated every second while one is unreac
 Replacing the peer URL in place of the removal was not built: etcd keeps the streams of an updated peer. Refusing the
 revocation would leave the stolen key valid for new connections too.
 
-**Tests.** `tests/log/test_revoked_members.py`. Its `test_revoked_log_member_is_removed_while_another_is_down`, and
+**Tests.** `tests/log/test_revoked_members.py`. Its `test_revoked_log_member_is_removed_while_another_is_down` and
+`test_revoked_log_member_receives_no_record_after_the_others_restart`, and
 `test_revoked_log_member_loses_its_open_etcd_connection` in `tests/log/test_access.py`, are expected to fail.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 
 import pytest
 
@@ -10,8 +11,17 @@ from tests.log.test_access import build_crl
 from tests.support.waiting import wait_until_async
 from venire.log.etcd import revoked_members
 from venire.log.etcd.channel import CALL_ERRORS, create_channel_context, messages
+from venire.log.etcd.layout import RECORD_KEY
 from venire.transport.authority import issue_tls_files
 from venire.transport.revocation import RevocationSet
+
+# Runs `venire` with an hour between checks, so that no append races with a removal.
+SLOW_CHECK_PROGRAM = """
+import runpy
+from venire.log.etcd import revoked_members
+revoked_members._POLL_INTERVAL_S = 3600
+runpy.run_module("venire", run_name="__main__")
+"""
 
 
 @pytest.fixture
@@ -68,7 +78,7 @@ async def test_revoked_leader_is_removed_and_rejoins_with_a_new_certificate(clus
         await cluster.wait_for_voters(index)
 
 
-async def test_revoked_log_member_receives_no_record_after_the_others_restart(cluster):
+async def test_revoked_log_member_is_removed_after_the_others_restart(cluster):
     cluster.kill_members(0, 2)
     store_revocation(cluster, build_crl(cluster.authority, cluster.configs[1].tls), 0, 2)
     cluster.start_members(0, 2, arguments=["--trust-data"])
@@ -117,3 +127,17 @@ async def test_revocation_beside_a_stopped_member_keeps_the_log_available(cluste
 async def test_revoked_log_member_is_removed_while_another_is_down(cluster):
     await revoke_beside_a_stopped_member(cluster)
     assert "log-1" not in await list_member_names(cluster, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appends do not wait for the removal")
+async def test_revoked_log_member_receives_no_record_after_the_others_restart(cluster):
+    cluster.kill_members(0, 2)
+    store_revocation(cluster, build_crl(cluster.authority, cluster.configs[1].tls), 0, 2)
+    for index in (0, 2):
+        arguments = ["log", "--config", cluster.directory / f"log-{index}/log.toml", "--trust-data"]
+        cluster.start_process(index, [sys.executable, "-c", SLOW_CHECK_PROGRAM, *arguments])
+    await cluster.log.append(b"after the revocation")
+    request, response = messages.RangeRequest(key=RECORD_KEY), None
+    with contextlib.suppress(TimeoutError):
+        response = await cluster.call_member(1, request)
+    assert response is None
