@@ -19,8 +19,9 @@ ones. So do three peers without a signed round, so that a new network starts wit
 two after it show the starts that need no override.
 
 **A regression.** An independent tester, a model, showed that `apply` could then [restart a signer beside an empty
-one](bug-stopped-voter-started-last.md). By reading, it also found that a change of the CA waits if one signer is omitted and another is
-empty, and that `apply --trust-data` did not end that wait. It now does: `test_signers_can_skip_the_confirmation_beside_one_omitted`.
+one](bug-stopped-voter-started-last.md). Its script `new_ca_beside_empty_signer_stops_network` showed that a change of the CA waited for good if one signer was omitted and another was
+empty. A machine now reports an empty store, so `apply` fails before the restart, and `--trust-data` skips the confirmation. The tests are in
+`tests/deploy/test_authority_change.py`.
 
 **Cost.** If one signer is down, one is empty and a third restarts before the empty one is admitted, both wait for
 the first or for `--trust-data`. `Status` has two more fields. Signers of 0.3.0 ignore them, and count as admitted.

@@ -45,6 +45,16 @@ def test_signers_can_skip_the_confirmation_beside_one_omitted(tmp_path, monkeypa
     assert start_files == {b"signer" if trust_data else b""}
 
 
+def test_empty_signer_beside_an_omitted_one_fails_before_the_restart(tmp_path, monkeypatch):
+    applied = build_inventory()
+    inventory = omit_machines(applied, "signer-4")
+    plan = plan_rollout(tmp_path, monkeypatch, applied, inventory, has_new_authority=True)
+    monkeypatch.setattr(plan, "_wait_for_file", MagicMock())
+    plan._mailboxes["signer-3"].received["lacks-store"] = b""
+    with pytest.raises(DeploymentError, match="--trust-data"):
+        plan._start_machines()
+
+
 def test_later_command_reshares_for_a_signer_without_keys(tmp_path, monkeypatch):
     inventory = build_inventory()
     plan = plan_rollout(tmp_path, monkeypatch, inventory, inventory, has_new_authority=True)

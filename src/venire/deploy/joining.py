@@ -24,6 +24,7 @@ from venire.gateway.light.addresses import SourceAddresses
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.log.config import LogMemberConfig
 from venire.protocol.policy import Genesis, decode_genesis
+from venire.replica.config import STORE_DIRECTORY_NAME
 from venire.restart_approval import consume_restart_approval, write_restart_approval
 from venire.signer.config import SignerConfig, load_signer_keys
 
@@ -72,6 +73,11 @@ class MachineSetup:
                 self._client.send_file("lacks-keys")
                 self._report("The signer has no keys, so it starts only after a resharing.")
                 processes = [process for process in processes if process.role != "signer"]
+            elif (
+                config.get_new_store_path().exists()
+                or not (config.data_directory / STORE_DIRECTORY_NAME).exists()
+            ):
+                self._client.send_file("lacks-store")
         self._client.send_file("configured")
         roles: list[str] = [process.role for process in processes]
         started_roles = []

@@ -508,8 +508,10 @@ class Rollout:
         started_counts["signer"] -= sum(
             "lacks-keys" in mailbox.received for mailbox in self._mailboxes.values()
         )
-        if self._trust_data and started_counts["signer"] < counts["signer"]:
-            started_counts["signer"] -= 1  # One may have an empty store, which confirms nothing.
+        if started_counts["signer"] < counts["signer"]:
+            # An empty store confirms nothing. A corrupt one is found and emptied only at its start.
+            empty_count = sum("lacks-store" in box.received for box in self._mailboxes.values())
+            started_counts["signer"] -= max(empty_count, self._trust_data)
         return [
             role
             for role in ("log", "signer")

@@ -27,11 +27,11 @@ class _LastRound(NamedTuple):
 
 
 class Admission:
-    def __init__(self, replica: Replica, data_directory: Path, *, trust_data: bool) -> None:
+    def __init__(self, replica: Replica, marker_path: Path, *, trust_data: bool) -> None:
         self._replica, self._trust_data = replica, trust_data
         self.is_waiting = True
         # An empty store catches up at once, and would look complete after another restart.
-        self._marker_path = data_directory / f"{replica.name}.new-store"
+        self._marker_path = marker_path
         if replica.ledger.header.round == 0:
             write_file_atomically(self._marker_path, b"")
         self.has_new_store = self._marker_path.exists()

@@ -19,6 +19,10 @@ class SignerConfig(ReplicaConfig, frozen=True, kw_only=True):
     # Serves /healthz, /readyz and /metrics over plain HTTP.
     monitoring_address: str | None = None
 
+    def get_new_store_path(self) -> Path:
+        """This file exists from a start with an empty store until the signer's admission."""
+        return self.data_directory / f"{self.name}.new-store"
+
 
 class SignerKeys(Record, frozen=True, kw_only=True):
     version: Literal[1]

@@ -68,7 +68,7 @@ class Signer(Replica):
         self._announced_commitments: defaultdict[str, set[bytes]] = defaultdict(set)
         self._get_share = lru_cache(SHARE_WINDOW_ROUND_COUNT)(self._sign_round)
         self._guard = HeaderGuard(config.data_directory, config.name)
-        self._admission = Admission(self, config.data_directory, trust_data=trust_data)
+        self._admission = Admission(self, config.get_new_store_path(), trust_data=trust_data)
         self.is_clock_confirmed = False
         self._synced_round = 0
         self._last_cut_round: CompletedRound | None = None
