@@ -10,6 +10,7 @@ from tests.review.test_pdf_layout import list_clauses
 
 LINES = textwrap.wrap(" ".join(CLAUSES[-3:-1]).lower().capitalize(), 60, break_on_hyphens=False)
 NOTICE = "[Not reviewed: numbers in the left margin.]"
+FOOTNOTE_NOTICE = "[Not reviewed: whether a footnote interrupts a sentence.]"
 UNCERTAINTY_NOTICE = "[Not reviewed: whether numbers in the text are line numbers.]"
 
 
@@ -105,6 +106,7 @@ def read_pages_with_headers(pages, *, body_top=700):
 SENTENCE_PAGES = [["The Buyer pays for the"], ["delivery of each pump."]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header must be on most pages")
 @pytest.mark.parametrize(
     "headers",
     [["Terms", "Terms", "Prices", "Prices"], ["Terms", "Prices", "Terms", "Prices"]],
@@ -116,6 +118,7 @@ def test_header_of_some_pages_stays_out_of_sentences(headers):
     assert all(header in text for header in headers)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header must be on most pages")
 def test_header_that_starts_an_exhibit_stays_in_place():
     pages = [("Terms", ["Signed for the"]), ("Terms", ["Buyer and for the"])]
     pages += [("Exhibit A", lines) for lines in SENTENCE_PAGES]
@@ -134,24 +137,58 @@ def test_body_line_in_the_margin_that_starts_some_pages_stays_in_place():
     assert text == " ".join(line for first, lines in pages for line in (first, *lines))
 
 
-@pytest.mark.parametrize(
-    ("label", "size", "is_moved"), [("1", 9, True), ("1", 12, False), ("2", 9, False)]
-)
-def test_footnote_stays_out_of_the_sentence_that_crosses_its_page(label, size, is_moved):
+def test_line_that_completes_a_sentence_on_two_pages_stays_in_place():
+    exception = "except where the Customer has not paid the fees that are due."
+    pages = []
+    for name in ("hosting", "backup"):
+        pages += [
+            (f"Schedule for {name}", [f"The Supplier pays for each outage of the {name} service,"]),
+            (exception, [f"The Customer accepts the {name} service."]),
+        ]
+    text = read_pages_with_headers(pages)
+    assert text == " ".join(line for first, lines in pages for line in (first, *lines))
+
+
+def read_pages_with_small_lines(marked_text, mark, lines, *, size=9):
     canvas = Canvas(None)
     text = canvas.beginText(72, 700)
-    text.textOut("Tax is due.")
+    text.textOut(marked_text)
     text.setFont("Helvetica", 7)
     text.setRise(4)
-    text.textOut("1")
+    text.textOut(mark)
     text.setRise(0)
     canvas.drawText(text)
     canvas.setFont("Helvetica", 12)
     canvas.drawString(72, 686, "The Buyer pays for the")
     canvas.setFont("Helvetica", size)
-    canvas.drawString(72, 100, note := f"{label} Exports are exempt.")
+    for index, line in enumerate(lines):
+        canvas.drawString(72, 150 - 14 * index, line)
     canvas.showPage()
     canvas.drawString(72, 700, "delivery of each pump.")
-    parts = ["delivery of each pump.", note] if is_moved else [note, "delivery of each pump."]
-    expected = " ".join(["Tax is due.\xb9 The Buyer pays for the", *parts])
-    assert " ".join(list_clauses(canvas.getpdfdata())) == expected
+    return " ".join(list_clauses(canvas.getpdfdata()))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a table in small type looks the same"
+)
+def test_footnote_stays_out_of_the_sentence_that_crosses_its_page():
+    text = read_pages_with_small_lines("Tax is due.", "1", ["1 Exports are exempt."])
+    assert "The Buyer pays for the delivery of each pump." in text
+
+
+@pytest.mark.parametrize(
+    ("label", "size", "has_notice"), [("1", 9, True), ("1", 12, False), ("2", 9, False)]
+)
+def test_footnote_inside_a_sentence_has_notice(label, size, has_notice):
+    note = f"{label} Exports are exempt."
+    expected = f"Tax is due.\xb9 The Buyer pays for the {note} delivery of each pump."
+    text = read_pages_with_small_lines("Tax is due.", "1", [note], size=size)
+    assert text == expected + f" {FOOTNOTE_NOTICE}" * has_notice
+
+
+def test_small_rows_after_an_exponent_stay_in_place():
+    rows = [
+        f"{number} The Tenant shall insure and repair the {part}"
+        for number, part in enumerate(("roof", "walls", "gates"), start=1)
+    ]
+    assert " ".join(rows) in read_pages_with_small_lines("It has 500 m", "2", rows)

@@ -7,7 +7,7 @@ import re
 from collections import Counter
 from collections.abc import Container, Iterator, Sequence
 from itertools import chain, pairwise
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, TypeAlias
 
 from venire.review.limits import check_page_count
 from venire.review.structure import parse_section_number
@@ -56,20 +56,6 @@ MIN_PAGE_NUMBER_COUNT: Final = 3
 _MIN_SENTENCE_REPEAT_COUNT: Final = 5
 
 
-class LinePositions(NamedTuple):
-    """Where a PDF prints its lines."""
-
-    # In the top or bottom margin.
-    margin_lines: Container[str] = ()
-    # In a short block that reaches into such a margin and is apart from the body.
-    detached_lines: Container[str] = ()
-    # The pairs of consecutive lines of a block.
-    adjacent_lines: Container[tuple[str, str]] = ()
-
-
-_NO_POSITIONS: Final = LinePositions()
-
-
 def split_pages(text: str) -> list[Page]:
     """Split `text` at page breaks, and at isolated numbers that count pages."""
     text = "\n".join(line.rstrip(" \t\xa0") for line in re.split(r"\r{0,2}\n|\r", text))
@@ -83,16 +69,15 @@ def split_pages(text: str) -> list[Page]:
 
 
 def separate_running_lines(
-    pages: list[Page], positions: LinePositions = _NO_POSITIONS
+    pages: list[Page], margin_lines: Container[str] = ()
 ) -> tuple[list[Page], list[str]]:
     """Strip blank lines, and lines that most pages repeat, from each page's top and bottom.
 
     Also return one copy of each stripped line that is more than a page number: it may be a term.
     A line with a number that only may count pages is stripped where it interrupts a sentence,
-    or if it is in a margin. A detached line that only some pages repeat, such as the header of one
-    section, is stripped only where it interrupts a sentence.
+    or if it is one of `margin_lines`, which are printed outside the body.
     """
-    bodies, _ = _strip_edges(pages, set(range(len(pages) + 1)), positions, ())
+    bodies, _ = _strip_edges(pages, set(range(len(pages) + 1)), margin_lines)
     return _strip_edges(
         pages,
         {
@@ -100,8 +85,7 @@ def separate_running_lines(
             for index, (previous, page) in enumerate(pairwise(bodies), start=1)
             if previous and page and is_inside_sentence(previous[-1], page[0])
         },
-        positions,
-        _find_final_values(pages, bodies, positions.adjacent_lines),
+        margin_lines,
     )
 
 
@@ -133,24 +117,6 @@ def parse_page_number(line: str) -> int | None:
 
 def is_page_number(line: str) -> bool:
     return parse_page_number(line) is not None
-
-
-def _find_final_values(
-    pages: list[Page], bodies: list[Page], adjacent_lines: Container[tuple[str, str]]
-) -> set[str]:
-    """Return the stripped last lines that always adjoin the body and interrupt no sentence."""
-    values: set[str] = set()
-    footers: set[str] = set()
-    for page, body, next_body in zip(pages, bodies, [*bodies[1:], []], strict=False):
-        lines = [line for line in page if line.strip()][-MAX_RUNNING_LINE_COUNT - 1 :]
-        last_line = next(filter(str.strip, reversed(body)), None)
-        next_line = next(filter(str.strip, next_body), "")
-        start = max((index for index, line in enumerate(lines) if line == last_line), default=0)
-        is_value = last_line is not None and not next_line.lstrip()[:1].islower()
-        for previous, line in pairwise(lines[start:]):
-            is_value = is_value and (previous, line) in adjacent_lines and not is_page_number(line)
-            (values if is_value else footers).add(line)
-    return values - footers
 
 
 def _is_marked_page_number(line: str) -> bool:
@@ -196,30 +162,23 @@ def _find_number_sequences(text: str) -> Iterator[list[re.Match[str]]]:
 
 
 def _strip_edges(
-    pages: list[Page],
-    break_indices: set[int],
-    positions: LinePositions,
-    final_values: Container[str],
+    pages: list[Page], break_indices: set[int], margin_lines: Container[str]
 ) -> tuple[list[Page], list[str]]:
     """`break_indices` holds the index of each page that starts inside a sentence."""
     footer_indices = {index - 1 for index in break_indices}
     reversed_pages, footers = _strip_leading_lines(
-        [page[::-1] for page in pages], footer_indices, positions, final_values
+        [page[::-1] for page in pages], footer_indices, margin_lines
     )
     pages, headers = _strip_leading_lines(
-        [page[::-1] for page in reversed_pages], break_indices, positions, ()
+        [page[::-1] for page in reversed_pages], break_indices, margin_lines
     )
     return pages, [*chain.from_iterable(headers), *chain.from_iterable(map(reversed, footers))]
 
 
 def _strip_leading_lines(
-    pages: list[Page],
-    interrupted_indices: set[int],
-    positions: LinePositions,
-    values: Container[str],
+    pages: list[Page], interrupted_indices: set[int], margin_lines: Container[str]
 ) -> tuple[list[Page], list[Page]]:
     """Return each page's remainder, and its stripped lines that no earlier page has."""
-    margin_lines = positions.margin_lines
     page_counts: Counter[_LineKey] = Counter()
     for page_index, page in enumerate(pages):
         lines = [line for line in page if line.strip()]
@@ -231,8 +190,7 @@ def _strip_leading_lines(
                 key
                 for line in lines[:MAX_RUNNING_LINE_COUNT]
                 for key in _list_line_keys(line, page_index)
-                if (line in margin_lines or key not in middle_texts)
-                and not (line in values and isinstance(key, str))
+                if line in margin_lines or key not in middle_texts
             }
         )
 
@@ -258,17 +216,9 @@ def _strip_leading_lines(
             # Cover pages have no number, so page numbers can only lag behind the pages.
             if is_page_number(line) and key[1] <= 1:
                 return key
-        if keys and (page_index in interrupted_indices or line in margin_lines):
-            return line
-        if page_index not in interrupted_indices or line not in positions.detached_lines:
-            return None
-        # On its first page, a header such as "Exhibit A" can be the only title of its section.
-        if parse_section_number(line.strip()) is not None and (
-            page_index == 0 or line not in pages[page_index - 1]
-        ):
-            return None
-        keys = _list_line_keys(line, page_index)
-        return line if any(page_counts[key] > 1 for key in keys) else None
+        return (
+            line if keys and (page_index in interrupted_indices or line in margin_lines) else None
+        )
 
     stripped_pages = []
     running_lines: list[Page] = [[] for _ in pages]

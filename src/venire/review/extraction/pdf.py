@@ -2,19 +2,12 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import chain, pairwise
 
 import pypdfium2
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pagination import (
-    MAX_RUNNING_LINE_COUNT,
-    LinePositions,
-    Page,
-    is_inside_sentence,
-    separate_running_lines,
-)
-from venire.review.extraction.pdf_footnotes import remove_interrupting_footnotes
+from venire.review.extraction.pagination import Page, is_inside_sentence, separate_running_lines
+from venire.review.extraction.pdf_footnotes import has_interrupting_footnote
 from venire.review.extraction.pdf_margins import find_page_labels
 from venire.review.extraction.pdf_page import PageContent, read_page
 from venire.review.extraction.pdf_streams import (
@@ -46,11 +39,12 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
             [line for line in item.text.splitlines() if line not in labels]
             for item, labels in zip(contents, page_labels, strict=True)
         ],
-        _collect_positions(contents),
+        {line for item in contents for line in item.margin_lines},
     )
     if not any(pages) and (not running_lines or any(item.has_image for item in contents)):
         raise DocumentError("the PDF is damaged or has no text layer: run OCR on a scan first")
-    footnotes = remove_interrupting_footnotes(pages, [item.footnote_lines for item in contents])
+    if has_interrupting_footnote(pages, [item.footnote_lines for item in contents]):
+        notices.append(format_omission_notice("whether a footnote interrupts a sentence"))
     _append_page_notices(pages, contents)
     if any(item.has_struck_text for item in contents):
         notices.append(format_omission_notice("struck text"))
@@ -59,24 +53,7 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     if any(item.has_uncertain_numbers for item in contents):
         notices.append(format_omission_notice("whether numbers in the text are line numbers"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
-    body = unwrap_lines([lines])
-    return [*body, CLAUSE_BREAK, *footnotes, *notices, *running_lines, *embedded_lines]
-
-
-def _collect_positions(contents: list[PageContent]) -> LinePositions:
-    detached_lines: set[str] = set()
-    for content in contents:
-        line_counts, margin_lines = Counter(chain(*content.blocks)), set(content.margin_lines)
-        for block in content.blocks:
-            if len(block) <= MAX_RUNNING_LINE_COUNT and not margin_lines.isdisjoint(block):
-                detached_lines.update(line for line in block if line_counts[line] == 1)
-    return LinePositions(
-        margin_lines={line for item in contents for line in item.margin_lines},
-        detached_lines=detached_lines,
-        adjacent_lines={
-            pair for item in contents for block in item.blocks for pair in pairwise(block)
-        },
-    )
+    return [*unwrap_lines([lines]), CLAUSE_BREAK, *notices, *running_lines, *embedded_lines]
 
 
 def _append_page_notices(pages: list[Page], contents: list[PageContent]) -> None:

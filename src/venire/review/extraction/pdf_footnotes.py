@@ -9,8 +9,7 @@ from venire.review.extraction.pagination import Page, is_inside_sentence
 from venire.review.extraction.pdf_glyphs import SPACE
 from venire.review.extraction.pdf_layout import Line, format_line
 from venire.review.extraction.symbols import format_superscript
-from venire.review.extraction.wrapping import unwrap_lines
-from venire.review.structure import CLAUSE_BREAK, SUPERSCRIPT_DIGITS
+from venire.review.structure import SUPERSCRIPT_DIGITS
 
 _LABEL: Final = re.compile(r" ?([0-9]{1,3})(?![0-9]|[.,][0-9])")
 _MARK: Final = re.compile(f"[{SUPERSCRIPT_DIGITS}]+")
@@ -30,19 +29,16 @@ def list_footnote_lines(lines: Sequence[Line]) -> list[str]:
     return []
 
 
-def remove_interrupting_footnotes(pages: list[Page], footnotes: Sequence[list[str]]) -> list[str]:
-    """Remove the `footnotes` that end their page inside a sentence, and return their paragraphs."""
-    paragraphs = []
+def has_interrupting_footnote(pages: Sequence[Page], footnotes: Sequence[list[str]]) -> bool:
+    """Return whether one of `footnotes` ends its page inside a sentence.
+
+    A table in small type can look the same, so the lines must stay in place.
+    """
     for page, next_page, lines in zip(pages, pages[1:], footnotes, strict=False):
         if not (lines and next_page and lines[0] in page):
             continue
         start = len(page) - 1 - page[::-1].index(lines[0])
-        last_index = max((index for index in range(start) if page[index]), default=None)
-        if (
-            last_index is not None
-            and set(page[start:]) <= {"", *lines}
-            and is_inside_sentence(page[last_index], next_page[0])
-        ):
-            paragraphs += [*unwrap_lines([page[start:]]), CLAUSE_BREAK]
-            del page[last_index + 1 :]
-    return paragraphs
+        previous_line = next(filter(None, reversed(page[:start])), "")
+        if set(page[start:]) <= {"", *lines} and is_inside_sentence(previous_line, next_page[0]):
+            return True
+    return False

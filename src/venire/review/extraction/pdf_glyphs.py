@@ -4,8 +4,6 @@ import ctypes
 import math
 import re
 from collections.abc import Iterator
-from itertools import groupby, pairwise
-from statistics import median_low
 from typing import Final, NamedTuple
 
 import pypdfium2
@@ -21,10 +19,6 @@ _LINE: Final = re.compile(r"[^\n\ufffe]*[\n\ufffe]|.+")
 _CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f]")
 _ENGLISH_WORD: Final = re.compile(r"\b(?:the|and)\b")
 _MAX_FONT_NAME_SIZE_BYTES: Final = 256
-# In units of the font size. Kerning varies the gaps between the letters of a word.
-_LETTER_SPACINGS: Final = (0.08, 0.5)
-_MAX_KERNING: Final = 0.1
-_MIN_LETTER_COUNT: Final = 4
 
 
 class Glyph(NamedTuple):
@@ -44,14 +38,12 @@ class Glyph(NamedTuple):
 
 # All white space. It has no position.
 SPACE: Final = Glyph(" ")
-# A space that PDFium infers from a gap, and that the file does not store.
-_INFERRED_SPACE: Final = Glyph("")
 
 
 def read_lines(text_page: pypdfium2.PdfTextPage, omitted_indices: set[int]) -> list[list[Glyph]]:
     """Return the lines in their stored order. A character without a meaning is UNREADABLE."""
     shapes = FontShapes(text_page)
-    lines = list(map(_resolve_spaces, _read_raw_lines(text_page, omitted_indices, shapes)))
+    lines = list(_read_raw_lines(text_page, omitted_indices, shapes))
     if fonts := shapes.find_mismapped_fonts():
         lines = [
             [
@@ -79,36 +71,6 @@ def read_lines(text_page: pypdfium2.PdfTextPage, omitted_indices: set[int]) -> l
     ]
 
 
-def _resolve_spaces(line: list[Glyph]) -> list[Glyph]:
-    """Remove the spaces that PDFium infers between the letters of a word with expanded spacing."""
-    # The characters of a ligature share one position.
-    indices = [index for index, item in enumerate(line) if item.character_index >= 0]
-    pairs = [pair for pair in pairwise(indices) if line[pair[0]].left != line[pair[1]].left]
-    gaps = {
-        (first, second): (line[second].left - line[first].right) / (line[first].size or 1)
-        for first, second in pairs
-    }
-    min_spacing, max_spacing = _LETTER_SPACINGS
-    has_stored_space = any(item is SPACE for item in line)
-    removed_indices = set()
-    for is_wide, group in groupby(pairs, lambda pair: gaps[pair] >= min_spacing):
-        run = list(group)
-        # The outer gaps separate the run from ordinary words.
-        run = run[run[0] != pairs[0] : len(run) - (run[-1] != pairs[-1])]
-        if not is_wide or sum(line[first].text.isalpha() for first, _ in run) < _MIN_LETTER_COUNT:
-            continue
-        max_gap = median_low(gaps[pair] for pair in run) + _MAX_KERNING
-        # Otherwise the gaps can be the only word spaces of the line.
-        has_word_gap = has_stored_space or any(gaps[pair] > max_gap + _MAX_KERNING for pair in run)
-        if has_word_gap and max_gap <= max_spacing + _MAX_KERNING:
-            removed_indices |= {pair[0] + 1 for pair in run if gaps[pair] <= max_gap}
-    return [
-        SPACE if item is _INFERRED_SPACE else item
-        for index, item in enumerate(line)
-        if item is not _INFERRED_SPACE or index not in removed_indices
-    ]
-
-
 def _starts_with_symbol(line: list[Glyph]) -> bool:
     return len(line) > 2 and line[0].is_unmapped and line[1] is SPACE and not line[2].is_unmapped
 
@@ -128,8 +90,7 @@ def _read_raw_lines(
             text_index += 1 + (ord(text) > 0xFFFF)
             is_unmapped = raw.FPDFText_HasUnicodeMapError(handle, index) == 1
             if text.isspace() and not is_unmapped:
-                is_inferred = raw.FPDFText_IsGenerated(handle, index) == 1
-                glyphs.append(_INFERRED_SPACE if is_inferred else SPACE)
+                glyphs.append(SPACE)
                 continue
             if PRIVATE_USE.match(text):
                 symbol = decode_symbol(_read_font_name(text_page, index), ord(text))

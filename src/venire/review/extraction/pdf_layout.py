@@ -25,7 +25,6 @@ _MAX_SPACE_WIDTH: Final = 0.65
 _MAX_BASELINE_OFFSET: Final = 0.45
 _MAX_OVERLAP: Final = 0.3
 _MAX_LINE_SPACING: Final = 2.5
-_MAX_CELL_HEIGHT: Final = 6
 _SUPERSCRIPT_RISES: Final = (0.15, 0.75)
 _MAX_SUPERSCRIPT_SIZE: Final = 0.9
 _MAX_SUPERSCRIPT_GAP: Final = 0.5
@@ -74,18 +73,6 @@ def format_text(lines: Sequence[Line]) -> str:
             parts.append(text + "\n")
         parts.append("\n" * (gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing))
     return "".join(parts)
-
-
-def list_blocks(lines: Sequence[Line]) -> list[list[Line]]:
-    """Return the runs of lines that each are directly below or beside the previous one."""
-    blocks = [[line] for line in lines[:1]]
-    for line, (first, second) in zip(lines[1:], pairwise(map(_measure, lines)), strict=True):
-        gap = (first.baseline - second.baseline) / (min(first.size, second.size) or 1)
-        min_gap = -_MAX_CELL_HEIGHT if second.left >= first.right else 0
-        if first.angle != second.angle or not min_gap < gap <= _MAX_LINE_SPACING:
-            blocks.append([])
-        blocks[-1].append(line)
-    return blocks
 
 
 def is_in_margin(line: Line, page_bounds: Bounds) -> bool:

@@ -19,7 +19,6 @@ from venire.review.extraction.pdf_layout import (
     format_line,
     format_text,
     is_in_margin,
-    list_blocks,
 )
 from venire.review.extraction.pdf_margins import has_line_numbers_in_sentences, remove_line_numbers
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
@@ -42,7 +41,6 @@ _EMBEDDED_CONTENT: Final = {
 class PageContent(NamedTuple):
     text: str
     margin_lines: list[str]
-    blocks: list[list[str]]
     footnote_lines: list[str]
     has_image: bool
     omissions: list[str]
@@ -95,7 +93,6 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         margin_lines=[
             format_line(line) for line in arranged_lines if is_in_margin(line, page_bounds)
         ],
-        blocks=[list(map(format_line, block)) for block in list_blocks(arranged_lines)],
         footnote_lines=list_footnote_lines(arranged_lines),
         has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
