@@ -199,10 +199,9 @@ def list_redacted_texts(*texts, **options):
         ("Pay 1500/month.", "Pay [AMOUNT]/month."),
         ("Pay five percent (5%).", "Pay [AMOUNT] percent ([AMOUNT]%)."),
         ("Pay Seven Hundred Fifty ($750.00) Dollars.", "Pay [AMOUNT] ($[AMOUNT]) Dollars."),
-        (
-            "Pay five (5) percent or ten (10%).",
-            "Pay [AMOUNT] ([AMOUNT]) percent or [AMOUNT] ([AMOUNT]%).",
-        ),
+        ("Pay five (5) percent.", "Pay [AMOUNT] ([AMOUNT]) percent."),
+        ("Pay ten (10%) percent.", "Pay [AMOUNT] ([AMOUNT]%) percent."),
+        ("Pay a $500 one-time fee.", "Pay a $[AMOUNT] one-time fee."),
         (
             "Pay $500 (five hundred) in year one (5%).",
             "Pay $[AMOUNT] ([AMOUNT]) in year one ([AMOUNT]%).",
@@ -400,3 +399,45 @@ def test_party_that_is_named_like_an_authority_is_replaced():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="names of jurisdictions are kept")
 def test_party_that_is_named_like_jurisdictions_is_replaced():
     assert "Washington" not in list_texts_with_customer("Virginia Washington")[1]
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ("It gives three (3) Euro-Dollar Business Days notice.", "three"),
+        ("It gives two (2) U.S. Dollar Business Days notice.", "two"),
+        ("It gives two (2) USD Business Days notice.", "two"),
+        ("The fees for months one and two (50%) are discounted.", "one and two"),
+        ("The fees rise in year two (2%).", "two"),
+        ("The fees rise in years one-five (3%).", "one-five"),
+    ],
+)
+def test_words_of_a_period_before_a_parenthesis_stay(text, words):
+    assert f" {words} (" in list_redacted_texts(text)[0]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("Pay USD 750 seven hundred fifty only.", "Pay USD [AMOUNT] only."),
+        ("Pay 15 fifteen percent.", "Pay [AMOUNT] percent."),
+        ("Pay 1 one-half percent.", "Pay [AMOUNT] percent."),
+        ("A sum of 12,500 (twelve thousand five hundred) covers support hours.", "of [AMOUNT] ("),
+    ],
+)
+def test_amount_beside_its_words_is_replaced(text, expected):
+    assert expected in list_redacted_texts(text)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the words can be a label")
+def test_words_before_a_parenthesis_with_the_only_unit_are_replaced():
+    assert list_redacted_texts("Pay ten (10%).") == ["Pay [AMOUNT] ([AMOUNT]%)."]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fraction is not a number word")
+@pytest.mark.parametrize(
+    ("text", "fraction"),
+    [("1\xbd%", "\xbd"), ("two-thirds percent", "thirds"), ("two point five percent", "two")],
+)
+def test_fraction_of_a_percentage_is_replaced(text, fraction):
+    assert fraction not in list_redacted_texts(f"Pay {text} of the price.")[0]

@@ -11,14 +11,22 @@ from venire.review.structure import CELL_SEPARATOR
 
 # Every repetition is bounded, so the time is linear in the length of a text.
 _NUMBER_WORDS: Final = rf"(?:{PATTERNS['number_word']}|{PATTERNS['scale_word']})\b"
-_SPELLED_NUMBER: Final = (
-    rf"(?i:{_NUMBER_WORDS}(?:(?:[ -]|,? and |, (?=[a-z]+ hundred)){_NUMBER_WORDS}){{0,16}})"
+_NEXT_NUMBER_WORD: Final = rf"(?:[ -]|(?<=[a-z]),? and |, (?=[a-z]+ hundred)){_NUMBER_WORDS}"
+_SPELLED_NUMBER: Final = rf"(?i:{_NUMBER_WORDS}(?:{_NEXT_NUMBER_WORD}){{0,16}})"
+_PERIOD_UNIT: Final = re.compile(
+    rf"(?i:(?: \([\d,]{{1,12}}(?=\)))?(?:{PATTERNS['qualified_period_unit']})"
+    # A number of any size is a period before these.
+    rf"|(?: \((?:[\d,]{{1,12}}|{_SPELLED_NUMBER})(?=\)))?(?:(?:{PATTERNS['period_unit']})(?<=s)"
+    r"|\)?[ -](?:operating|running|engine|flight|machine|man|person|labou?r)[ -]hours\b))"
+    # A singular unit can describe a payment instead, as in "year-end bonus" or "day rate".
+    r"(?i:(?<=s)|(?![ -](?:end|rate|fee|bonus|salary|retainer)s?\b|-(?:on|over|to)-))"
 )
-# Only a scale continues digits. Another word starts a new number, as in "$500 forty-five days".
 _NUMBER: Final = (
     rf"(?i:(?:\d(?:[\d,.'\u2019]{{0,24}}\d)?(?: \d{{3}}\b){{0,4}}(?:,\d\d\b)?(?:mm|m|k|bn|b)?"
     rf"(?:[ -](?:hundred|thousand|million|billion|{PATTERNS['scale_word']})\b){{0,3}}"
-    rf"|{_SPELLED_NUMBER})(?: and \d\d/100)?)"
+    # Words continue digits, except in "$500 forty-five days" and "$500 one-time fee".
+    rf"(?:(?!(?:{_NEXT_NUMBER_WORD}){{1,16}}{_PERIOD_UNIT.pattern}| one[ -]time\b)"
+    rf"(?:{_NEXT_NUMBER_WORD}){{1,16}})?|{_SPELLED_NUMBER})(?: and \d\d/100)?)"
 )
 _FRACTION: Final = (
     r"(?: ?[\xbc-\xbe\u2150-\u215e]|(?:(?:[ -]| and )\d\d?)?[/\u2044]\d{1,3}"
@@ -88,14 +96,6 @@ _CELL_NUMBER: Final = re.compile(r"\d(?:[\d,.]*\d)?")
 _CELL_DATE: Final = re.compile(_DATE)
 _BIRTH_LABEL: Final = re.compile(rf"\b(?i:{PATTERNS['birth_label']})\b")
 _DATE_HEADER: Final = re.compile(rf"\b(?i:dates?)\b|{_BIRTH_LABEL.pattern}")
-_PERIOD_UNIT: Final = re.compile(
-    rf"(?: \((?:[\d,]{{1,12}}|{_SPELLED_NUMBER})(?=\)))?(?i:{PATTERNS['qualified_period_unit']}"
-    # A number of any size is a period before these.
-    rf"|(?:{PATTERNS['period_unit']})(?<=s)"
-    r"|\)?[ -](?:operating|running|engine|flight|machine|man|person|labou?r)[ -]hours\b)"
-    # A singular unit can describe a payment instead, as in "year-end bonus" or "day rate".
-    r"(?i:(?<=s)|(?![ -](?:end|rate|fee|bonus|salary|retainer)s?\b|-(?:on|over|to)-))"
-)
 _CURRENCY_END: Final = re.compile(rf"(?:{_CURRENCY}) ?$")
 _LABEL_END: Final = r"\b(?i:[ .:#/]{1,3}(?:number|no|code|id|is)\b){0,3}[ .:#]{1,4}"
 _LABELED_IDENTIFIER: Final = (
@@ -123,14 +123,11 @@ _SPACED_RANGE_START: Final = (
     rf"(?:\b[a-z]{{1,20}} |[(:|] ?)(?!(?:19|20)\d\d\b)({_NUMBER}) (?:[-\u2013]|to) {_NUMBER} ?"
     rf"(?:{_UNIT})(?! ?\d)"
 )
-# Words that digits repeat, as in "fifteen (15%)" and "five (5) percent".
+# Words that digits repeat, as in "fifteen (15%) percent". Without the final unit, they can be
+# a label, as in "Year Two (2%)". A singular currency can qualify a period: "(3) Euro-Dollar Days".
 _REPEATED_AMOUNT: Final = (
-    rf"\b({_SPELLED_NUMBER}{_FRACTION}?(?: and \d\d/100)?) ?\("
-    rf"(?=(?:US ?)?(?:{_CURRENCY})|{_NUMBER}{_FRACTION}?\)? ?(?:{_UNIT}))\D{{0,5}}"
-    r"(\d{1,3}(?:,\d{3}){0,4})"
-)
-_WORD_VALUES: Final[dict[str, int]] = dict(
-    zip(PATTERNS["number_word"].split("|"), [*range(20), *range(20, 100, 10)], strict=False)
+    rf"\b({_SPELLED_NUMBER}{_FRACTION}?(?: and \d\d/100)?) ?\((?:US ?)?(?:{_CURRENCY})? ?"
+    rf"\d[\d,.]{{0,24}}{_FRACTION}? ?%?\) ?(?i:%|per ?cent\b|(?:{_UNIT})(?<=s))"
 )
 _PHONE_NUMBER: Final = r"\b((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"
 # A clause of the DFARS, such as "252.227-7014", has the form of a telephone number.
@@ -233,7 +230,6 @@ def find_formatted_values(texts: Iterable[str]) -> Iterator[list[Replacement]]:
             for match in pattern.finditer(text)
             if not (may_be_reference and _is_reference(text, match.start(1)))
             and not (pattern.pattern == _PHONE_NUMBER and _is_dfars_clause(text, match.start(1)))
-            and not (pattern.pattern == _REPEATED_AMOUNT and _is_label(match[1], match[2]))
         ]
         yield [*(item for item in candidates if not _is_period(text, item)), *table.add_text(text)]
 
@@ -327,12 +323,6 @@ def _is_dfars_clause(text: str, start: int) -> bool:
         _is_reference(text, start)
         or _DFARS_NAME.search(text, max(start - 500, 0), start + 100) is not None
     )
-
-
-def _is_label(words: str, digits: str) -> bool:
-    """Return whether `words` is one word for another value than `digits`: "Year One (5%)"."""
-    value = int(digits.replace(",", ""))
-    return _WORD_VALUES.get(words.lower(), value) != value
 
 
 def _is_reference(text: str, start: int) -> bool:
