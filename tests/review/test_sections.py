@@ -70,6 +70,17 @@ OUTLINES = {
         "SECTION 1.1 SHALL NOT APPLY TO FRAUD.": "",
         "Section 2.3 The laws of England apply.": "Section 2.3",
     },
+    "first sections of articles": {
+        "ARTICLE I": "ARTICLE I",
+        "Section 1 The Supplier shall deliver the goods.": "Section 1",
+        "Section 2 The Buyer shall pay the price.": "Section 2",
+        "ARTICLE II": "ARTICLE II",
+        "Section 1 The laws of Ohio apply.": "Section 1",
+        "III. NOTICES": "§ III",
+        "Section 7 The parties give notice in writing.": "Section 7",
+        "ARTICLE IV": "ARTICLE IV",
+        "Article 28 GDPR applies to the processing.": "",
+    },
     "section sign": {"1.1 It lasts.": "§ 1.1", "§ 2 Governing Law": "§ 2", "§ 1 applies.": "§ 2"},
     "address": {"1. Notices go to this address.": "§ 1", "12 Main Street": "§ 1", "2 Fees": ""},
     "list of exhibits": {
@@ -172,3 +183,9 @@ def test_list_of_exhibits_after_the_last_section_starts_no_exhibit():
 def test_initial_starts_no_section():
     clauses = ["2.1 The Buyer appoints an agent.", "I. Smith is that agent."]
     assert assign_sections(clauses)[-1] in ("§ 2.1", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sections can resume after a gap")
+def test_consecutive_values_are_not_cited_as_sections():
+    clauses = ["2. Service Levels", "98.0 | High", "99.0 | Low", "The credit is the sole remedy."]
+    assert assign_sections(clauses)[-1] in ("", "§ 2")

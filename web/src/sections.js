@@ -27,6 +27,7 @@ const SIGNED_NUMBER = new RegExp(
 const BARE_NUMBER = new RegExp(String.raw`^(\p{Nd}{1,3})${TITLE_START}`, "u");
 const LETTER_LABEL = new RegExp(String.raw`^([IVX]{2,7}|[A-Z])\.${TITLE_START}`, "u");
 const POSSIBLE_REFERENCE = /^[A-Za-z]+ [0-9.]*[0-9] [A-Z]/;
+const DIVISION = /^(?:(?:article|part) |§ [IVXL])/i;
 const DATE = /^[0-9]+ (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[.,]? [0-9]{4}/i;
 const ROMAN_VALUES = { I: 1, V: 5, X: 10, L: 50 };
 const PRECEDING_NUMERALS = { V: "IV", X: "IX" };
@@ -132,8 +133,11 @@ class Outline {
     const numbers = parseNumbers(label);
     const predecessors = [this.numbers, this.decimalNumbers, this.rejectedNumbers];
     if (predecessors.some((item) => item.length > 0 && isSuccessor(numbers, item))) return false;
-    if (!/^\p{Nd}/u.test(label))
+    if (!/^\p{Nd}/u.test(label)) {
+      const division = DIVISION.exec(this.section);
+      if (division && !label.toLowerCase().startsWith(division[0].toLowerCase())) return false;
       return this.numbers.length > 0 && POSSIBLE_REFERENCE.test(text) && !isHeading;
+    }
     const [topLevelNumber = 1] = this.numbers;
     return (
       numbers.length > 1 &&

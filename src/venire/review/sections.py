@@ -24,6 +24,7 @@ _BARE_NUMBER: Final = re.compile(rf"(\d{{1,3}}){_TITLE_START}")
 _LETTER_LABEL: Final = re.compile(rf"([IVX]{{2,7}}|[A-Z])\.{_TITLE_START}")
 # No punctuation follows the number, as in "Article 28 GDPR applies".
 _POSSIBLE_REFERENCE: Final = re.compile(r"[A-Za-z]+ [0-9.]*[0-9] [A-Z]")
+_DIVISION: Final = re.compile(r"(?i:article|part) |\xa7 [IVXL]", re.ASCII)
 _ROMAN_NUMERAL: Final = re.compile("[IVXL]+")
 _LOWERCASE_LETTER: Final = re.compile("[a-z]")
 _DIGIT: Final = re.compile("[0-9]")
@@ -95,6 +96,10 @@ class _Outline:
         if any(_is_successor(numbers, item) for item in predecessors if item):
             return False
         if not label[0].isdigit():
+            # The first section of an article need not continue the article's number.
+            division = _DIVISION.match(self.section)
+            if division and not label.lower().startswith(division[0].lower()):
+                return False
             return bool(
                 self.numbers and _POSSIBLE_REFERENCE.match(clause) and not is_heading(clause)
             )
