@@ -1,8 +1,8 @@
 # Redaction sent numbers near "years" and "hours", and some surnames
 
-**Found by** four independent testers, all models, with `v3/redaction_keeps_amounts_and_surnames`,
-`t5/redaction_leaks_before_business_hours`, `v6/amount_before_contract_year_is_sent`, `v6/long_period_is_redacted`,
-`v9/amount_before_participle_is_sent` and `v9/large_period_loses_leading_digits`.
+**Found by** four independent testers, all models, with `redaction_keeps_amounts_and_surnames`,
+`redaction_leaks_before_business_hours`, `amount_before_contract_year_is_sent`, `long_period_is_redacted`,
+`amount_before_participle_is_sent` and `large_period_loses_leading_digits`.
 
 **Symptom.** "250,000 covering both years" was sent whole, and so were an account number before "during banking hours" and the
 surnames Prior and Till. Release 0.3.0 replaced them all.

@@ -1,6 +1,6 @@
 # The browser rejected joined files of genuine replies
 
-**Found by** an independent tester, a model, with `v9/browser_rejects_mixed_replies`.
+**Found by** an independent tester, a model, with `browser_rejects_mixed_replies`.
 
 **Symptom.** The page was red for an indented reply on the line of a compact one. It could not read concatenated arrays, or
 joined files that each have a byte order mark. `venire verify` accepts all three.
@@ -14,5 +14,8 @@ in `tests/web/test_agreement.py`.
 
 **Cost.** One more linear scan of the file.
 
-**Remainder.** An empty array among other records failed as a reply (`t8/browser_rejects_empty_array`), and so did a nested one. Both readers
+**Remainder.** An empty array among other records failed as a reply (`browser_rejects_empty_array`), and so did a nested one. Both readers
 now take the elements of arrays at any depth (`test_empty_and_nested_arrays_give_the_replies_of_the_python_reader`).
+
+**Open.** `venire verify` skips any brackets and commas between replies, so it accepts `[reply],[]` and an unclosed `[`, which the page rejects
+(`test_stray_separators_have_the_same_verdict_in_both_verifiers`, expected to fail). It still verifies every reply.

@@ -1,10 +1,10 @@
 # A PDF table's row that crossed a page got "[empty]" inside its sentence
 
-**Found by** an independent tester, a model, with `v3/pdf_row_across_pages_gets_empty`.
+**Found by** an independent tester, a model, with `pdf_row_across_pages_gets_empty`.
 
 **Cause.** Cells are marked per page, so those that ended on the previous page counted as empty. It is a regression since 0.3.0.
 
-A vertically merged cell in Word read "[empty]" too (also found by `t5/word_merged_cell_reads_empty`).
+A vertically merged cell in Word read "[empty]" too (also found by `word_merged_cell_reads_empty`).
 
 **Fix.** A first fix only spared a page's first word if it was lowercase, which missed capitals and pages with a header. Now a
 page's first row continues the previous page's last if that row's last cell breaks off: its next word is lowercase or would not have

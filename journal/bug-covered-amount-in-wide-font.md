@@ -1,6 +1,6 @@
 # A covered amount in a wide font was certified
 
-**Found by** an independent tester, a model, with `v6/word_covered_amount_in_wide_font`.
+**Found by** an independent tester, a model, with `word_covered_amount_in_wide_font`.
 
 **Symptom.** A white text box corrected the end of a line in a Word file. Both amounts were certified, without a notice.
 

@@ -1,6 +1,6 @@
 # A date and a list's Roman numerals were cited as sections
 
-**Found by** an independent tester, a model, with `t5/date_cited_as_section_1` and `t5/roman_list_replaces_section`.
+**Found by** an independent tester, a model, with `date_cited_as_section_1` and `roman_list_replaces_section`.
 
 **Symptom.** Under "1 March 2025", every finding cited § 1. After the items "I." to "III." in section 2, findings cited § III. Both
 are regressions since 0.3.0.

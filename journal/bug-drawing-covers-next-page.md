@@ -1,6 +1,6 @@
 # A scanned signature in a Word file removed clauses of the next page
 
-**Found by** an independent tester, a model, with `v3/word_signature_removes_clauses`.
+**Found by** an independent tester, a model, with `word_signature_removes_clauses`.
 
 **Symptom.** The clauses were not reviewed, and only a general notice said so. It is a regression since 0.3.0.
 
@@ -15,4 +15,4 @@
 
 **Cost.** None known.
 
-A model's test, `t5/word_covered_table_is_sent`, showed the same cause for a cover over a table.
+A model's test, `word_covered_table_is_sent`, showed the same cause for a cover over a table.

@@ -1,6 +1,6 @@
 # A page's first row gave the Customer's value to the Supplier
 
-**Found by** an independent tester, a model, with `v6/pdf_first_row_of_page_changes_party`.
+**Found by** an independent tester, a model, with `pdf_first_row_of_page_changes_party`.
 
 **Symptom.** In a ruled table, the first row of a page lost its "[empty]", without a notice.
 

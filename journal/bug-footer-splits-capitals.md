@@ -1,6 +1,6 @@
 # A numbered footer separated "SHALL NOT" from "BE LIABLE"
 
-**Found by** an independent tester, a model, with `v3/footer_splits_sentence`.
+**Found by** an independent tester, a model, with `footer_splits_sentence`.
 
 **Cause.** Since the fix for values that were dropped as page numbers, such a footer moved only where a lowercase line broke off,
 and "1 | Page" was no page label.

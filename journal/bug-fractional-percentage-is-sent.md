@@ -1,6 +1,6 @@
 # A percentage with a fraction was sent
 
-**Found by** an independent tester, a model, with `t8/fractional_percentage_is_sent`.
+**Found by** an independent tester, a model, with `fractional_percentage_is_sent`.
 
 **Symptom.** "1½%" was sent unchanged, and "7 1/2%" as "7 1/[AMOUNT]%".
 
@@ -13,4 +13,5 @@
 **Cost.** None measured.
 
 **Open.** The character "½" and words such as "thirds" stay, as the manual says. Verifiers let a replacement cover only numbers that are
-whole words, so removing them needs new rules in both verifiers.
+whole words, so removing them needs new rules in both verifiers. `test_fraction_of_a_percentage_is_replaced` is expected to fail, also for
+the "two point" of "two point five percent".

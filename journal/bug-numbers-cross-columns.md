@@ -1,6 +1,6 @@
 # Hanging numbers of a PDF's right column moved into the left one
 
-**Found by** an independent tester, a model, with `v3/pdf_numbers_cross_columns`.
+**Found by** an independent tester, a model, with `pdf_numbers_cross_columns`.
 
 **Symptom.** With columns or cells at most 1 em apart, numbers and words of the right one were certified inside the sentences of
 the left one. It is a regression since 0.3.0.

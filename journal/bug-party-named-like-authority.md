@@ -1,6 +1,6 @@
 # A party whose name ends in "Agency" was sent
 
-**Found by** an independent tester, a model, with `t8/party_named_agency_is_sent`.
+**Found by** an independent tester, a model, with `party_named_agency_is_sent`.
 
 **Symptom.** Volunteers got "Hartwell Insurance Agency" in every clause, and "Virginia Washington" too.
 

@@ -1,6 +1,6 @@
 # A rating with a minus was joined to the next word
 
-**Found by** an independent tester, a model, with `t8/minus_rating_joins_next_word`.
+**Found by** an independent tester, a model, with `minus_rating_joins_next_word`.
 
 **Symptom.** "A- VII" and "BBB- at least" were reported as "A-VII" and "BBB-at least".
 

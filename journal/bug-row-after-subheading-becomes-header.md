@@ -1,6 +1,6 @@
 # A table's row after a subheading was taken for a header
 
-**Found by** an independent tester, a model, with `v9/pdf_row_after_subheading_becomes_header`.
+**Found by** an independent tester, a model, with `pdf_row_after_subheading_becomes_header`.
 
 **Symptom.** In a PDF's table without rules, the values after a subheading stood under the wrong column, with no notice.
 

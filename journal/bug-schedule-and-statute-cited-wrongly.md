@@ -1,6 +1,6 @@
 # Findings cited an earlier schedule, or a quoted statute
 
-**Found by** an independent tester, a model, with `v3/schedule_cited_as_previous` and `v3/quoted_statute_becomes_section`.
+**Found by** an independent tester, a model, with `schedule_cited_as_previous` and `quoted_statute_becomes_section`.
 
 **Symptom.** Paragraph 2.1 of Schedule 2 was cited under Schedule 1, and the text after a quoted "§ 1542." under that number. Both
 are regressions since 0.3.0.

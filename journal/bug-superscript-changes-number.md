@@ -10,5 +10,5 @@
 - **Test:** `test_superscript_does_not_continue_number_or_sentence` in
   `tests/review/test_pdf_layout.py`, and `tests/review/test_word_display.py`.
 - **Cost:** None measured.
-- **Second fix:** A model's test (`t5/word_raised_text_changes_number`) showed that LibreOffice can save a
+- **Second fix:** A model's test (`word_raised_text_changes_number`) showed that LibreOffice can save a
   superscript as a raised run in a smaller font. That counts too (`test_computed_text_is_read_or_recorded`).

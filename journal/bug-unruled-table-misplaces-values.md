@@ -1,6 +1,6 @@
 # A PDF table without rules put values in the wrong column
 
-**Found by** an independent tester, a model, with `v6/pdf_unruled_table_misplaces_values`, also with `--centered` and `--subheading`.
+**Found by** an independent tester, a model, with `pdf_unruled_table_misplaces_values`, also with `--centered` and `--subheading`.
 
 **Symptom.** "Free of charge" across Years 1 to 3 read as Year 2 only. A row beside a wrapped label or after a subheading lost
 its "[empty]", and an indented list after a table gained one. Placeholders joined a row to the next section. There was no notice.

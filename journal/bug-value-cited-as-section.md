@@ -1,6 +1,6 @@
 # A value or a reference was cited as the section of later clauses
 
-**Found by** an independent tester, a model, with `t8/table_value_cited_as_section` and `t8/reference_cited_as_section`.
+**Found by** an independent tester, a model, with `table_value_cited_as_section` and `reference_cited_as_section`.
 
 **Symptom.** A governing law clause in section 2.1 was cited as "§ 99.5" after a table, and as "Article 28" after "Article 28 GDPR applies".
 
@@ -13,3 +13,7 @@ recovers after omitted sections.
 
 **Cost.** In 255 contracts of CUAD, 175 of 59,292 clauses are now cited by their number instead of a section, mostly real sections after
 an unrecognized one. None gets another section. A value that fits the sequence, such as "2.5" in section 2, still counts.
+
+**Open.** The successor of a rejected value, such as 99.0 after 98.0, is cited (`consecutive_values_cited_as_section`;
+`test_consecutive_values_are_not_cited_as_sections`, expected to fail). Rejecting it in a table's row would leave a contract that is laid out as a table
+without citations after an omitted section.

@@ -1,6 +1,6 @@
 # "30", "60" and "90" days were dropped as line numbers
 
-**Found by** an independent tester, a model, with `v6/pdf_values_dropped_as_line_numbers`.
+**Found by** an independent tester, a model, with `pdf_values_dropped_as_line_numbers`.
 
 **Symptom.** The first column of a schedule vanished from a PDF's clauses, without a notice.
 

@@ -289,3 +289,16 @@ def test_file_boundaries_inside_a_string_do_not_split_a_reply(tmp_path):
     failed_steps = list(map(get_failed_step, rows))
     assert failed_steps[1:] == [None, "format"]
     assert failed_steps[0] not in (None, "format")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the Python reader skips any brackets and commas"
+)
+@pytest.mark.parametrize("layout", ["[@],[]", "[@]\n["])
+def test_stray_separators_have_the_same_verdict_in_both_verifiers(layout, tmp_path):
+    content = layout.replace("@", json.dumps(BASE["reply"]))
+    inputs = {"stray": build_answer_inputs(BASE) | {"evidence": content}}
+    report = create_reports(inputs, tmp_path)["stray"]
+    statuses = [row.get("status") for row in report.get("rows", ())]
+    documents = [document for _, document in iterate_documents(StringIO(content))]
+    assert (statuses == ["certified"]) == (documents == [BASE["reply"]])
