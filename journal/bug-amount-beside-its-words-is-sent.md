@@ -12,3 +12,4 @@ words could qualify a unit after a spelled parenthesis.
 **Test.** `tests/review/test_redaction.py::test_amount_beside_its_words_is_replaced`.
 
 **Cost.** A large number before its spelling and an unlisted qualifier is replaced, as it was before those fixes.
+Compiling the patterns takes 0.19 s instead of 0.03 s (one run, on a busy machine). Their time on the sentences of CUAD is unchanged.
