@@ -12,6 +12,7 @@ from tests.gateway.test_usage import read_request_count
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LogConnection
 from venire.gateway.errors import OverloadedError, PrunedError, UnknownRequestError
+from venire.gateway.store import answers
 from venire.gateway.store.feed_messages import LightHeartbeat, LookUpKeys
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record
@@ -165,3 +166,16 @@ def test_tombstones_count_against_the_limit_of_reads(network):
     assert delete_requests(cluster, range(15)) == {UnknownRequestError: 15}
     cluster.machines["gateway-2"].process.crash()
     assert delete_requests(cluster, range(15)) == {None: 10, OverloadedError: 5}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="0.3.0 takes a tombstone for another text's binding"
+)
+def test_waiting_request_at_an_earlier_release_gets_410_from_a_tombstone(network, monkeypatch):
+    cluster, _ = network
+    monkeypatch.setattr(answers, "is_tombstone", lambda _: False)  # As in 0.3.0.
+    block_tasks(cluster)
+    call = start_call(cluster, ["id"], deadline_ms=20_000)
+    cluster.loop.run_for(0.1)
+    delete_requests(cluster, ["id"])
+    assert count_statuses(cluster, call) == {410: 1}
