@@ -33,5 +33,13 @@ announcement of one it binds its requests, and that round finishes them.
 **Tests.** `test_retries_that_precede_the_binding_are_checked_by_one_gateway` in `tests/gateway/test_takeover.py`,
 and `tests/gateway/test_announcements.py`.
 
+**Runs without steal,** while other tests kept the machine's other 16 cores busy:
+
+| Scenario | Code | Passed | Delay after the overload, s |
+| --- | --- | --- | --- |
+| `light-overload`, 16 cores | Before | 2 of 3 | 1.70, 0.69, 0.95 |
+| `light-overload`, 16 cores | After | 10 of 10 | 0.35, 0.25, 0.36, 0.11, 0.40, 0.26, 0.15, 0.44, 0.27, 0.21 |
+| `noisy-tenant`, 8 cores | After | 10 of 10 | 0.16 to 0.42, in its 20 windows |
+
 **Cost.** Two announcements per batch to each other gateway, of 8 bytes per request. A retry that follows a stalled or crashed
 gateway's start by less than 0.5 s waits for the rest of that time. A duplicate still takes its 12 workers' tasks, of about 150.
