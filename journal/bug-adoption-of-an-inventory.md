@@ -14,7 +14,7 @@ gateway that has had a certificate to the ordinary pass, which retires it. Witho
 the size is compared with the policy.
 
 **Test.** `test_network_that_files_have_changed_adopts_an_inventory` in `tests/faults/test_deployment.py`.
-Reproductions: `t3/adoption_drops_tenants_file`, `t3/stale_ca_marker_skips_revocation`,
-`t3/adoption_ignores_planned_size`.
+Reproductions: `adoption_drops_tenants_file`, `stale_ca_marker_skips_revocation`,
+`adoption_ignores_planned_size`.
 
 **Cost.** None.

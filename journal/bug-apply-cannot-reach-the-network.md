@@ -11,6 +11,6 @@ So did a switch to or from a public HTTPS certificate.
 the first calls use whichever of the two authorities the gateways present.
 
 **Tests.** `test_stopped_network_permits_only_a_renewal` and `test_gateways_switch_between_private_and_public_https`
-in `tests/deploy/test_moves.py`. Reproductions: `t3/apply_cannot_renew_revoked_log`, `t3/public_https_cannot_be_applied`.
+in `tests/deploy/test_moves.py`. Reproductions: `apply_cannot_renew_revoked_log`, `public_https_cannot_be_applied`.
 
 **Cost.** Such a renewal starts after a timeout of 30 s.

@@ -1,6 +1,6 @@
 # A bulk backlog with a short deadline got refusals instead of 429
 
-**Found by** an independent tester, a model, with `v2/infer_many_fails_on_own_backlog`.
+**Found by** an independent tester, a model, with `infer_many_fails_on_own_backlog`.
 
 **Symptom.** On two cores, two runs of 6,000 clauses with a deadline of 2 s had 250 and 1,015 refusals, which use up their IDs.
 Release 0.3.0 had none. With 1.5 s, `infer_many` failed, because one chunk got only 429 until its own timeout.

@@ -10,6 +10,6 @@
 
 **Test.** `test_first_request_counts_as_anonymous_only_without_a_valid_key` in `tests/api/test_resource_limits.py`.
 
-**Script.** `t7/burst_of_large_posts_is_disconnected`.
+**Script.** `burst_of_large_posts_is_disconnected`.
 
 **Cost.** One more hash of the key per connection.

@@ -1,6 +1,6 @@
 # `infer(model="venire")` raised `VerificationError`
 
-**Found by** a model's reading of the client. Another model then showed it with `t5/default_model_alias_fails_verification`.
+**Found by** a model's reading of the client. Another model then showed it with `default_model_alias_fails_verification`.
 
 **Cause.** Gateways resolve `venire` to the tenant's default model, but the client compared it with the model's name.
 

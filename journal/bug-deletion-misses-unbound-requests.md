@@ -16,13 +16,13 @@ A tombstone for every unbound ID needs no query, and was tried first. It made ea
 
 **Tests.** `tests/gateway/test_tombstones.py`.
 
-**Script.** `v7/delete_misses_item_behind_backlog`, and a copy that deletes at another gateway.
+**Script.** `delete_misses_item_behind_backlog`, and a copy that deletes at another gateway.
 
 **Cost.** A 404 takes a query and a second barrier, and a gateway sends at most 10 queries of 512 keys a second. While a listed gateway
 is down or of 0.3.0, the `DELETE` of an unused ID binds it and gives 204, after up to 7 s, or 409 under rules version 1. The ledger
 counts a tombstone as a refusal, so the dashboard briefly warns of one.
 
 **Still open.** An independent test, which a model ran, found that a gateway of 0.3.0 gives 409 instead of 410 to a submission that overlaps
-the `DELETE` (`v10/tombstone_gives_409_at_earlier_release`). It reads the tombstone as another text until the `Erase` follows. That entry names
+the `DELETE` (`tombstone_gives_409_at_earlier_release`). It reads the tombstone as another text until the `Erase` follows. That entry names
 the tombstone's log position, so the two cannot be appended together. Without the tombstone, that submission would be stored after its
 erasure, which is worse. `test_waiting_request_at_an_earlier_release_gets_410_from_a_tombstone` is expected to fail.

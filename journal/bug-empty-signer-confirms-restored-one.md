@@ -1,6 +1,6 @@
 # An empty signer and a restored one confirmed each other
 
-**Found by** an independent tester, a model, with `t4/empty_and_old_machines_give_second_output`. The
+**Found by** an independent tester, a model, with `empty_and_old_machines_give_second_output`. The
 [fix of the log](bug-lost-disk-admits-old-disk.md) made that script pass, and left the signers' half open.
 
 **Symptom.** Three signers signed rounds. One lost its disk, one was restored from a snapshot together with the

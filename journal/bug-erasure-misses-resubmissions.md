@@ -5,7 +5,7 @@
 **Symptom.** `infer_many` resubmits a refused `a` as `a~retry`. Erasing either leaves the text readable under the other.
 
 **Tried and undone.** `erase_request` read the neighboring IDs, and erased those with the same text. An independent tester, a model,
-broke that with `v7/client_erasure_is_rate_limited` and `v7/client_erasure_leaves_copy`: the reads count against the rate limit, so 193
+broke that with `client_erasure_is_rate_limited` and `client_erasure_leaves_copy`: the reads count against the rate limit, so 193
 of 400 erasures failed, and copies remained behind an erased or hashed ID. Deleting the neighbors without reading them could destroy an
 unrelated request.
 

@@ -1,6 +1,6 @@
 # An erasure's second cutoff overtook the appends that its first had started
 
-**Found by** an independent tester, a model, with `t7/erase_misses_waiting_requests_of_light_gateway`.
+**Found by** an independent tester, a model, with `erase_misses_waiting_requests_of_light_gateway`.
 
 **Symptom.** A tenant had 1,000 large requests waiting at a light gateway. After `admin erase` had returned, 145 of them were
 stored, and nothing erased them later.

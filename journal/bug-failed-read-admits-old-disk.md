@@ -1,6 +1,6 @@
 # A log member that could not read its log admitted an old disk
 
-**Found by** an independent tester, a model, with `v1/failed_log_end_read_admits_old_disk`.
+**Found by** an independent tester, a model, with `failed_log_end_read_admits_old_disk`.
 
 **Symptom.** A restored member and a lagging one could form a quorum if the third, which held every record, started with a full
 disk or had its isolated etcd killed.

@@ -1,6 +1,6 @@
 # After an interrupted `apply`, no inventory could replace two lost signers
 
-**Found by** an independent tester, a model, with `t6/interrupted_apply_blocks_signer_replacement`.
+**Found by** an independent tester, a model, with `interrupted_apply_blocks_signer_replacement`.
 
 **Symptom.** A change of a signer setting was interrupted, and two signers of five were then lost. `apply` refused their
 replacement with either setting, because the other three would restart and wait for them.

@@ -1,6 +1,6 @@
 # The upgraded operator could not change keys or erase until a gateway was upgraded
 
-**Found by** an independent tester, a model, with `v3/key_revoke_fails_before_gateway_upgrade`.
+**Found by** an independent tester, a model, with `key_revoke_fails_before_gateway_upgrade`.
 
 **Cause.** Gateways of 0.3.0 report no fingerprints of their secret. After a rotation, decrypting the tenants proves only one of
 its generations, and the command demanded all.

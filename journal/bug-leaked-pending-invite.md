@@ -1,6 +1,6 @@
 # An invite from before a rotation of the operator key was handed out
 
-**Found by** an independent tester, a model, with `v3/pending_invite_after_key_rotation`.
+**Found by** an independent tester, a model, with `pending_invite_after_key_rotation`.
 
 **Cause.** A later `invite issue` with equal arguments reused the invites of an interrupted one, which a leaked copy of the
 directory holds.

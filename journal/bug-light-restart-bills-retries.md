@@ -1,6 +1,6 @@
 # A restarted light gateway billed the retry of a pending request again
 
-**Found by** an independent tester, a model, with `v2/light_restart_bills_retries`.
+**Found by** an independent tester, a model, with `light_restart_bills_retries`.
 
 **Symptom.** 200 pending requests, retried after a clean restart, counted as 400.
 

@@ -15,7 +15,7 @@ A damaged record is not served. An etcd member goes silent, so its clients read 
 record as trimmed, so replicas fetch it from each other. Rejoining was rejected: a leader's snapshot can copy the
 damage, several members could fence themselves at once, and a trim removes the record within a minute anyway.
 
-An independent tester, a model, showed with `v5/damaged_last_record_stops_signers` that signers still waited for a
+An independent tester, a model, showed with `damaged_last_record_stops_signers` that signers still waited for a
 damaged record that they had already applied, because they read their last one again. They now skip it if it is trimmed.
 
 **Tests.** `tests/log/test_embedded_faults.py::test_record_with_a_flipped_bit_is_not_served` and

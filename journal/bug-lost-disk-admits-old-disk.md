@@ -1,8 +1,8 @@
 # Among five log members, a lost disk admitted an old one
 
 **Found by** a model, by reading, and then shown with real members. An independent tester, also a model,
-found it too, with `t4/empty_member_admits_old_disk`. With signers on the same machines,
-`t4/empty_and_old_machines_give_second_output` got two certified outputs for one ID. Both scripts now pass.
+found it too, with `empty_member_admits_old_disk`. With signers on the same machines,
+`empty_and_old_machines_give_second_output` got two certified outputs for one ID. Both scripts now pass.
 
 **Symptom.** Three members acknowledged records. One lost its disk, one was restored from a snapshot, and the
 third was down. The restored member and the two lagging ones formed a quorum without those records.

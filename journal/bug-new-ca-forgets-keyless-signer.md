@@ -1,6 +1,6 @@
 # A repeated `apply` reported success while a signer had no keys
 
-**Found by** an independent tester, a model, with `v3/new_ca_forgets_keyless_signer`.
+**Found by** an independent tester, a model, with `new_ca_forgets_keyless_signer`.
 
 **Cause.** The need for a resharing after a change of the CA was only in memory.
 

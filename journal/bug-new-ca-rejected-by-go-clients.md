@@ -14,4 +14,4 @@ that they hold, and meeting it takes a gateway certificate signed by the very ke
 
 **Test.** `test_chain_of_a_new_authority_fits_the_path_length_of_the_previous_one` in
 `tests/deploy/test_operator_directory.py`. The case of a released CA is expected to fail. Reproduction:
-`t3/rotated_ca_breaks_prometheus`.
+`rotated_ca_breaks_prometheus`.

@@ -1,6 +1,6 @@
 # After `rotate ca`, an `apply` that omitted two lost gateways failed once
 
-**Found by** an independent tester, a model, with `v3/new_ca_with_two_lost_gateways`.
+**Found by** an independent tester, a model, with `new_ca_with_two_lost_gateways`.
 
 **Cause.** Each retirement rotated the gateway secret, which needs a certificate of the new CA for the other, still listed
 gateway. Without a new CA, that gateway was sent a secret just before its own retirement.

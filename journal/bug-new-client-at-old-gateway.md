@@ -1,6 +1,6 @@
 # The new client could not read or erase an ID such as `s3://contracts/7` at a gateway of 0.3.0
 
-**Found by** an independent tester, a model, with `v2/new_client_cannot_read_url_ids`.
+**Found by** an independent tester, a model, with `new_client_cannot_read_url_ids`.
 
 **Cause.** An ID with an empty, `.` or `..` segment was sent only in the query, which such a gateway ignores. It answers 400.
 

@@ -1,6 +1,6 @@
 # The manual's first remedy for a waiting signer was refused
 
-**Found by** an independent tester, a model, with `t6/replacement_refused_while_signer_waits`.
+**Found by** an independent tester, a model, with `replacement_refused_while_signer_waits`.
 
 **Symptom.** With two signers of five lost and a third restarted, the manual offered replacing the machines or `--trust-data`.
 `apply` refused the former with "cannot reach the log or enough signers".

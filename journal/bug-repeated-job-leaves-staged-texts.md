@@ -1,6 +1,6 @@
 # A repeated catch-up job left texts that no erasure removed
 
-**Found by** an independent tester, a model, with `v5/requeued_job_leaves_staged_texts`.
+**Found by** an independent tester, a model, with `requeued_job_leaves_staged_texts`.
 
 **Symptom.** After a catch-up with one paused verifier, erased texts stayed in `store/staging` until the next start.
 

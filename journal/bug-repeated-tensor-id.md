@@ -1,6 +1,6 @@
 # A tensor call that repeated an ID waited for its deadline, and was billed twice
 
-**Found by** an independent tester, a model, with `v2/duplicate_tensor_id_stalls_call`.
+**Found by** an independent tester, a model, with `duplicate_tensor_id_stalls_call`.
 
 **Cause.** The admission of a whole call assumed distinct keys, so the second item replaced the first one's request and dropped
 its read.

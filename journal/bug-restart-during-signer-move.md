@@ -1,6 +1,6 @@
 # A move of two signers with a changed signer setting stopped the network
 
-**Found by** an independent tester, a model, with `v3/moving_signers_with_setting_stops_network`.
+**Found by** an independent tester, a model, with `moving_signers_with_setting_stops_network`.
 
 **Cause.** The signers that stayed restarted before the policy listed the new addresses, so they waited for confirmations from
 signers that they could not reach. It is a regression from the check of restarted signers.
@@ -11,6 +11,6 @@ signers that they could not reach. It is a regression from the check of restarte
 
 **Cost.** Such a change takes two runs of `apply`.
 
-The replacement of lost machines with a signer and a log member had the same effect (`v3/replacing_lost_machine_stops_network`),
+The replacement of lost machines with a signer and a log member had the same effect (`replacing_lost_machine_stops_network`),
 because a log member's new address restarts the signers. It is refused too: the signers are replaced first
 (`test_lost_signers_are_replaced_before_a_log_member_moves`).

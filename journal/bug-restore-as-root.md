@@ -10,6 +10,6 @@
 **Fix.** `deploy/ownership.py` gives them to the owner of the directory that receives them. Acting as
 that user, as `deploy join` does, was rejected, because only root may be able to read the backup.
 
-**Test.** `tests/system/test_file_owners.py`. Reproductions: `operations/restore_as_root`, `t3/key_files_written_as_root`.
+**Test.** `tests/system/test_file_owners.py`. Reproductions: `operations/restore_as_root`, `key_files_written_as_root`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A directory's review ended on 429s that its other files caused
 
-**Found by** an independent tester, a model, with `t5/review_directory_aborts_on_rate_limit`.
+**Found by** an independent tester, a model, with `review_directory_aborts_on_rate_limit`.
 
 **Symptom.** With a limit of 600 requests a minute and a deadline of 5 s, a review of 16 files exited after 20 s with 4 or 5 reports.
 

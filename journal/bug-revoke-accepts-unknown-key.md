@@ -1,7 +1,7 @@
 # `invite revoke` reported success for a key of no invite
 
 **Found by** an independent test of the operator's commands, which a model wrote and ran. Another,
-`v3/pending_invite_after_key_rotation`, saw `invite issue` print a revoked invite.
+`pending_invite_after_key_rotation`, saw `invite issue` print a revoked invite.
 
 **Symptom.** With one wrong character in the key, the command exited with 0, and the node stayed a member. After an
 interrupted `invite issue` and a revocation of one of its invites, the repetition printed that invite.
@@ -16,6 +16,6 @@ repetition then prints the others, and fails with the count.
 
 **Tests.** In `tests/system/test_repeated_commands.py`: `test_revoking_a_key_of_no_invite_fails`,
 `test_revoking_an_altered_invite_fails` and `test_revoked_invite_of_an_interrupted_command_is_not_printed`.
-Reproduction: `t3/invite_revoke_accepts_unknown_key`.
+Reproduction: `invite_revoke_accepts_unknown_key`.
 
 **Cost.** One call per key. An invite that the log does not have can be revoked only whole.

@@ -10,7 +10,7 @@
 
 **Test.** `tests/delivery/test_model_fairness.py`.
 
-**Second fix.** An independent test of the first, which a model ran (`v4/slow_cache_throttles_rollout`), showed that one cache of 1.5 Mbit/s still held every
+**Second fix.** An independent test of the first, which a model ran (`slow_cache_throttles_rollout`), showed that one cache of 1.5 Mbit/s still held every
 node to one chunk per 2 s, because each chunk waited anew. A cache for which a chunk has waited now counts as saturated until no chunk has found it busy
 for 2 s, and no chunk waits for it meanwhile. It still serves whenever it is idle. The uplink then carries whatever the caches cannot, which costs more
 egress. The test is `test_saturated_cache_does_not_delay_every_later_chunk`.

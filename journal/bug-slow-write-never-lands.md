@@ -12,14 +12,14 @@ heartbeats. That time counts neither toward a write's expiry nor toward the clie
 replica now has catch-up's timeout, which grows with the response. So that a peer cannot hold a gap open by sending
 slowly, the next peer is asked after 2 s, and both transfers continue.
 
-**A regression.** An independent tester, a model, showed with `v5/slow_write_lands_after_erase` that such a write
+**A regression.** An independent tester, a model, showed with `slow_write_lands_after_erase` that such a write
 could then store a text long after `admin erase` had returned. A change of tenants now restores the original
 deadlines, at the member and at the client. The test is `test_change_of_tenants_ends_a_slow_write`. The script still
 failed in one of two runs, with timing that fits a second cause: a write that was repeated on a new connection, before
 its first heartbeat, had no deadline at all. It now waits up to 50 ms for that heartbeat, which
 `test_append_on_a_new_connection_waits_for_the_clock_of_its_member` in `tests/log/test_lifetimes.py` shows.
 
-**A second regression.** The same tester's `v5/slow_member_is_never_left` showed that a client no longer left a member
+**A second regression.** The same tester's `slow_member_is_never_left` showed that a client no longer left a member
 whose link alone was slow. The resend timeout now grows only once every other member is down or has timed out too, so
 a slow uplink carries a large write once per member. The test is `test_client_leaves_a_slow_link_for_a_fast_one`.
 
@@ -30,7 +30,7 @@ a slow uplink carries a large write once per member. The test is `test_client_le
  On a slow link, several peers may send the same payloads. Reads, and appends
 that no write has taken yet, still time out behind a slow write.
 
-**Resent writes.** A third tester, a model, showed with `v9/resent_write_lands_after_erase` that a resent write carried its extended
+**Resent writes.** A third tester, a model, showed with `resent_write_lands_after_erase` that a resent write carried its extended
 deadline as its own, so it still landed after an erasure. A write now carries the extension separately, and a change of the tenants
 ends it. Test: `test_change_of_tenants_ends_the_extension_that_a_resent_write_carries`. On one slow uplink to all members, the client
 sends a large write to each of them, so its call can fail with 503 although one copy would have passed.

@@ -16,7 +16,7 @@ it has. On two saturated cores, that estimate stayed at 1.0 to 1.3 ms without a 
 
 **Tests.** `tests/executor/test_slower_log.py`. Its network now reports its round trip, as a gateway's lease does.
 
-**Script.** `t4/slower_log_starves_bulk`, on two cores. The job before and after the rise took 32 and 53 s without the fix, and with it
+**Script.** `slower_log_starves_bulk`, on two cores. The job before and after the rise took 32 and 53 s without the fix, and with it
 36 and 37 s, and 28 and 21 s. The script's fixed limit of 25 s is for four cores, so the first of those runs exceeded it. `--control`
 took 25 and 22 s, and exceeded the limit in a run beside other tests.
 

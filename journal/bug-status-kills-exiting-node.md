@@ -1,6 +1,6 @@
 # `node status` killed an exiting node, which then rejoined
 
-**Found by** an independent tester, a model, with `t6/status_during_leave_rejoins_node`.
+**Found by** an independent tester, a model, with `status_during_leave_rejoins_node`.
 
 **Symptom.** `node leave` reported success, but the node died of SIGUSR2. Its unit restarts a killed node, and that rejoins.
 

@@ -1,6 +1,6 @@
 # Giving a lost log member's name to a machine that ran another process stopped the network
 
-**Found by** an independent tester, a model, with `t6/log_moved_to_running_machine_stops_network`. It was a regression.
+**Found by** an independent tester, a model, with `log_moved_to_running_machine_stops_network`. It was a regression.
 
 **Symptom.** `apply` restarted `log-0`, which waited for the new `log-2` for good. Nothing was certified, and no further
 `apply` was accepted.

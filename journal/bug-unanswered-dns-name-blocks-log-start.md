@@ -13,7 +13,7 @@ another lookup of the lost name there, and those of the live names timed out in 
 `HttpResolver` for aiohttp. grpclib has no parameter for that, so a subclass overrides its private
 `_create_connection`. The test fails if a new version of grpclib stops calling it.
 
-**Test.** `tests/log/test_unanswered_names.py`. Reproduction: `t6/unanswered_dns_name_blocks_log_start`,
+**Test.** `tests/log/test_unanswered_names.py`. Reproduction: `unanswered_dns_name_blocks_log_start`,
 also with `--rejoin`.
 
 **Cost.** None measured. A rejoin still takes about 30 s longer, because a new etcd resolves every

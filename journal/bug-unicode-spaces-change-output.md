@@ -12,7 +12,7 @@ disagree, and stored answers could not be recomputed. Arithmetic version 2 separ
 shipped file has the same weights under that version, and so a new ID. Nodes derive the earlier model from it and share the packed
 weights, so an existing network needs no download and no more memory.
 
-A model's test of this fix, `v5/model_run_differs_from_upgraded_network`, found that no command could run or install the earlier
+A model's test of this fix, `model_run_differs_from_upgraded_network`, found that no command could run or install the earlier
 model any more. `model run --model` and `admin model install` now take its ID. That script still exits with 1, because it passes
 none: without a network, the command cannot know which model is meant.
 
@@ -21,4 +21,4 @@ none: without a network, the command cannot know which model is meant.
 **Script.** `review/model_run_input_lines`.
 
 **Cost.** An existing network keeps the earlier model, and the fault, until its operator adds the new one. Nodes of 0.3.0 cannot run
-that, nor any model that 0.4.0 trains, so they cannot join a network that 0.4.0 creates (`v8/release_node_never_joins_new_network`).
+that, nor any model that 0.4.0 trains, so they cannot join a network that 0.4.0 creates (`release_node_never_joins_new_network`).

@@ -9,6 +9,6 @@
 **Fix.** It is sealed to each unrevoked one. The command fails if no gateway reports the revocations.
 
 **Test.** `test_new_secret_is_sealed_to_each_unrevoked_key` in `tests/deploy/test_operator_directory.py`.
-Reproduction: `t3/uninstalled_certificate_breaks_rotation`.
+Reproduction: `uninstalled_certificate_breaks_rotation`.
 
 **Cost.** A leaked TLS key must be revoked before the rotation, as the manual says.

@@ -1,6 +1,6 @@
 # A retry that named an unknown model got another model's answer
 
-**Found by** an independent tester, a model, with `v2/unknown_model_gets_other_answer`.
+**Found by** an independent tester, a model, with `unknown_model_gets_other_answer`.
 
 **Symptom.** A bound ID, sent with a retired or misspelled model name, got 200. Release 0.3.0 answers 400.
 

@@ -1,6 +1,6 @@
 # A repeated `apply --trust-data` switched off the disk check of a later start
 
-**Found by** an independent tester, a model, with `t6/repeated_trust_data_leaves_approval`.
+**Found by** an independent tester, a model, with `repeated_trust_data_leaves_approval`.
 
 **Symptom.** After the repetition of an interrupted command, a signer that was restarted later signed without the others'
 confirmation.

@@ -1,6 +1,6 @@
 # Anonymous uploads to a cache port paused its node for hours
 
-**Found by** an independent tester, a model, with `v4/cache_uploads_pause_node`.
+**Found by** an independent tester, a model, with `cache_uploads_pause_node`.
 
 **Cause.** A fix since 0.3.0 charged the bytes that a cache port receives to the bandwidth limit, so 3 s of uploads ran up hours
 of debt.

@@ -1,6 +1,6 @@
 # A waiting log member never loaded its new certificate
 
-**Found by** an independent tester, a model, with `t6/waiting_log_member_ignores_new_certificate`. It was a regression.
+**Found by** an independent tester, a model, with `waiting_log_member_ignores_new_certificate`. It was a regression.
 
 **Symptom.** A member restarted with a revoked certificate, and still waited after `certificate install`. The crash of one
 other member then stopped the network.
