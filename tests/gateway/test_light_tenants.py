@@ -1,5 +1,7 @@
 """Which tenants a light gateway accepts from its source, in the simulator."""
 
+import asyncio
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -19,6 +21,7 @@ from tests.simulation.clients import TENANT
 from venire.gateway.keyring import Keyring
 from venire.gateway.store.feed import _FeedConnection
 from venire.gateway.store.feed_messages import TenantsProof
+from venire.gateway.tenancy.directory import TenantDirectory
 from venire.gateway.tenants import encrypt_tenants
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol import ed25519
@@ -232,3 +235,23 @@ def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed(
         change_policy(cluster, operator_key=ed25519.derive_public_key(b"\1" * 32))
         restart_gateway(cluster, "gateway-2")
         assert list_accepted_keys(cluster, "gateway-2") == ["first"]
+
+
+def test_light_gateway_confirms_a_change_only_once_it_has_the_proof(monkeypatch):
+    async def fetch_proof_slowly(*arguments):
+        await asyncio.sleep(2)
+        return await fetch_proof(*arguments)
+
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, keys=[FIRST])
+        fetch_proof = TenantDirectory._fetch_proof
+        monkeypatch.setattr(TenantDirectory, "_fetch_proof", fetch_proof_slowly)
+        alter_proofs(monkeypatch, lambda _: None, names=("gateway-0", "gateway-1"))
+        change_keys(cluster, [FIRST, SECOND])  # It follows the proven change, so it needs no proof.
+        change_keys(cluster, [SECOND])
+        gateway = cluster.gateways[cluster.machines["gateway-2"].process]
+        round_number = get_tenants_row(cluster).version
+        assert cluster.loop.run_until(
+            lambda: gateway._get_progress().round >= round_number, timeout_s=5
+        )
+        assert list_accepted_keys(cluster, "gateway-2") == ["second"]

@@ -240,7 +240,8 @@ class Gateway(ABC):
 
     def _update_frontends(self) -> None:
         store, lease, directory = self._store, self._store.lease, self.tenant_directory
-        lease_end_ms = lease.end_ms if directory.update() else -math.inf
+        has_current_tenants = directory.update()
+        lease_end_ms = lease.end_ms if has_current_tenants else -math.inf
         settings = Settings(directory.tenants, store.get_epoch().policy, store.is_current())
         # Log time is known once a lease has begun.
         log_time_ms = store.estimate_log_time_ms() if math.isfinite(lease_end_ms) else -math.inf
@@ -253,7 +254,7 @@ class Gateway(ABC):
             for frontend in self._frontends
         ]
         is_incomplete = lease.may_have_retired_holder() or self._requests.has_erased_appends()
-        if all(acknowledgements) and not is_incomplete:
+        if has_current_tenants and all(acknowledgements) and not is_incomplete:
             self._confirmed_round = lease.applied_round
 
 
