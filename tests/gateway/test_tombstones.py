@@ -12,7 +12,7 @@ from tests.gateway.test_usage import read_request_count
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LogConnection
 from venire.gateway.errors import OverloadedError, PrunedError, UnknownRequestError
-from venire.gateway.store import answers
+from venire.gateway.store import answers, unbound_keys
 from venire.gateway.store.feed_messages import LightHeartbeat, LookUpKeys
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record
@@ -166,6 +166,16 @@ def test_tombstones_count_against_the_limit_of_reads(network):
     assert delete_requests(cluster, range(15)) == {UnknownRequestError: 15}
     cluster.machines["gateway-2"].process.crash()
     assert delete_requests(cluster, range(15)) == {None: 10, OverloadedError: 5}
+
+
+def test_deletions_do_not_queue_for_queries_while_a_gateway_is_down(network, monkeypatch):
+    cluster, _ = network
+    monkeypatch.setattr(unbound_keys, "MAX_QUERY_KEY_COUNT", 2)
+    cluster.machines["gateway-2"].process.crash()
+    cluster.loop.run_for(5)
+    start_time_s = cluster.loop.now_s
+    assert delete_requests(cluster, range(12)) == {None: 12}
+    assert cluster.loop.now_s - start_time_s < 8
 
 
 @pytest.mark.xfail(

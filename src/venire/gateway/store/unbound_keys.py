@@ -35,11 +35,15 @@ class UnboundKeyFinder:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_LIVENESS_TIMEOUT_S):
                     await self._follower.wait_until(self._are_gateways_live)
-            keys = tuple(islice(self._results, MAX_QUERY_KEY_COUNT))
+            can_query = (
+                self._are_gateways_live() and not self._follower.lease.may_have_retired_holder()
+            )
+            # Without a query every key may be held, so the limit of a query does not apply.
+            keys = tuple(islice(self._results, MAX_QUERY_KEY_COUNT if can_query else None))
             futures = [self._results.pop(key) for key in keys]
             if not self._results:
                 self._query_event.clear()
-            held_keys = await self._query_gateways(keys)
+            held_keys = await self._query_gateways(keys) if can_query else set(keys)
             for key, future in zip(keys, futures, strict=True):
                 future.set_result(key in held_keys)
             await asyncio.sleep(_QUERY_INTERVAL_S)
@@ -52,8 +56,6 @@ class UnboundKeyFinder:
         return self._follower.get_serving_reports().keys() >= set(self._list_other_gateways())
 
     async def _query_gateways(self, keys: tuple[bytes, ...]) -> set[bytes]:
-        if self._follower.lease.may_have_retired_holder() or not self._are_gateways_live():
-            return set(keys)
         held_keys, query = self._follower.find_unbound_keys(keys), FindUnboundKeys(keys)
         for response in await asyncio.gather(
             *(self._query_gateway(name, query) for name in self._list_other_gateways())
