@@ -29,7 +29,20 @@ so a gateway now asks them after each catch-up, before it reports or publishes. 
 entry and its number of requests, and keeps those totals under both names. The count is still lost if no gateway that has it answers:
 the sizes were erased, and waiting for every gateway would stop the publications during an outage.
 
+**A mixed network.** An independent tester, a model, got 497 from the only upgraded ledger gateway and 407 from the others, for at most 452 IDs.
+A smaller run on seven gateways, of which one ledger gateway and one light gateway were upgraded, showed two causes:
+
+| After | IDs | Upgraded ledger gateway | The others |
+| --- | --- | --- | --- |
+| 70 IDs, each at one gateway | 70 | 70 | 60 |
+| 10 more, each at all gateways at once | 80 | 100 | 90 |
+| The upgrade of all ledger gateways | 80 | 100 | 100 |
+
+The difference is the light gateway's count, which it cannot publish through a source of 0.3.0. The excess is this bug in the gateways
+of 0.3.0, and stays: their entries hold no sizes to recount from. Their totals were the same in both reports, so the upgraded gateway counted none twice.
+
 **Tests.** `tests/gateway/test_usage.py`, whose `test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down` is expected to fail.
+See also [recovered counts](bug-recovered-usage-is-not-passed-on.md).
 
 **Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`, `t7/restored_gateway_discards_reported_usage`,
 `v10/pruned_usage_is_not_recovered` (the first query omitted pruned requests). A cluster of 0.3.0 with three light gateways was

@@ -277,3 +277,33 @@ def test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down(
     cluster.machines["gateway-1"].process.resume()
     cluster.loop.run_for(15)
     assert read_totals(cluster, "gateway-1") == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a gateway passes on only its own counts"
+)
+def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answers():
+    with SimulatedCluster(gateway_count=3, rules_version=3) as cluster:
+        for _ in range(10):
+            cluster.add_node()
+        clients, run_for = Clients(cluster), cluster.loop.run_for
+        assert clients.wait_for_service(timeout_s=30)
+        store_tenant(cluster)
+        first_count = read_request_count(cluster)
+        owner, witness, third = (cluster.machines[f"gateway-{index}"] for index in range(3))
+        assert call_gateway(clients, owner, "id", "text").has_outcome()
+        for machine in (owner, third):
+            machine.process.crash()
+            machine.store = DiskStore()
+        erase_request(cluster, "id")
+        cluster.start_machine(third)
+        run_for(10)
+        if read_totals(cluster, "gateway-2")[0] != first_count + 1:
+            pytest.fail("gateway-2 did not recover the count")
+        witness.process.is_paused = True
+        cluster.start_machine(owner)
+        run_for(10)
+        if not call_gateway(clients, owner, "other", "text").has_outcome():
+            pytest.fail("gateway-0 does not serve")
+        run_for(15)
+        assert read_totals(cluster, "gateway-0")[0] == first_count + 2
