@@ -12,6 +12,6 @@ for the missing gateway, and then took the 512 keys of one query, although it se
 
 **Test.** `test_deletions_do_not_queue_for_queries_while_a_gateway_is_down` in `tests/gateway/test_tombstones.py`.
 
-**Script.** `v10/probes/deletions_of_unused_ids_block_other_tenants`: 5.7 s after the fix, and 7.1 s with `--control` (one run each). Before it, the delay varied from run to run.
+**Script.** `probes/deletions_of_unused_ids_block_other_tenants`: 5.7 s after the fix, and 7.1 s with `--control` (one run each). Before it, the delay varied from run to run.
 
 **Cost.** Tombstones are appended in larger bursts, within each tenant's rate limit. With all gateways up, tenants still share about 5,000 keys a second.

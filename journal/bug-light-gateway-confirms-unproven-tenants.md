@@ -11,6 +11,6 @@ so `admin erase` could take its second cutoff before that gateway had bound the 
 
 **Test.** `test_light_gateway_confirms_a_change_only_once_it_has_the_proof` in `tests/gateway/test_light_tenants.py`.
 
-**Script.** `v10/probes/erase_misses_light_gateway_that_awaits_proof` lost no erasure in three trials before the fix, and was not rerun.
+**Script.** `probes/erase_misses_light_gateway_that_awaits_proof` lost no erasure in three trials before the fix, and was not rerun.
 
 **Cost.** A command waits for that proof. While a gateway cannot decrypt the tenants, it waits as long as for one that is down.

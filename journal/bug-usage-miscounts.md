@@ -44,8 +44,8 @@ of 0.3.0, and stays: their entries hold no sizes to recount from. Their totals w
 **Tests.** `tests/gateway/test_usage.py`, whose `test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down` is expected to fail.
 See also [recovered counts](bug-recovered-usage-is-not-passed-on.md).
 
-**Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`, `t7/restored_gateway_discards_reported_usage`,
-`v10/pruned_usage_is_not_recovered` (the first query omitted pruned requests). A cluster of 0.3.0 with three light gateways was
+**Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`, `restored_gateway_discards_reported_usage`,
+`pruned_usage_is_not_recovered` (the first query omitted pruned requests). A cluster of 0.3.0 with three light gateways was
 also upgraded gateway by gateway, and two were then killed. Once the ledger gateways were upgraded, all six reported the exact totals.
 
 **Cost.** About 3 bytes per request in the payload. Each ledger gateway decrypts one preamble, and writes and deletes one row, per `Accept`.
