@@ -41,5 +41,17 @@ and `tests/gateway/test_announcements.py`.
 | `light-overload`, 16 cores | After | 10 of 10 | 0.35, 0.25, 0.36, 0.11, 0.40, 0.26, 0.15, 0.44, 0.27, 0.21 |
 | `noisy-tenant`, 8 cores | After | 10 of 10 | 0.16 to 0.42, in its 20 windows |
 
+With a share of each core stolen, after the fix:
+
+| Scenario | Share | Passed | Delay after the overload, s | Slowest request in the overload, s |
+| --- | --- | --- | --- | --- |
+| `light-overload` | 30% | 2 of 2 | 1.15, 1.32 | 7.2, 6.1 |
+| `light-overload` | 50% | 0 of 1 | 2.47 | 7.4 |
+| `noisy-tenant` | 30% | 2 of 2 | 0.36 and 0.48; 1.47 and 0.97 | 1.6, 2.1 |
+| `noisy-tenant` | 50% | 2 of 2 | 0.48 and 1.04; 1.06 and 0.52 | 2.9, 3.4 |
+
+One run of `light-overload` at 30% before the fix failed with 2.18 s, and its slowest request took 4.1 s. So on a starved network
+the slowest request may now take longer, probably because a deferred hedge helps it less.
+
 **Cost.** Two announcements per batch to each other gateway, of 8 bytes per request. A retry that follows a stalled or crashed
 gateway's start by less than 0.5 s waits for the rest of that time. A duplicate still takes its 12 workers' tasks, of about 150.
