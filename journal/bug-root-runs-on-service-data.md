@@ -11,7 +11,10 @@ files and etcd files with mode 0600 that the service's user could not open after
 belongs to another user, and prints the `sudo` option. Dropping the privileges instead would keep root's
 environment, and with it a home directory whose etcd the user cannot execute.
 A light gateway has no store, which the script `light_gateway_runs_as_root` showed later, so its `sources-v1.json` counts too.
+A model's reading then showed that root was accepted once those files were lost, which is when `--trust-data` is likeliest.
+Without them, the owner of the nearest directory that exists now decides.
 
-**Test.** `test_root_cannot_run_a_process_on_the_data_of_the_service` in `tests/system/test_file_owners.py`.
+**Tests.** `test_root_cannot_run_a_process_on_the_data_of_the_service` and `test_root_cannot_run_a_process_whose_data_is_lost` in `tests/system/test_file_owners.py`.
 
-**Cost.** Moving a service from its own user to root needs a `chown` first.
+**Cost.** Moving a service from its own user to root needs a `chown` first. So does a first start as root in another
+user's directory. A store that root already owns starts as before.

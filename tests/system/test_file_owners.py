@@ -82,3 +82,28 @@ def test_root_cannot_run_a_process_on_the_data_of_the_service(
     os.chown(path, SERVICE_ID, SERVICE_ID)
     run_command(arguments, expected_error=f"sudo -u '#{SERVICE_ID}'")
     assert run_process.call_count == 1
+
+
+@pytest.mark.parametrize("name", ["log-0", "signer-0", "gateway-0"])
+@pytest.mark.parametrize("relative_path", [".", "data"])
+def test_root_cannot_run_a_process_whose_data_is_lost(
+    shared_cluster, service_directory, monkeypatch, name, relative_path
+):
+    role, run_process = name.split("-")[0], Mock()
+    for target in ("log.member.run_member", "signer.main.run_signer", "gateway.main.run_gateway"):
+        monkeypatch.setattr(f"venire.{target}", run_process)
+    field = "state_directory" if role == "log" else "data_directory"
+    arguments = f"{role} --config {shared_cluster.layout.get_config_path(name)}"
+    arguments += f" --set {field}={service_directory / relative_path}"
+    run_command(arguments, expected_error=f"sudo -u '#{SERVICE_ID}'")
+    run_process.assert_not_called()
+
+
+def test_root_keeps_running_its_own_store_in_the_directory_of_another_user(
+    shared_cluster, service_directory, monkeypatch
+):
+    monkeypatch.setattr("venire.gateway.main.run_gateway", run_process := Mock())
+    (service_directory / "store").mkdir()
+    config_path = shared_cluster.layout.get_config_path("gateway-0")
+    run_command(f"gateway --config {config_path} --set data_directory={service_directory}")
+    run_process.assert_called_once()

@@ -19,6 +19,5 @@ def command(config_path: Path, overrides: tuple[str, ...]) -> None:
     from venire.replica.config import STORE_DIRECTORY_NAME
 
     config = load_config(GatewayConfig, config_path, overrides)
-    for name in (STORE_DIRECTORY_NAME, SOURCES_FILE_NAME):
-        check_service_user(config.data_directory / name)
+    check_service_user(config.data_directory, STORE_DIRECTORY_NAME, SOURCES_FILE_NAME)
     run_gateway(config)

@@ -29,5 +29,5 @@ def command(config_path: Path, overrides: tuple[str, ...], trust_data: bool) -> 
     from venire.log.rollback import LOCK_FILE_NAME
 
     config = load_config(LogMemberConfig, config_path, overrides)
-    check_service_user(config.state_directory / LOCK_FILE_NAME)
+    check_service_user(config.state_directory, LOCK_FILE_NAME)
     run_member(config, trust_data=trust_data)

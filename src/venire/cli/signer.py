@@ -28,5 +28,5 @@ def command(config_path: Path, overrides: tuple[str, ...], trust_data: bool) -> 
     from venire.signer.main import run_signer
 
     config = load_config(SignerConfig, config_path, overrides)
-    check_service_user(config.data_directory / STORE_DIRECTORY_NAME)
+    check_service_user(config.data_directory, STORE_DIRECTORY_NAME)
     run_signer(config, trust_data=trust_data)

@@ -26,10 +26,17 @@ def transfer_to_owner(paths: Iterable[Path], directory: Path) -> None:
                 os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
 
 
-def check_service_user(path: Path) -> None:
-    """Raise if root would run a process whose earlier run, as another user, created `path`."""
-    if os.geteuid() == 0 and path.exists() and (user_id := path.stat().st_uid):
-        raise DeploymentError(
-            f"{path} belongs to another user, who could not open the files that root creates; "
-            f"run this command with `sudo -u '#{user_id}'`"
-        )
+def check_service_user(directory: Path, *names: str) -> None:
+    """Raise if root would run another user's process, whose runs create `names` in `directory`.
+
+    If all of those are missing, the owner of their nearest ancestor that exists is that user.
+    """
+    if os.geteuid() != 0:
+        return
+    paths = [path for name in names if (path := directory / name).exists()]
+    for path in paths or [next(filter(Path.exists, (directory, *directory.parents)))]:
+        if user_id := path.stat().st_uid:
+            raise DeploymentError(
+                f"{path} belongs to another user, who could not open the files that root creates; "
+                f"run this command with `sudo -u '#{user_id}'`"
+            )
