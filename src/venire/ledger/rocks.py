@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import random
+import re
 import shutil
 import tempfile
 from collections import deque
@@ -37,7 +38,7 @@ from rocksdict import (
 )
 
 from venire.errors import VenireError
-from venire.files import create_directory
+from venire.files import create_directory, sync_directory
 from venire.ledger import continuity
 from venire.ledger.store import OUTCOME_PREFIX, PAYLOAD_PREFIX, RowStager
 
@@ -46,6 +47,10 @@ STORE_VERSION: Final = 2
 CORRUPTION_MARKER_NAME: Final = "CORRUPT"
 
 _STAGING_DIRECTORY_NAME: Final = "staging"
+_STORE_FILE_PATTERN: Final = re.compile(
+    r"\d{6,}\.(sst|log|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|CURRENT|IDENTITY|LOCK"
+    rf"|LOG(\.old\.\d+)?|rocksdict-config\.json|{_STAGING_DIRECTORY_NAME}"
+)
 _VERSION_KEY: Final = b"\x00version"
 _MIGRATION_KEY: Final = b"\x00migrating"
 _LAST_LEVEL: Final = 6
@@ -101,6 +106,19 @@ def delete_store_files(directory: Path) -> None:
     (directory / CORRUPTION_MARKER_NAME).unlink(missing_ok=True)
     with _ErrorTranslator(directory, is_read_only=True):
         Rdict.destroy(str(directory))
+
+
+def move_corrupt_store_files(directory: Path, destination: Path) -> None:
+    """Other files in `directory` remain. After an interruption, the rest still opens as corrupt."""
+    with lock_directory(directory):
+        (marker_path := directory / CORRUPTION_MARKER_NAME).touch()
+        sync_directory(directory)
+        for path in sorted(directory.iterdir()):
+            if _STORE_FILE_PATTERN.fullmatch(path.name):
+                path.rename(destination / path.name)
+        sync_directory(destination)
+        sync_directory(directory)
+        marker_path.unlink()
 
 
 def _build_options(family_name: str, cache: Cache) -> Options:

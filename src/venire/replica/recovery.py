@@ -12,7 +12,13 @@ from typing import Final, NoReturn
 
 from venire.files import sync_directory
 from venire.ledger.ledger import Ledger
-from venire.ledger.rocks import CorruptStoreError, RocksStore, delete_store_files, lock_directory
+from venire.ledger.rocks import (
+    CorruptStoreError,
+    RocksStore,
+    delete_store_files,
+    lock_directory,
+    move_corrupt_store_files,
+)
 from venire.protocol.policy import Genesis
 from venire.replica.config import RESTORE_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 
@@ -39,10 +45,16 @@ def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[Rock
     except CorruptStoreError as error:
         if store is not None:
             store.close()
-        quarantine = tempfile.mkdtemp(prefix=_QUARANTINE_PREFIX, dir=data_directory)
+        # A store on its own volume cannot be renamed, and its successor must be on that volume.
+        has_own_volume = directory.is_symlink() or directory.is_mount()
+        parent = directory if has_own_volume else data_directory
+        quarantine = tempfile.mkdtemp(prefix=_QUARANTINE_PREFIX, dir=parent)
         logger.error("recovering from peers", extra={"error": error, "quarantine": quarantine})
-    directory.replace(quarantine)
-    sync_directory(data_directory)
+    if has_own_volume:
+        move_corrupt_store_files(directory, Path(quarantine))
+    else:
+        directory.replace(quarantine)
+    sync_directory(parent)
     store = RocksStore(directory)
     return store, Ledger(genesis, store)
 
@@ -54,7 +66,8 @@ def delete_incomplete_restore(data_directory: Path) -> None:
 
 
 def list_quarantined_stores(data_directory: Path) -> list[Path]:
-    return list(data_directory.glob(f"{_QUARANTINE_PREFIX}*"))
+    parents = data_directory, data_directory / STORE_DIRECTORY_NAME
+    return [path for parent in parents for path in parent.glob(f"{_QUARANTINE_PREFIX}*")]
 
 
 def list_stores(data_directory: Path) -> list[Path]:
@@ -62,7 +75,7 @@ def list_stores(data_directory: Path) -> list[Path]:
     if any(data_directory.glob("*.headers-v1")):
         return []
     paths = [data_directory / name for name in (STORE_DIRECTORY_NAME, RESTORE_DIRECTORY_NAME)]
-    return [*filter(Path.exists, paths), *list_quarantined_stores(data_directory)]
+    return [*list_quarantined_stores(data_directory), *filter(Path.exists, paths)]
 
 
 def delete_store(directory: Path) -> None:
