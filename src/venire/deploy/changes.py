@@ -290,15 +290,17 @@ class Administrator:
         if resharing is None or resharing.signers != policy.signers:
             raise DeploymentError("the ceremony does not reshare the shares that are in force")
         live_names = {name for item in self.network.fetch_statuses() for name in item.live_peers}
-        live_keys = {spec.clock_key for spec in policy.signers if spec.name in live_names}
+        # The gateways reach a signer only at the address that the present policy lists.
+        listed = {(spec.name, spec.clock_key, spec.peer_address) for spec in policy.signers}
         live_count = sum(
-            spec.name in live_names and spec.clock_key in live_keys for spec in transcript.signers
+            spec.name in live_names and (spec.name, spec.clock_key, spec.peer_address) in listed
+            for spec in transcript.signers
         )
         threshold = compute_threshold(len(transcript.signers))
         if live_count < threshold and not is_forced:
             raise DeploymentError(
-                f"only {live_count} of the new signers are known to be running, and the beacon "
-                f"needs {threshold}. Start the others, then pass --force."
+                f"only {live_count} of the new signers are known to be running at their new "
+                f"addresses, and the beacon needs {threshold}. Start the others, then pass --force."
             )
         self.change_policy(policy, signers=transcript.signers)
         return self._revoke_removed_signers(ceremony)

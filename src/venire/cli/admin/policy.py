@@ -115,7 +115,7 @@ def retire_gateway(administrator: "Administrator", name: str) -> Policy:
     "--force",
     "is_forced",
     is_flag=True,
-    help="Switch although the continuing signers that are running are less than a threshold.",
+    help="Switch although less than a threshold of signers are running and keep their addresses.",
 )
 @_options.pass_administrator
 def replace_signers(administrator: "Administrator", ceremony: Ceremony, is_forced: bool) -> Policy:
