@@ -10,4 +10,4 @@
 
 **Test.** `tests/review/test_pdf_layout.py::test_cells_of_one_letter_stay_apart`.
 
-**Cost.** bug-letter-spacing-splits-words.md is open again.
+**Cost.** None. bug-letter-spacing-splits-words.md has another fix.

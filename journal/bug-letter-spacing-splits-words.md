@@ -6,9 +6,18 @@
 
 **Cause.** PDFium infers a space from any wide gap, and then drops a stored space that follows one.
 
-**Open.** Removing the inferred spaces from evenly spaced letters also joined a table's cells (bug-letter-cells-are-joined.md), and missed a line of
-one word, such as an email address (`pdf_letter_spacing_of_short_line_leaks`). That was undone. A row of one-letter cells has the same gaps as a spaced word.
+**First attempt.** Removing the inferred spaces from evenly spaced letters also joined a table's cells (bug-letter-cells-are-joined.md), and missed a line of
+one word (`pdf_letter_spacing_of_short_line_leaks`). That was undone.
 
-**Test.** `tests/review/test_pdf_layout.py::test_expanded_letter_spacing_splits_no_word`, expected to fail from 2 pt.
+**Fix.** `pdf_spacing.py` uses the file's own structure. A run is one text object (LibreOffice), or the one-glyph objects of one marked sequence (Chromium), so each cell is its own run.
+A stored space is never removed. PDFium hides it, but it shows as a skipped object, or as an inferred space whose origin is not the next glyph's.
+A run is joined if its letters have one spacing and its stored spaces have that spacing on both sides. A run of one word is joined if such a run on its page has the same spacing.
+Otherwise it is joined with a notice, which an ordinary word does not need.
 
-**Cost.** None.
+**Open in part.** A spaced word that shares its object with unspaced text, as cairo writes it, is stored like a label with one-letter cells. On a page without stored spaces, as TeX writes it,
+the gaps can be word spaces. Both stay split, with a notice if they have four different lowercase letters in a row. Italics whose overhang closes many gaps can stay split too.
+
+**Tests.** `tests/review/test_pdf_layout.py::test_expanded_letter_spacing_splits_no_word` and `tests/review/test_pdf_spacing.py`, where
+`test_spaced_word_in_an_unspaced_object_is_joined` is expected to fail.
+
+**Cost.** 137 ordinary PDFs, mostly from LibreOffice and Chromium, have the same 41 notices. Their only changed text is one justified Chinese name, which is now whole.

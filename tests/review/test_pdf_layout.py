@@ -237,14 +237,7 @@ def test_row_that_continues_on_a_page_has_no_empty_cells(text):
     assert " ".join(clauses) == f"{FIRST_PAGE_TEXT} {text}"
 
 
-SPLIT_WORDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PDFium infers a space from each wide gap"
-)
-
-
-@pytest.mark.parametrize(
-    "spacing", [0, 1, 1.5, *(pytest.param(spacing, marks=SPLIT_WORDS) for spacing in (2, 3, 5))]
-)
+@pytest.mark.parametrize("spacing", [0, 1, 1.5, 2, 3, 5])
 def test_expanded_letter_spacing_splits_no_word(spacing):
     text = "It is not liable to John Smith for $50,000 in a year."
     canvas = Canvas(None)

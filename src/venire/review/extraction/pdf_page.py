@@ -22,6 +22,7 @@ from venire.review.extraction.pdf_layout import (
 )
 from venire.review.extraction.pdf_margins import has_line_numbers_in_sentences, remove_line_numbers
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
+from venire.review.extraction.pdf_spacing import join_spaced_letters
 from venire.review.extraction.pdf_tables import Tables
 from venire.review.extraction.pdf_visibility import VisibleText
 
@@ -69,6 +70,9 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         graphics = _find_graphics(visible_text, page_area=math.prod(page.get_size()))
         omitted_indices = visible_text.hidden_indices | visible_text.struck_indices
         lines = read_lines(visible_text.text_page, omitted_indices)
+        lines, has_uncertain_word = join_spaced_letters(
+            lines, visible_text.text_page, visible_text.texts
+        )
         paths = visible_text.objects[raw.FPDF_PAGEOBJ_PATH]
         subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
         page_bounds = page.get_bbox()
@@ -88,6 +92,8 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         omissions.append("text in an unreadable font")
     if tables.has_unplaced_value:
         omissions.append("the columns of a table")
+    if has_uncertain_word:
+        omissions.append("whether spaced letters form a word")
     return PageContent(
         format_text(arranged_lines),
         margin_lines=[

@@ -41,7 +41,7 @@ class VisibleText:
         self.struck_indices: set[int] = set()
         # The number of characters that are not visible themselves, and transcribe a scan.
         self.transcript_length = 0
-        all_texts = objects.pop(raw.FPDF_PAGEOBJ_TEXT, [])
+        self.texts = all_texts = objects.pop(raw.FPDF_PAGEOBJ_TEXT, [])
         graphics = [item.bounds for items in objects.values() for item in items]
         texts = select_doubtful_texts(page, all_texts, [*graphics, *redaction_marks])
         painted_texts = [item for item in texts if item.is_painted]
