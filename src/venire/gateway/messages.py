@@ -111,6 +111,9 @@ class EraseRequest(Message, frozen=True):
     # The call fails if one of these is bound, because the caller may have meant that request.
     ambiguous_keys: tuple[bytes, ...] = ()
     tenant_id: bytes = b""
+    # If true, only a tombstone is erased, and a bound request gives a nonempty result instead.
+    # Releases up to 0.3.0 ignore it, erase the request, and give an empty result.
+    keeps_bound_request: bool = False
 
 
 class GetLogHead(Message, frozen=True):

@@ -155,7 +155,11 @@ class RequestClient:
             tuple([compute_request_key(tenant.tenant_id, item) for item in ambiguous_ids]),
             tenant.tenant_id,
         )
-        await self._backend.perform_operation(operation, tenant.tenant_id)
+        # A call can be performed after it has failed here. An ID is bound only once, so a call that
+        # follows the proof of its binding cannot erase a later request.
+        first_operation = replace(operation, keeps_bound_request=True)
+        if await self._backend.perform_operation(first_operation, tenant.tenant_id):
+            await self._backend.perform_operation(operation, tenant.tenant_id)
 
     async def submit_request(
         self, tenant: Tenant, submission: Submission, *, wait_ms: int | None

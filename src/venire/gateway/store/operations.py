@@ -12,6 +12,7 @@ from venire.gateway.store.eraser import Eraser
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.operator_entries import apply_operator_entry, check_operator_signature
 from venire.gateway.store.public_log import PublicLog
+from venire.gateway.store.tombstones import is_tombstone
 from venire.gateway.tenancy.usage import UsageMeter
 from venire.gateway.tenants import Tenant
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
@@ -73,8 +74,7 @@ class LedgerOperations:
                 async with cpu_slice:
                     return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
             case messages.EraseRequest():
-                await self._erase_request(operation)
-                return b""
+                return await self._erase_request(operation)
             case messages.GetLogHead():
                 return await self._public_log.fetch_head()
             case messages.GetPolicies():
@@ -88,7 +88,7 @@ class LedgerOperations:
                     check_operator_signature(self._follower.ledger, operation.entry)
                 return await apply_operator_entry(self._follower, operation.entry)
 
-    async def _erase_request(self, operation: messages.EraseRequest) -> None:
+    async def _erase_request(self, operation: messages.EraseRequest) -> bytes:
         await self._follower.wait_for_barrier()
         get_state = self._follower.ledger.requests.get_state
         if any(map(get_state, operation.ambiguous_keys)):
@@ -102,7 +102,11 @@ class LedgerOperations:
                 await self._eraser.append_tombstone(operation.request_key)
             else:  # A gateway may have bound it just before the query.
                 await self._follower.wait_for_barrier()
+        state = get_state(operation.request_key)
+        if operation.keeps_bound_request and state is not None and not is_tombstone(state):
+            return b"bound"
         await self._eraser.erase_request(operation.request_key)
+        return b""
 
     def _describe_network(self) -> NetworkStatus:
         follower = self._follower
