@@ -7,6 +7,8 @@ from typing import Final
 _MAX_CLOCK_DRIFT: Final = 1e-3
 # Log time can lag by this much while gateways admit requests, and then catch up.
 MAX_LOG_TIME_LAG_MS: Final = 6_000
+# A round's time can lag by more, because log time may also have stood still for 6 s.
+MAX_ROUND_TIME_LAG_MS: Final = 2 * MAX_LOG_TIME_LAG_MS
 # The interval of a signer's clock readings. A lag of up to this much is permanent.
 _USUAL_LOG_TIME_LAG_MS: Final = 300
 
@@ -20,11 +22,6 @@ def compensate_log_time_lag(log_time_ms: int) -> int:
     lag_ms = int(time.time() * 1000) - log_time_ms
     is_lagging = _USUAL_LOG_TIME_LAG_MS < lag_ms <= MAX_LOG_TIME_LAG_MS
     return log_time_ms + (lag_ms - _USUAL_LOG_TIME_LAG_MS if is_lagging else 0)
-
-
-def add_lag_margin(age_ms: float) -> int:
-    """Return the age in log time that proves `age_ms`. The margin is at most a tenth of it."""
-    return int(age_ms + min(age_ms / 10, MAX_LOG_TIME_LAG_MS))
 
 
 class RemoteClock:

@@ -82,3 +82,17 @@ def test_each_request_of_an_entry_follows_its_own_period(cluster, age_s, expecte
     position = bind_requests(cluster, tenants)
     cluster.loop.run_for(age_s)
     assert read_erased_mask(cluster, position) == expected_mask
+
+
+def test_last_request_before_an_outage_is_erased_once_it_ends(cluster):
+    tenants, signers = create_tenants([30_000]), cluster.list_machines("signer")
+    store_tenants(cluster, tenants)
+    cluster.loop.run_for(1)
+    position = bind_requests(cluster, tenants)
+    cluster.loop.run_for(0.05)
+    for machine in signers:
+        machine.process.crash()
+    cluster.loop.run_for(60)
+    for machine in signers:
+        cluster.start_machine(machine)
+    assert cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=15)

@@ -215,7 +215,7 @@ def test_gateway_that_has_seen_only_late_rounds_refuses_nothing_early(cluster, c
 def make_log_time_lag(cluster, *, lag_s):
     signers = cluster.list_machines("signer")
     crash_machines(signers + cluster.list_machines("gateway"))
-    cluster.loop.run_for(10)
+    cluster.loop.run_for(max(10, lag_s + 5))
     set_wall_clocks(signers[2:], error_s=-lag_s)
     restart_machines(cluster, signers + cluster.list_machines("gateway"))
     cluster.loop.run_for(5)
@@ -252,3 +252,57 @@ def test_corrected_lag_of_log_time_erases_nothing_early(cluster):
     cluster.loop.run_for(58.9)
     assert not read_erased_mask(cluster, position)
     assert cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=9)
+
+
+@pytest.mark.parametrize(("lag_s", "retention_s"), [(4.5, 10), (30, 10), (30, 60)])
+def test_gateway_that_saw_a_request_erases_it_at_its_age_after_any_lag(cluster, lag_s, retention_s):
+    make_log_time_lag(cluster, lag_s=lag_s)
+    cluster.loop.run_for(retention_s)
+    tenants = create_tenants([1000 * retention_s])
+    store_tenants(cluster, tenants)
+    position = bind_requests(cluster, tenants)
+    cluster.loop.run_for(1)
+    remove_log_time_lag(cluster)
+    cluster.loop.run_for(retention_s - 1.1)
+    assert not read_erased_mask(cluster, position)
+    assert cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=5)
+
+
+def measure_erasure_age_s(cluster, *, lag_s, stall_s):
+    """Bind a request `stall_s` after a lagging log time has stopped, and restart all replicas."""
+    make_log_time_lag(cluster, lag_s=lag_s)
+    tenants = create_tenants([20_000])
+    store_tenants(cluster, tenants)
+    cluster.loop.run_for(1)
+    stop_log_time(cluster)
+    cluster.loop.run_for(stall_s)
+    position, start_s = bind_requests(cluster, tenants), cluster.loop.now_s
+    cluster.loop.run_for(1)
+    remove_log_time_lag(cluster)
+    restart_machines(cluster, cluster.list_machines("gateway"))
+    cluster.loop.run_for(1)
+    if not cluster.loop.run_until(lambda: read_erased_mask(cluster, position), timeout_s=30):
+        pytest.fail("the request was not erased")
+    return cluster.loop.now_s - start_s
+
+
+def test_restarted_gateway_erases_nothing_early_after_a_slow_clock_and_a_stall(cluster):
+    assert measure_erasure_age_s(cluster, lag_s=4.5, stall_s=4.5) >= 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="three slow clocks, once set, look like an outage"
+)
+def test_restarted_gateway_erases_nothing_early_after_three_slow_clocks(cluster):
+    assert measure_erasure_age_s(cluster, lag_s=30, stall_s=1) >= 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="three slow clocks look like a gateway's fast one"
+)
+def test_three_slow_clocks_refuse_nothing_early(cluster, clients):
+    make_log_time_lag(cluster, lag_s=30)
+    operation = start_unanswerable_request(cluster, clients, deadline_ms=20_000)
+    remove_log_time_lag(cluster)
+    cluster.loop.run_for(4)
+    assert measure_refusal_delay_s(cluster, clients, operation) > 19.5

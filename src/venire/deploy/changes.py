@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from venire.client.errors import ConflictError
-from venire.clock import add_lag_margin
+from venire.clock import MAX_ROUND_TIME_LAG_MS
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.errors import DeploymentError
 from venire.deploy.invites import issue_invites
@@ -381,9 +381,11 @@ class Administrator:
         Raise DeploymentError if a pending request limits the deletion to earlier rounds.
         """
         network = self.network
+        last_round = network.find_last_round_before(age_s, network.fetch_latest_header())
+        if last_round > network.fetch_policy().pruned_round:
+            # A round whose time lagged is younger than it looks, by at most this much.
+            time.sleep(min(age_s, MAX_ROUND_TIME_LAG_MS / 1000))
         policy = network.fetch_policy()
-        log_age_s = add_lag_margin(age_s * 1000) / 1000
-        last_round = network.find_last_round_before(log_age_s, network.fetch_latest_header())
         # A gateway that is behind the log reports too low a round, and the ledger rejects too high.
         statuses = [status for status in network.fetch_statuses() if status.round >= last_round]
         if not statuses:

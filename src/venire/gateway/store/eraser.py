@@ -151,7 +151,8 @@ class Eraser:
         """Erase what is older than each tenant's `retention_ms` or `erased_before_ms`."""
         while True:
             await self._wait_for_sweep()
-            round_number, sweep = directory.round, TenantSweep(self._ledger, directory.tenants)
+            round_number = directory.round
+            sweep = TenantSweep(self._ledger, directory.tenants, self._follower.round_ages)
             with suppress(UnavailableError):
                 await self._run_sweep(sweep, directory)
                 if sweep.covers_all_cutoffs:

@@ -18,6 +18,7 @@ from venire.gateway.store.feed_messages import LightHeartbeat
 from venire.gateway.store.interface import OutcomeCounts, RoundUpdate
 from venire.gateway.store.lease import LEASE_WAIT_S, Lease
 from venire.gateway.store.peer_errors import SignerMonitor, find_gateway_errors
+from venire.gateway.store.round_ages import RoundAges
 from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
 from venire.ledger.ledger import CompletedRound
@@ -76,6 +77,7 @@ class Follower(Replica):
         self._log_clock = RemoteClock()
         # The latest whole second of log time, and when it arrived.
         self._log_second, self._log_second_time_s = 0, -math.inf
+        self.round_ages = RoundAges()
         self._signer_monitor = SignerMonitor(self.ledger)
 
     def get_status(self) -> Status:
@@ -262,6 +264,7 @@ class Follower(Replica):
         self._log_clock.add_reading(self.ledger.time_ms)
         if (log_second := self.ledger.time_ms // 1000) > self._log_second:
             self._log_second, self._log_second_time_s = log_second, self._loop.time()
+            self.round_ages.add_reading(self.ledger.time_ms)
         policy = self.get_epoch().policy
         self.lease.handle_round(
             completed.header, policy=policy, is_listed=policy.has_gateway(self.name)

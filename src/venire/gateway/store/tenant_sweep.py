@@ -8,8 +8,8 @@ from functools import cache
 from itertools import islice
 from typing import Final
 
-from venire.clock import add_lag_margin
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
+from venire.gateway.store.round_ages import RoundAges
 from venire.gateway.tenants import Tenant
 from venire.ledger.erasure import compute_tenant_cursor_name
 from venire.ledger.ledger import Ledger
@@ -32,7 +32,7 @@ def _merge_ranges(ranges: Iterable[range]) -> list[range]:
 class TenantSweep:
     """Covers each tenant's requests from its cursor to its cutoff at the present log time."""
 
-    def __init__(self, ledger: Ledger, tenants: Sequence[Tenant]) -> None:
+    def __init__(self, ledger: Ledger, tenants: Sequence[Tenant], round_ages: RoundAges) -> None:
         self._ledger = ledger
         self._tenants = tenants
         time_ms = ledger.time_ms
@@ -41,8 +41,9 @@ class TenantSweep:
         # By tenant ID: the log times of the requests to erase.
         self._times_ms: dict[bytes, range] = {}
         for tenant in tenants:
-            retention_ms = tenant.retention_ms
-            expiry_ms = 0 if retention_ms is None else time_ms - add_lag_margin(retention_ms)
+            expiry_ms = 0
+            if tenant.retention_ms is not None:
+                expiry_ms = round_ages.find_cutoff_ms(tenant.retention_ms, log_time_ms=time_ms)
             if before_ms := min(max(expiry_ms, tenant.erased_before_ms), time_ms):
                 erased_ms = ledger.tables.cursors.get(compute_tenant_cursor_name(tenant.tenant_id))
                 if times_ms := range(erased_ms or 0, before_ms):
