@@ -1,13 +1,16 @@
-# A usage count that one gateway recovered is not passed on to another
+# A usage count that one gateway recovered was not passed on to another
 
 **Found by** an independent tester, a model, which read the code. Shown in the simulator.
 
 **Symptom.** A request is erased while its gateway A and gateway C are down. C returns and recovers the count from B. If A returns
 while B is down, the request is not billed, although C has its count.
 
-**Cause.** A gateway answers `ListErasedUsage` only with the rows that it counted from a payload.
+**Cause.** A gateway answered `ListErasedUsage` only with the rows that it counted from a payload.
 
-**Still open.** No fix was attempted. A row names one witness, so that an operator can subtract all that a compromised gateway
-could have falsified. Passing B's row on would list it under C alone, so a fix needs several witnesses in the message and in `by_gateway`.
+**Fix.** It also answers with the rows that it recovered, under their witnesses. The receiver adds the sender's name, so the count is listed as
+`A via B via C`, and an operator can still subtract all that one gateway could have falsified. The names must be distinct and in the policy.
 
-**Test.** `test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answers` in `tests/gateway/test_usage.py` is expected to fail.
+**Tests.** `test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answers` and `test_count_with_invalid_witnesses_is_ignored`
+in `tests/gateway/test_usage.py`.
+
+**Cost.** A key of `by_gateway` can have more than two names.

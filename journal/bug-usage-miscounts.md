@@ -41,6 +41,10 @@ A smaller run on seven gateways, of which one ledger gateway and one light gatew
 The difference is the light gateway's count, which it cannot publish through a source of 0.3.0. The excess is this bug in the gateways
 of 0.3.0, and stays: their entries hold no sizes to recount from. Their totals were the same in both reports, so the upgraded gateway counted none twice.
 
+No correction is possible. A record of 0.3.0 holds only totals, without IDs or a log position, and lacks what a crash or a slow append lost.
+A recount from the texts would omit every erased or pruned request, so the difference between the two shows no excess.
+`test_id_that_two_gateways_of_an_earlier_release_billed_counts_once`, which writes such records itself, is expected to fail.
+
 **Tests.** `tests/gateway/test_usage.py`, whose `test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down` is expected to fail.
 See also [recovered counts](bug-recovered-usage-is-not-passed-on.md).
 

@@ -10,8 +10,9 @@ from tests.gateway.test_tenant_directory import change_policy, start_network, st
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import DiskStore, LogConnection
+from venire.gateway.keyring import Keyring
 from venire.gateway.store.records import UsageRecord
-from venire.gateway.tenancy.usage import UsageMeter
+from venire.gateway.tenancy.usage import UsageMeter, compute_shard
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record, encode_record
 from venire.replica.messages import ErasedUsage
@@ -279,9 +280,6 @@ def test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down(
     assert read_totals(cluster, "gateway-1") == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a gateway passes on only its own counts"
-)
 def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answers():
     with SimulatedCluster(gateway_count=3, rules_version=3) as cluster:
         for _ in range(10):
@@ -307,3 +305,47 @@ def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answer
             pytest.fail("gateway-0 does not serve")
         run_for(15)
         assert read_totals(cluster, "gateway-0")[0] == first_count + 2
+        by_gateway = read_usage(cluster, "gateway-2")[0].by_gateway
+        assert by_gateway["gateway-0 via gateway-1 via gateway-2"] == (1, 4)
+
+
+@pytest.mark.parametrize("witness", ["unlisted", "gateway-1", "gateway-0 via gateway-0", "<b>"])
+def test_count_with_invalid_witnesses_is_ignored(network, witness):
+    def forge_rows(_, __, message):
+        [record] = [decode(data, type=UsageRecord) for data in message.rows]
+        forged = replace(record, totals={}, witnessed_totals={witness: {TENANT.tenant_id: (1, 9)}})
+        return [ErasedUsage([encode(forged), *message.rows])]
+
+    cluster, _ = network
+    cluster.loop.intercept_messages(ErasedUsage, forge_rows)
+    expected = erase_request_during_disk_loss(network)
+    assert read_totals(cluster, "gateway-0") == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a record of 0.3.0 holds totals, but no request IDs"
+)
+def test_id_that_two_gateways_of_an_earlier_release_billed_counts_once(network, monkeypatch):
+    def omit_billing(*arguments, billing_month=None, **options):
+        return encrypt_inputs(*arguments, **options)
+
+    async def publish_as_earlier_release(name):
+        records = cluster.gateways[cluster.machines[name].process]._records
+        label = f"usage/{name}/{month}/{compute_shard(TENANT.tenant_id)}"
+        record = UsageRecord(month, {TENANT.tenant_id: (1, len("text"))})
+        key = records.derive_key(label.encode(), owner=name)
+        await records.put_value(key, record, previous_version=0)
+
+    (cluster, clients), encrypt_inputs = network, Keyring.encrypt_inputs
+    first_count, names = read_request_count(cluster), ["gateway-0", "gateway-1"]
+    month = read_usage(cluster, "gateway-1")[0].month
+    with monkeypatch.context() as patch:
+        patch.setattr(Keyring, "encrypt_inputs", omit_billing)
+        for name in names:
+            clients.start_operation(cluster.machines[name], "id", "text")
+        clients.wait_for_calls(timeout_s=10)
+    if read_request_count(cluster) != first_count:
+        pytest.fail("an upgraded gateway counted the entry of 0.3.0")
+    for name in names:
+        cluster.machines[name].process.start_task(publish_as_earlier_release(name))
+    assert read_request_count(cluster) == first_count + 1

@@ -11,11 +11,16 @@ from venire.gateway.keyring import Keyring, Month, UnreadablePayloadError
 from venire.gateway.store.interface import RoundUpdate, Store
 from venire.gateway.tenancy.migration import TenantsRecord
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
-from venire.protocol.encoding import Name, Uint
+from venire.protocol.encoding import Uint
 from venire.protocol.entries import PutRecord, derive_owner_prefix
 from venire.protocol.messages import Message
 
 _WRITE_TIMEOUT_S: Final = 3.0
+# The gateway that counted a payload, and then each gateway that passed the count on.
+WITNESS_SEPARATOR: Final = " via "
+_Witnesses: TypeAlias = Annotated[
+    str, msgspec.Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}( via [a-z0-9][a-z0-9-]{0,62}){0,63}\Z")
+]
 
 
 class RateRecord(Message, frozen=True, tag="rate/1"):
@@ -30,8 +35,8 @@ class UsageRecord(Message, frozen=True, tag="usage/1"):
     month: Month
     totals: dict[bytes, tuple[Uint, Uint]]
     position: Uint = 0  # The log position through which `totals` counts. Up to 0.3.0 it is absent.
-    # By another gateway's name: further totals that only it could count, before their erasure.
-    witnessed_totals: dict[Name, dict[bytes, tuple[Uint, Uint]]] = msgspec.field(
+    # By their witnesses: further totals that only other gateways could count, before their erasure.
+    witnessed_totals: dict[_Witnesses, dict[bytes, tuple[Uint, Uint]]] = msgspec.field(
         default_factory=dict
     )
 

@@ -12,7 +12,7 @@ from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.keyring import Keyring, UnreadablePayloadError
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import RoundUpdate
-from venire.gateway.store.records import UsageRecord
+from venire.gateway.store.records import WITNESS_SEPARATOR, UsageRecord
 from venire.ledger.ledger import Ledger
 from venire.protocol.entries import Accept, LoggedEntry
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -32,7 +32,7 @@ class EntryUsage(NamedTuple):
     gateway: str
     month: str
     totals: Totals[bytes]  # By tenant ID.
-    witness: str = ""  # The other gateway that counted it, if this one lacked the payload.
+    witness: str = ""  # The gateways that counted it and passed it on, if the payload was missing.
 
 
 def add_totals(totals: Totals[Key], addends: Totals[Key]) -> None:
@@ -144,10 +144,13 @@ class UnpublishedUsage:
     def _list_erased_rows(self) -> list[bytes]:
         pruned_position, erasures = self._ledger.get_pruned_position(), self._ledger.erasures
         records = (
-            msgspec.msgpack.encode(UsageRecord(row.month, row.totals, position))
+            msgspec.msgpack.encode(
+                UsageRecord(row.month, {}, position, {row.witness: row.totals})
+                if row.witness
+                else UsageRecord(row.month, row.totals, position)
+            )
             for position, row in self.rows.items()
-            if not row.witness
-            and (position <= pruned_position or erasures.get_dropped_mask(position))
+            if position <= pruned_position or erasures.get_dropped_mask(position)
         )
         return list(islice(records, MAX_USAGE_ROW_COUNT))
 
@@ -163,10 +166,21 @@ class UnpublishedUsage:
                 )
                 for data in response.rows if isinstance(response, ErasedUsage) else ():
                     with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-                        self._add_witnessed_row(
-                            name, msgspec.msgpack.decode(data, type=UsageRecord)
-                        )
+                        self._add_peer_record(name, msgspec.msgpack.decode(data, type=UsageRecord))
         self._recovered_count = max(self._recovered_count, catch_up_count)
+
+    def _add_peer_record(self, name: str, record: UsageRecord) -> None:
+        """A count that gateway `name` only passes on is kept under its name too."""
+        if not record.witnessed_totals:
+            self._add_witnessed_row(name, record)
+        policy = self._follower.get_epoch().policy
+        for witness, totals in record.witnessed_totals.items():
+            names = [*witness.split(WITNESS_SEPARATOR), name]
+            if len(set(names)) == len(names) and all(map(policy.has_gateway, names)):
+                self._add_witnessed_row(
+                    WITNESS_SEPARATOR.join(names),
+                    UsageRecord(record.month, totals, record.position),
+                )
 
     def _add_witnessed_row(self, witness: str, record: UsageRecord) -> None:
         tables, position = self._ledger.tables, record.position

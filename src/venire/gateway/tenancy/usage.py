@@ -15,7 +15,7 @@ from venire.gateway.keyring import Keyring
 from venire.gateway.messages import ListUsageWrites
 from venire.gateway.store.follower import Follower
 from venire.gateway.store.interface import Operations, RoundUpdate
-from venire.gateway.store.records import SharedRecords, UsageRecord
+from venire.gateway.store.records import WITNESS_SEPARATOR, SharedRecords, UsageRecord
 from venire.gateway.tenancy.bindings import EntryUsage, Totals, UnpublishedUsage, add_totals
 from venire.gateway.tenants import Tenant
 from venire.log.interface import RecordTooLargeError
@@ -76,7 +76,7 @@ class UsageMeter:
         }
 
         def add_row(row: EntryUsage, tenant_ids: Iterable[bytes]) -> None:
-            name = f"{row.gateway} via {row.witness}" if row.witness else row.gateway
+            name = row.gateway + WITNESS_SEPARATOR + row.witness if row.witness else row.gateway
             for tenant_id in filter(totals.__contains__, tenant_ids):
                 add_totals(totals[tenant_id][row.month], {name: row.totals[tenant_id]})
 
