@@ -17,3 +17,7 @@ The new member forwards the old certificate's revocation only once it serves, wh
 **Cost.** The old member counts as down from that moment, also if `apply` is interrupted. No reply confirms that each
 member has the revocation: it has those 2 s and the new member's catch-up to learn it. A move without `apply`, or one that
 keeps its certificate, must stop the old process first.
+
+**A late revocation** now costs only time. The lasting outage had a [second cause](bug-removed-member-blocks-restart.md), which is
+fixed. With that fix, and `apply`'s revocation and its 2 s patched out, the script's three moves completed and the network certified
+requests after each. The two processes removed each other for about 35 s in the first.

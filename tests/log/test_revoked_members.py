@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.log.harness import TIMEOUT_S, LogCluster, WriteLoad
+from tests.log.harness import TIMEOUT_S, LogCluster, WriteLoad, read_records
 from tests.log.test_access import build_crl
 from tests.support.waiting import wait_until_async
 from venire.log.etcd import revoked_members
@@ -141,3 +141,38 @@ async def test_revoked_log_member_receives_no_record_after_the_others_restart(cl
     with contextlib.suppress(TimeoutError):
         response = await cluster.call_member(1, request)
     assert response is None
+
+
+@pytest.mark.parametrize("is_remover_killed", [False, True])
+async def test_member_that_crashes_just_before_a_removal_starts_with_the_renewed_member(
+    cluster, monkeypatch, is_remover_killed
+):
+    listing = await cluster.call_member(0, messages.MemberListRequest())
+    ids = {member.name: member.ID for member in listing.members}
+    revoked = await cluster.find_leader()
+    remover, crashed = sorted({*cluster.indices} - {revoked}, key=lambda i: ids[f"log-{i}"])
+    send_request = revoked_members._send_request
+
+    async def crash_before_removal(address, context, request):
+        if isinstance(request, messages.MemberRemoveRequest):
+            cluster.kill_members(crashed)
+            await cluster.log.append(b"before the removal")
+        return await send_request(address, context, request)
+
+    monkeypatch.setattr(revoked_members, "_send_request", crash_before_removal)
+    await check_members(
+        cluster, build_crl(cluster.authority, cluster.configs[revoked].tls), remover
+    )
+    await wait_for_exit(cluster, revoked)
+    renew_certificate(cluster, revoked)
+    if is_remover_killed:
+        cluster.kill_members(remover)
+
+    def restart_exited_members():
+        exited = [index for index in cluster.indices if cluster.processes[index].poll() is not None]
+        cluster.start_members(*exited)
+        return not exited and "caught up and promoted" in cluster.read_output(revoked)
+
+    await wait_until_async(restart_exited_members, timeout_s=TIMEOUT_S)
+    await cluster.wait_for_voters(*cluster.indices)
+    assert [record.data for record in await read_records(cluster.log)] == [b"before the removal"]

@@ -18,6 +18,8 @@ import sys
 from pathlib import Path
 from typing import Any, Final
 
+import msgspec
+
 from venire.log.config import LogMemberConfig, LogPeer
 from venire.log.etcd.channel import (
     CALL_ERRORS,
@@ -42,6 +44,7 @@ from venire.log.etcd.raft_log import (
     read_log_end,
     try_reading_log_end,
 )
+from venire.log.etcd.rejoin import fetch_member_list
 from venire.log.interface import LogError
 from venire.runtime import run_until_first
 
@@ -53,14 +56,28 @@ _PANIC_PATTERN: Final = re.compile(rb'"level":"panic"|^panic')
 
 
 async def wait_for_admission(config: LogMemberConfig, executable: Path) -> bool:
-    """Return True once etcd may start, or False if a quorum runs and this etcd cannot join it."""
+    """Return True once etcd may start, or False if this etcd cannot join the other members."""
     quorum_waits = [_wait_for_commit(config, peer) for peer in config.get_other_peers()]
     peer_urls = await run_until_first(*quorum_waits, _wait_for_earlier_end(config, executable))
     if peer_urls is None:
-        return True
+        # A removed etcd would exit at every start, and its end could keep another member waiting.
+        is_omitted = await asyncio.gather(
+            *(_is_omitted_by(config, peer) for peer in config.get_other_peers())
+        )
+        return not any(is_omitted) or await _try_catching_up(config, executable)
     # A member that has moved would work only through the peers that it can dial itself.
     is_listed = get_peer_url(config.get_own_peer()) in peer_urls
     return is_listed and await _try_catching_up(config, executable)
+
+
+async def _is_omitted_by(config: LogMemberConfig, peer: LogPeer) -> bool:
+    """Return whether `peer` runs, and lists no voter at this address. Its list may be outdated."""
+    try:
+        members = msgspec.json.decode(await fetch_member_list(config, peer))
+    except (OSError, msgspec.DecodeError):
+        return False
+    own_url = get_peer_url(config.get_own_peer())
+    return not any(own_url in item["peerURLs"] and not item.get("isLearner") for item in members)
 
 
 async def _wait_for_commit(config: LogMemberConfig, peer: LogPeer) -> set[str] | None:
