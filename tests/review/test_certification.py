@@ -1,4 +1,5 @@
 import asyncio
+import os
 from unittest.mock import AsyncMock
 
 import pytest
@@ -116,3 +117,36 @@ async def test_model_name_selects_its_current_model(tmp_path):
 
     client.list_models.side_effect = ConnectionError
     await certify_document(*arguments, model=description.model_id, **options)
+
+
+async def test_model_alias_selects_the_default_unless_a_model_has_that_name(tmp_path):
+    client, paths = RefusingClient(set()), get_output_paths(tmp_path / "lease.txt")
+    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    arguments = (client, document, [Redaction("The Buyer shall pay.", ())], paths)
+    options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
+    bundle = await certify_document(*arguments, model="venire", **options)
+    assert bundle.model_id == client.network.keys.model_id
+
+    (default,) = await client.list_models()
+    named = replace(default, id="venire", model_id="ab" * 32, is_default=False)
+    client.list_models = AsyncMock(return_value=[default, named])
+    client.infer_many = AsyncMock(side_effect=ConnectionError)
+    with pytest.raises(ConnectionError):
+        await certify_document(*arguments, model="venire", **options)
+    assert client.infer_many.call_args.kwargs["model"] == named.model_id
+
+
+@pytest.mark.parametrize(
+    "stem", ["a" * 221, "a" * 222, "a" * 227, "\u5951" * 83, "\udce9" * 250], ids=len
+)
+async def test_long_file_names_get_distinct_outputs_that_can_be_archived(tmp_path, stem):
+    client = RefusingClient(set())
+    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
+    for name in (f"{stem}1.txt", f"{stem}2.txt"):
+        paths = get_output_paths(tmp_path / name)
+        for text in ("The Buyer shall pay.", "The Seller shall ship."):
+            await certify_document(client, document, [Redaction(text, ())], paths, **options)
+        assert (paths.report.stem == name) == (len(os.fsencode(name)) <= 226)
+        assert get_output_paths(tmp_path / paths.report.stem) == paths
+    assert len(list(tmp_path.iterdir())) == 12

@@ -9,6 +9,7 @@ from typing import Final
 
 from venire.client import AsyncClient
 from venire.client.errors import PrunedError
+from venire.protocol.policy import DEFAULT_MODEL_ALIAS
 from venire.review.bundle import (
     Bundle,
     build_bundle,
@@ -127,6 +128,9 @@ async def _request_bundle(
 
 async def _resolve_classifier(client: AsyncClient, model: str | None) -> bytes:
     descriptions = await client.list_models()
+    # As at the gateways, a model with that name takes precedence over the alias.
+    if model == DEFAULT_MODEL_ALIAS and all(item.id != model for item in descriptions):
+        model = None
     for description in descriptions:
         if model in (description.id, description.model_id) if model else description.is_default:
             if description.manifest.is_embedding:

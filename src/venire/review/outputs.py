@@ -1,6 +1,7 @@
 """The names of a review's output files, and their writing."""
 
 import fcntl
+import hashlib
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -18,6 +19,8 @@ from venire.review.report import render_report
 from venire.review.spreadsheet import render_csv
 
 BUNDLE_SUFFIX: Final = ".bundle.json"
+# A file name has at most 255 bytes. An archived bundle has the longest suffix, of 29.
+_MAX_STEM_SIZE_BYTES: Final = 255 - 29
 
 
 class OutputPaths(NamedTuple):
@@ -29,7 +32,18 @@ class OutputPaths(NamedTuple):
 
 def get_output_paths(prefix: Path) -> OutputPaths:
     suffixes = (".html", ".csv", BUNDLE_SUFFIX, ".checkpoint.json")
-    return OutputPaths(*(prefix.with_name(prefix.name + suffix) for suffix in suffixes))
+    stem = _shorten_name(prefix.name)
+    return OutputPaths(*(prefix.with_name(stem + suffix) for suffix in suffixes))
+
+
+def _shorten_name(name: str) -> str:
+    """Replace the end of a name above _MAX_STEM_SIZE_BYTES by a hash of the whole name."""
+    if len(encoded_name := os.fsencode(name)) <= _MAX_STEM_SIZE_BYTES:
+        return name
+    tag = f"~{hashlib.sha256(encoded_name).hexdigest()[:16]}"
+    while len(os.fsencode(name + tag)) > _MAX_STEM_SIZE_BYTES:
+        name = name[:-1]
+    return name + tag
 
 
 def write_reports(
