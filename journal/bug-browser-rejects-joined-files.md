@@ -16,6 +16,3 @@ in `tests/web/test_agreement.py`.
 
 **Remainder.** An empty array among other records failed as a reply (`browser_rejects_empty_array`), and so did a nested one. Both readers
 now take the elements of arrays at any depth (`test_empty_and_nested_arrays_give_the_replies_of_the_python_reader`).
-
-**Open.** `venire verify` skips any brackets and commas between replies, so it accepts `[reply],[]` and an unclosed `[`, which the page rejects
-(`test_stray_separators_have_the_same_verdict_in_both_verifiers`, expected to fail). It still verifies every reply.

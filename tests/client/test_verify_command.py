@@ -153,3 +153,18 @@ def test_category_may_be_omitted_only_if_it_is_null(run_verify, network, text, h
     document = json.loads(msgspec.json.encode(network.infer(text)))
     assert (document["output"].pop("category") is not None) == has_category
     assert run_verify(json.dumps(document)).exit_code == int(has_category)
+
+
+@pytest.mark.parametrize(
+    ("layout", "cause"),
+    [
+        ("[@,\n@", "reply 3, line 2: malformed JSON: the file ends inside an array"),
+        ("@,\n@,\n", "reply 2, line 1: malformed JSON: unexpected ','"),
+        ("[@\n@]", "reply 2, line 2: malformed JSON: unexpected '{'"),
+    ],
+)
+def test_array_syntax_error_fails_once_and_the_replies_verify(run_verify, documents, layout, cause):
+    result = run_verify(layout.replace("@", json.dumps(documents[0])))
+    assert result.exit_code == 1
+    assert cause in result.stderr
+    assert "1 of 3 replies do not verify" in result.stderr

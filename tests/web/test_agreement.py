@@ -291,9 +291,6 @@ def test_file_boundaries_inside_a_string_do_not_split_a_reply(tmp_path):
     assert failed_steps[0] not in (None, "format")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the Python reader skips any brackets and commas"
-)
 @pytest.mark.parametrize("layout", ["[@],[]", "[@]\n["])
 def test_stray_separators_have_the_same_verdict_in_both_verifiers(layout, tmp_path):
     content = layout.replace("@", json.dumps(BASE["reply"]))
@@ -302,3 +299,26 @@ def test_stray_separators_have_the_same_verdict_in_both_verifiers(layout, tmp_pa
     statuses = [row.get("status") for row in report.get("rows", ())]
     documents = [document for _, document in iterate_documents(StringIO(content))]
     assert (statuses == ["certified"]) == (documents == [BASE["reply"]])
+
+
+def test_both_readers_accept_the_same_separators(tmp_path):
+    record = {"status": "pending", "request_id": "a", "text": "],{"}
+    accepted = ["@,@", "@\r@", "@\n\ufeff", "\n\ufeff@", "@,#\n@", "%\n%", "[@ , [ ],%]\n"]
+    rejected = ["[@", "[@,@", "@]", "[@,]", "[,@]", "[@,,@]", "[@@]", "[@[]]", "@,", ",@", "@,\n@"]
+    rejected += ["[@],@", "@,[@]", "[@,\ufeff@]", "@\f", "@\u00a0@", "[@}"]
+    forms = {
+        "@": json.dumps(record),
+        "#": json.dumps(record, indent=2),
+        "%": json.dumps(record, separators=(",\n", ":")),
+    }
+    contents = {layout: layout.translate(str.maketrans(forms)) for layout in accepted + rejected}
+    inputs = {
+        layout: build_answer_inputs(BASE) | {"evidence": content}
+        for layout, content in contents.items()
+    }
+    for layout, report in create_reports(inputs, tmp_path).items():
+        count = sum(map(layout.count, forms))
+        statuses = [row["status"] for row in report.get("rows", ())]
+        documents = [document for _, document in iterate_documents(StringIO(contents[layout]))]
+        assert (statuses == ["pending"] * count) == (layout in accepted), f"{layout=}"
+        assert (documents == [record] * count) == (layout in accepted), f"{layout=}"

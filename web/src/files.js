@@ -79,6 +79,40 @@ function* splitFiles(text) {
   yield text.slice(start);
 }
 
+/**
+ * Return the top-level objects and arrays of `text`, and an empty array for byte order marks.
+ * Return null if a bracket is unbalanced or a separator is one that `venire verify` rejects.
+ */
+function splitValues(text) {
+  const values = [];
+  let [start, depth] = [0, 0];
+  const separatorPattern = /(?<=\})[ \t,]*(?=\{)|[ \t\r\n\ufeff]*/y;
+  const skipSeparators = (index) => {
+    separatorPattern.lastIndex = index;
+    if (separatorPattern.exec(text)[0].includes("\ufeff")) values.push("[]");
+    start = separatorPattern.lastIndex;
+  };
+  skipSeparators(0);
+  for (const { 0: token, index } of text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"?|[{}[\]]/g)) {
+    const isOpening = token === "{" || token === "[";
+    if (depth === 0 && !(isOpening && index === start)) return null;
+    if (token[0] === '"') continue;
+    depth += isOpening ? 1 : -1;
+    if (depth > 0) continue;
+    if (values.push(text.slice(start, index + 1)) > 2 * MAX_REPLY_COUNT) return null;
+    skipSeparators(index + 1);
+  }
+  return start === text.length ? values : null;
+}
+
+function* iterateValueLoaders(values) {
+  for (const value of values) {
+    const array = parseArray(value);
+    if (array) for (const element of iterateLeaves(array)) yield () => element;
+    else yield () => parseJson(value);
+  }
+}
+
 /** Yield a loader for each array element and each other record of the joined files in `text`. */
 function* iterateJoinedLoaders(text) {
   for (const fileText of splitFiles(text)) {
@@ -141,6 +175,10 @@ export async function readDocument(files) {
 export async function readEvidence(files) {
   const [evidence] = await readFiles("evidence", files, (bytes) => {
     const text = decodeText(bytes);
+    const values = splitValues(text);
+    if (values?.length > 1)
+      return createReplyLoaders(iterateValueLoaders(values), (loadJson) => loadJson());
+    // A damaged file is split at its lines and file boundaries, so that its other replies verify.
     const [, secondFile] = splitFiles(text);
     if (secondFile) return createReplyLoaders(iterateJoinedLoaders(text), (loadJson) => loadJson());
     // Within one JSON value, "}" is never followed by "{", and a string has no line feed.
