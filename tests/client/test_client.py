@@ -3,6 +3,7 @@ import sys
 from functools import partial
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -198,3 +199,39 @@ async def test_reply_with_a_repeated_member_is_rejected(network, gateways, genes
         body = msgspec.json.encode(api.Submission("repeated", "Clause."))
         with pytest.raises(errors.UnavailableError, match="same name"):
             await client._pool.endpoints[0].fetch_value("/v1/requests", Reply, body)
+
+
+async def test_numpy_values_are_submitted_as_builtin_values(client):
+    texts, request_ids = np.array(["One.", "Two."]), np.array(["numpy/1", "numpy/2"])
+    options = {"deadline_ms": np.int64(5_000)}
+    replies = await client.infer_many(texts, request_ids=request_ids, **options)
+    assert [(reply.request_id, reply.text) for reply in replies] == [
+        ("numpy/1", "One."),
+        ("numpy/2", "Two."),
+    ]
+    reply = await client.infer(texts[0], request_id=np.str_("numpy/3"), **options)
+    assert (reply.request_id, reply.text, reply.status) == ("numpy/3", "One.", "certified")
+
+
+@pytest.mark.parametrize(
+    ("text", "request_id", "cause"),
+    [
+        ("Two.", 7, "request_id has type int, expected str"),
+        (float("nan"), "b", "text has type float, expected str"),
+        (b"Two.", "b", "text has type bytes, expected str"),
+    ],
+)
+async def test_value_of_another_type_is_named_before_any_request(
+    gateways, client, text, request_id, cause
+):
+    with pytest.raises(api.InvalidRequestError, match=f"index 1: {cause}"):
+        await client.infer_many(["One.", text], request_ids=["a", request_id])
+    with pytest.raises(api.InvalidRequestError, match=cause):
+        await client.infer(text, request_id=request_id)
+    assert not any(gateway.targets for gateway in gateways)
+
+
+@pytest.mark.parametrize("method_name", ["get_reply", "erase_request"])
+async def test_integer_id_is_an_invalid_request(client, method_name):
+    with pytest.raises(api.InvalidRequestError, match="request_id has type int, expected str"):
+        await getattr(client, method_name)(0)

@@ -53,7 +53,7 @@ async def test_such_a_gateway_erases_nothing_behind_a_proxy_that_normalizes_path
     assert endpoint.request_ids == request_ids
 
 
-async def test_erasure_sends_no_read(genesis_path):
+async def test_erasure_succeeds_if_reads_are_rate_limited(genesis_path, caplog):
     class RateLimitedEndpoint(FakeEndpoint):
         async def fetch_value(self, target, _):
             raise build_status_error(429, "the rate limit of reads is reached")
@@ -66,3 +66,4 @@ async def test_erasure_sends_no_read(genesis_path):
     client._pool = GatewayPool([RateLimitedEndpoint(0)])
     await client.erase_request("a~retry")
     assert targets == ["/v1/requests/a~retry?request_id=a~retry"]
+    assert "any resubmission of it may remain" in caplog.text

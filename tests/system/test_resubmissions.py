@@ -10,9 +10,6 @@ from venire.client.errors import PrunedError
 TEXT = "Ohio law governs."
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an erasure reaches only the ID that it names"
-)
 def test_client_erases_the_copies_of_a_resubmitted_text_and_nothing_else(start_cluster):
     cluster, node_names = start_cluster(4), [f"node-{index}" for index in range(4)]
     # Each chain has two refusals, an answer, and a request that is no resubmission.

@@ -1,13 +1,15 @@
 """The asyncio client."""
 
 import asyncio
+import logging
 import math
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property, partial
+from numbers import Integral
 from pathlib import Path
-from typing import Final, Self
+from typing import Any, Final, Self
 
 import aiohttp
 import msgspec
@@ -24,10 +26,11 @@ from venire.client.config import (
     require_private_transport,
 )
 from venire.client.endpoint import Endpoint, create_session
-from venire.client.errors import GatewayError, UnavailableError
+from venire.client.errors import GatewayError, PrunedError, UnavailableError, UnknownRequestError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.request_paths import delete_request, fetch_reply
+from venire.client.resubmissions import iterate_copy_ids
 from venire.client.verification import OnlineVerifier
 from venire.protocol import api
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
@@ -44,6 +47,8 @@ DEFAULT_CONCURRENCY: Final = 12
 DEFAULT_RESUBMISSION_COUNT: Final = 2
 _EPOCH_FETCH_TIMEOUT_S: Final = 60.0
 _VERIFICATION_CHUNK_SIZE: Final = 64
+
+_logger = logging.getLogger(__name__)
 
 
 class AsyncClient:
@@ -99,7 +104,7 @@ class AsyncClient:
         `model` is a name or an ID in hex, and the certificate must be for that model.
         """
         request_id = _generate_request_id() if request_id is None else request_id
-        submission = Submission(request_id, text, deadline_ms, model)
+        submission = _create_submission(request_id, text, deadline_ms, model)
         submission.check_limits()
         body = msgspec.json.encode(submission)
 
@@ -130,10 +135,28 @@ class AsyncClient:
         return await HedgedCall(self._pool, read_request).run(timeout_s)
 
     async def erase_request(self, request_id: str) -> None:
-        """Erase the text and the output of exactly `request_id`. The ID stays bound."""
+        """Erase the text and the output of `request_id`, and of its resubmissions.
+
+        The IDs stay bound. Finding the resubmissions takes reads. If those fail for
+        `retry_timeout_s`, `request_id` is still erased, and a warning is logged.
+        """
         api.check_request_id(request_id)
-        call = HedgedCall(self._pool, partial(delete_request, request_id=request_id))
-        await call.run(self._retry_timeout_s)
+        request_ids, read_error = [request_id], None
+        end_time_s = asyncio.get_running_loop().time() + self._retry_timeout_s
+        try:
+            find_reply = partial(self._find_reply, end_time_s=end_time_s)
+            async for copy_id in iterate_copy_ids(request_id, find_reply):
+                request_ids.append(copy_id)
+        except (GatewayError, VerificationError) as error:
+            read_error = error
+        # The most distant ID is first, so that a repetition after an error finds the others.
+        for item in reversed(request_ids):
+            call = HedgedCall(self._pool, partial(delete_request, request_id=item))
+            await call.run(self._retry_timeout_s)
+        if read_error:
+            _logger.warning(
+                "Erased %r, but any resubmission of it may remain: %s", request_id, read_error
+            )
 
     async def list_models(self) -> list[api.ModelDescription]:
         call = HedgedCall(
@@ -166,7 +189,7 @@ class AsyncClient:
         identifiers = iter(_generate_request_id, None) if request_ids is None else request_ids
         pairs = zip(texts, identifiers, strict=request_ids is not None)
         submissions = (
-            Submission(request_id, text, deadline_ms, model) for text, request_id in pairs
+            _create_submission(request_id, text, deadline_ms, model) for text, request_id in pairs
         )
         # Every request is checked against the limits before any is sent.
         chunks = iter(list(split_submissions(submissions)))
@@ -237,12 +260,40 @@ class AsyncClient:
             for endpoint in self._pool.endpoints
         }
 
+    async def _find_reply(self, request_id: str, *, end_time_s: float) -> Reply | None:
+        """The reply is unverified: it only selects erasures, which any gateway can make itself."""
+
+        async def read_request(endpoint: Endpoint) -> Reply:
+            reply = await fetch_reply(endpoint, request_id, wait_ms=0)
+            if reply.request_id != request_id:
+                raise VerificationError(f"{endpoint.url} replied for another request ID")
+            return reply
+
+        timeout_s = max(end_time_s - asyncio.get_running_loop().time(), 0)
+        try:
+            return await HedgedCall(self._pool, read_request).run(timeout_s)
+        except (PrunedError, UnknownRequestError):
+            return None
+
     async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> Reply:
         if (reply.request_id, reply.text) != (expected.request_id, expected.text):
             raise VerificationError(f"{endpoint.url} replied for another request ID or text")
         if reply.status == "pending":
             raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
         return await self._verifiers[endpoint].verify_reply(reply, model=expected.model)
+
+
+def _create_submission(
+    request_id: str, text: str, deadline_ms: int | None, model: str | None
+) -> Submission:
+    return Submission(*map(_convert_to_builtin, (request_id, text, deadline_ms, model)))
+
+
+def _convert_to_builtin(value: object) -> Any:
+    """msgspec encodes neither a subclass of str, such as NumPy's, nor NumPy's integers."""
+    if isinstance(value, str):
+        return str.__str__(value)  # For a member of an enumeration, str() can return its name.
+    return int(value) if isinstance(value, Integral) and not isinstance(value, int) else value
 
 
 def _generate_request_id() -> str:

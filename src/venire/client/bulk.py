@@ -54,6 +54,12 @@ def derive_request_id(refused_request_id: str) -> str:
     return hash_fields("resubmission", refused_request_id).hex() + _RESUBMISSION_SUFFIX
 
 
+def find_refused_id(request_id: str) -> str:
+    """Return the ID that `derive_request_id` extends to `request_id`, or "" if there is none."""
+    refused_id = request_id.removesuffix(_RESUBMISSION_SUFFIX)
+    return "" if refused_id == request_id else refused_id
+
+
 def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, Item]]:
     """Yield chunks by request ID. A repeated ID starts a new chunk."""
     chunk: dict[str, Item] = {}

@@ -258,9 +258,9 @@ class GatewayStatus(NetworkStatus, frozen=True, kw_only=True):
 
 
 def check_request_id(request_id: str) -> None:
+    _check_size("request_id", request_id, MAX_REQUEST_ID_SIZE_BYTES)
     if not request_id:
         raise InvalidRequestError("request_id must not be empty")
-    _check_size("request_id", request_id, MAX_REQUEST_ID_SIZE_BYTES)
 
 
 def is_loopback_host(host: str) -> bool:
@@ -282,7 +282,9 @@ def parse_tenant_id(api_key: str) -> bytes:
     return bytes.fromhex(match[1])
 
 
-def _check_size(field_name: str, value: str, max_size_bytes: int) -> None:
+def _check_size(field_name: str, value: object, max_size_bytes: int) -> None:
+    if not isinstance(value, str):
+        raise InvalidRequestError(f"{field_name} has type {type(value).__name__}, expected str")
     try:
         size_bytes = len(value.encode())
     except UnicodeEncodeError:
