@@ -84,3 +84,25 @@ def test_call_in_a_forked_process_raises(client):
     process.join(TIMEOUT_S)
     assert process.exitcode == 0
     client.verify_replies([])
+
+
+def test_interrupted_call_has_ended_before_the_interruption_is_raised(client, monkeypatch):
+    started, ended = threading.Event(), threading.Event()
+
+    async def handle_replies():
+        started.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await asyncio.sleep(0.2)  # A child task can still be calling `handle_reply`.
+            ended.set()
+
+    def interrupt_wait(future):
+        assert started.wait(TIMEOUT_S)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Future, "result", interrupt_wait)
+        with pytest.raises(KeyboardInterrupt):
+            client._run_coroutine(handle_replies())
+    assert ended.is_set()

@@ -105,12 +105,18 @@ class Client:
         await self._client.close()
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        call_lock = threading.Lock()
+
+        async def run_call() -> Result:
+            with call_lock:
+                return await coroutine
+
         try:
             self._check_caller()
             with self._lock:
                 if self._is_closed:
                     raise ClientStateError("the client is closed")
-                future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+                future = asyncio.run_coroutine_threadsafe(run_call(), self._loop)
         except ClientStateError:
             coroutine.close()
             raise
@@ -119,4 +125,7 @@ class Client:
         except CancelledError:
             raise ClientStateError("the client was closed during the call") from None
         finally:
-            future.cancel()  # KeyboardInterrupt must not leave the call running.
+            # KeyboardInterrupt must not leave the call, and so its `handle_reply`, running.
+            future.cancel()
+            with call_lock:
+                pass
