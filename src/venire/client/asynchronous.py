@@ -26,10 +26,11 @@ from venire.client.config import (
     require_private_transport,
 )
 from venire.client.endpoint import Endpoint, create_session
+from venire.client.erasure import erase_request_id
 from venire.client.errors import GatewayError, PrunedError, UnavailableError, UnknownRequestError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
-from venire.client.request_paths import delete_request, fetch_reply
+from venire.client.request_paths import fetch_reply
 from venire.client.resubmissions import iterate_copy_ids
 from venire.client.verification import OnlineVerifier
 from venire.protocol import api
@@ -151,8 +152,7 @@ class AsyncClient:
             read_error = error
         # The most distant ID is first, so that a repetition after an error finds the others.
         for item in reversed(request_ids):
-            call = HedgedCall(self._pool, partial(delete_request, request_id=item))
-            await call.run(self._retry_timeout_s)
+            await erase_request_id(self._pool, item, timeout_s=self._retry_timeout_s)
         if read_error:
             _logger.warning(
                 "Erased %r, but any resubmission of it may remain: %s", request_id, read_error
