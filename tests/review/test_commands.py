@@ -48,11 +48,11 @@ def test_directory_review_verifies_and_survives_bad_file(
         contract_path.with_name(name).write_text("x")
     os.mkfifo(contract_path.with_name("pipe.txt"))
     contract_path.with_name("linked").symlink_to(word_path.parent)
-    # The names of this file's outputs exceed the file system's limit.
+    # With their suffixes, this file's outputs would exceed the file system's limit on names.
     long_name = f"{'x' * 250}.txt"
-    for name in (long_name, "resumed.txt"):
+    for name in (long_name, "resumed.txt", "unwritable.txt"):
         shutil.copy(contract_path, contract_path.with_name(name))
-    (tmp_path / "review").mkdir()
+    (tmp_path / "review" / "unwritable.txt.html").mkdir(parents=True)
     (tmp_path / "review" / "resumed.txt.checkpoint.json").write_text("{")
 
     result = invoke_command("review", "contracts", "--config", config_path)
@@ -66,11 +66,12 @@ def test_directory_review_verifies_and_survives_bad_file(
         "FAILED contracts/linked",
         "FAILED contracts/pipe.txt",
         "FAILED contracts/resumed.txt",
-        f"FAILED contracts/{long_name}",
+        "FAILED contracts/unwritable.txt",
         "Error",
     ]
     word_notices = ["[Not reviewed: a linked document.]"]
-    for name, notices in (("services.txt", []), ("signed/services.docx", word_notices)):
+    notices_by_name = {"services.txt": [], long_name: [], "signed/services.docx": word_notices}
+    for name, notices in notices_by_name.items():
         paths = get_output_paths(tmp_path / "review" / name)
         assert read_bundle(paths.bundle).list_clauses() == CLAUSES + notices
         options = ("--document", f"contracts/{name}", "--write-report", "verified")
