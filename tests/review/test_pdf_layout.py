@@ -260,3 +260,32 @@ def test_cells_of_one_letter_stay_apart():
     canvas.setFont("Helvetica", 11)
     canvas.addLiteral("BT 20 700 Td [(Site one)-900(Y)-330(N)-330(Y)-330(N)-330(N)-330(Y)] TJ ET")
     assert list_clauses(canvas.getpdfdata()) == ["Site one Y N Y N N Y"]
+
+
+def draw_with_fallback_font(text, fallback_characters):
+    """LibreOffice stores one object for each font of a line, with gaps for the other's glyphs."""
+    canvas = Canvas(None)
+    canvas.setFont("Helvetica", 10)
+    for is_fallback in (False, True):
+        items, offset, start = [], 0, None
+        for character in text:
+            if (character in fallback_characters) == is_fallback:
+                items.append(f"({character})" if start is None else f"{-offset:.0f}({character})")
+                offset, start = 0, offset if start is None else start
+            else:
+                offset += canvas.stringWidth(character, "Helvetica", 1000)
+        canvas.addLiteral(f"BT {20 + start / 100} 700 Td [{''.join(items)}] TJ ET")
+    return canvas.getpdfdata()
+
+
+@pytest.mark.parametrize(
+    "text", ["O Yes X No", "The Tenant O may X may not sublet.", "The fee is $500 a unit."]
+)
+def test_glyphs_of_a_fallback_font_stay_in_place(text):
+    assert list_clauses(draw_with_fallback_font(text, "OX$")) == [text]
+
+
+@pytest.mark.parametrize("offset", range(6))
+def test_value_over_underscores_of_its_line_stays_whole(offset):
+    content = draw_text(72, 700, "It costs ________ a year.") + draw_text(125 + offset, 700, "750")
+    assert "750" in " ".join(list_clauses(build_pdf(build_stream(content))))

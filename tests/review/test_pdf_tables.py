@@ -330,3 +330,25 @@ def test_footer_that_adjoins_full_pages_stays_out_of_sentences():
     bodies = ["The Supplier delivers each pump to the", "Customer, who inspects it."]
     text = read_pages_with_a_last_line(bodies, "Confidential", top=60, gap=16)
     assert text == " ".join([*bodies, "Confidential"])
+
+
+@pytest.mark.parametrize(("length", "period"), [(1, 2), (2, 4), (5, 7)])
+def test_borders_of_separate_dashes_enclose_cells(length, period):
+    canvas = Canvas(None)
+    edges = [72, 116, 152, 190]
+    for x in edges:
+        for y in range(660, 702, period):
+            canvas.rect(x, y, 1, length, stroke=False, fill=True)
+    for y in (660, 681, 702):
+        for x in range(72, 190, period):
+            canvas.rect(x, y, length, 1, stroke=False, fill=True)
+    for y, row in ((687, ["Freight", "Seller", "Buyer"]), (666, ["Tax", "", "Yes"])):
+        for x, text in zip(edges, row, strict=False):
+            canvas.drawString(x + 3, y, text)
+    assert " ".join(list_clauses(canvas.getpdfdata())) == "Freight Seller Buyer Tax [empty] Yes"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="word spaces can be as wide")
+def test_close_columns_without_rules_keep_their_values_or_have_notice():
+    text = read_rows([["Freight", (116, "Seller"), (152, "Buyer")], ["Tax", (152, "Yes")]])
+    assert "[empty]" in text or NOTICE in text

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from itertools import groupby, pairwise, takewhile
 from statistics import median_low
 from typing import Final, NamedTuple, TypeAlias
+from unicodedata import bidirectional
 
 from venire.review.extraction.pdf_glyphs import SPACE, Glyph
 from venire.review.extraction.pdf_objects import Bounds, enclose_points, rotate_point
@@ -18,6 +19,9 @@ from venire.review.redaction.rules import is_ordinary_word
 
 Line: TypeAlias = list[Glyph]
 
+_RIGHT_TO_LEFT_CLASSES: Final = ("R", "AL", "AN")
+# Of the narrower glyph's width. A glyph over other text, such as underscores, overlaps it more.
+_MAX_OVERLAP_RATIO: Final = 1 / 3
 _MIN_PARAGRAPH_SPACING_RATIO: Final = 1.4
 # The remaining distances are in units of the font size. A wider gap separates fragments of a line.
 _MAX_WORD_GAP: Final = 1.0
@@ -51,6 +55,38 @@ class _Extent(NamedTuple):
     right: float
     baseline: float
     size: float
+
+
+def sort_interleaved_glyphs(line: Line) -> Line:
+    """Return `line` from left to right, if some of its glyphs fill gaps between earlier ones.
+
+    LibreOffice stores the glyphs of a fallback font, such as check boxes, in a separate object.
+    """
+    glyphs = _list_inked(line)
+    if not any(
+        glyph.left < glyph.right and (glyph.left + glyph.right) / 2 < previous.left
+        for previous, glyph in pairwise(glyphs)
+    ) or any(bidirectional(item.text[0]) in _RIGHT_TO_LEFT_CLASSES for item in glyphs):
+        return line
+    indices = [index for index, item in enumerate(line) if item is not SPACE]
+    next_indices = dict(pairwise(indices))
+    indices.sort(key=lambda index: line[index].left)
+    sorted_line = [line[indices[0]]]
+    for previous_index, index in pairwise(indices):
+        previous, glyph = line[previous_index], line[index]
+        gap, size = glyph.left - previous.right, max(previous.size, glyph.size)
+        if next_indices.get(previous_index) == index:
+            sorted_line += line[previous_index + 1 : index + 1]
+        elif (
+            glyph.angle == previous.angle
+            and abs(glyph.baseline - previous.baseline) <= _MAX_BASELINE_OFFSET * size
+            and -gap
+            <= _MAX_OVERLAP_RATIO * min(item.right - item.left for item in (previous, glyph))
+        ):
+            sorted_line += [*[SPACE] * (gap > _MAX_OVERLAP * size / 2), glyph]
+        else:
+            return line
+    return sorted_line
 
 
 def arrange_lines(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) -> list[Line]:

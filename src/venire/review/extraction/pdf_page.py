@@ -19,6 +19,7 @@ from venire.review.extraction.pdf_layout import (
     format_line,
     format_text,
     is_in_margin,
+    sort_interleaved_glyphs,
 )
 from venire.review.extraction.pdf_margins import has_line_numbers_in_sentences, remove_line_numbers
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
@@ -78,7 +79,8 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         page_bounds = page.get_bbox()
         body_lines = remove_line_numbers(lines, page_bounds)
         has_line_numbers = body_lines != lines
-        lines = tables.mark_empty_cells(body_lines, subpaths, annotations.fields, page_bounds)
+        lines = list(map(sort_interleaved_glyphs, body_lines))
+        lines = tables.mark_empty_cells(lines, subpaths, annotations.fields, page_bounds)
         addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
 
         def is_annotation(index: int) -> bool:

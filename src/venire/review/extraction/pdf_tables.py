@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cache
-from itertools import pairwise
+from itertools import groupby, pairwise
 from statistics import median_low
 from typing import Final, TypeAlias
 
@@ -26,8 +26,12 @@ from venire.review.structure import FUNCTION_WORD
 
 # The text of each cell that has some, by the cell's bounds.
 _RuledRow: TypeAlias = dict[Bounds, Span]
+# The position on the axis that it crosses, and the start and end on the other.
+_Rule: TypeAlias = tuple[float, float, float]
 
 _MAX_RULE_THICKNESS_POINTS: Final = 3
+_MAX_DASH_LENGTH_POINTS: Final = 10
+_MAX_DASH_GAP_POINTS: Final = 4
 # A narrower area lies between the borders of two cells.
 _MIN_CELL_SIZE_POINTS: Final = 8
 _MAX_COORDINATE: Final = 1e9
@@ -153,10 +157,27 @@ def _continues_text(cell: Span, previous_cell: Span, previous_bounds: Bounds) ->
     )
 
 
+def _join_dashes(dashes: list[_Rule]) -> Iterator[_Rule]:
+    """Yield the rules that a file draws as separate dashes or dots."""
+    for position, group in groupby(sorted(dashes), lambda dash: dash[0]):
+        # The start, the end and the number of gaps.
+        runs: list[tuple[float, float, int]] = []
+        for _, start, end in group:
+            if runs and start - runs[-1][1] <= _MAX_DASH_GAP_POINTS:
+                run_start, run_end, gap_count = runs.pop()
+                runs.append((run_start, max(run_end, end), gap_count + (start > run_end)))
+            else:
+                runs.append((start, end, 0))
+        for start, end, gap_count in runs:
+            if gap_count > 1 and end - start >= _MIN_CELL_SIZE_POINTS:
+                yield position, start, end
+
+
 class _Grid:
     def __init__(self, subpaths: Sequence[Subpath], angle: int) -> None:
-        # By the axis that they cross: each rule's position on it, and its extent along the other.
-        self._rules: tuple[list[tuple[float, float, float]], ...] = ([], [])
+        # By the axis that they cross.
+        self._rules: tuple[list[_Rule], ...] = ([], [])
+        dashes: tuple[list[_Rule], ...] = ([], [])
         for subpath in subpaths:
             points = [rotate_point(point, -angle) for point in subpath.points]
             for segment in pairwise(points) if subpath.stroke_width else [points]:
@@ -165,6 +186,12 @@ class _Grid:
                     (low, high), (start, end) = bounds[axis::2], bounds[1 - axis :: 2]
                     if high - low <= _MAX_RULE_THICKNESS_POINTS < end - start:
                         self._rules[axis].append(((low + high) / 2, start, end))
+                    if high - low <= _MAX_RULE_THICKNESS_POINTS and (
+                        0 < end - start <= _MAX_DASH_LENGTH_POINTS
+                    ):
+                        dashes[axis].append((round((low + high) / 2, 1), start, end))
+        for rules, items in zip(self._rules, dashes, strict=True):
+            rules += _join_dashes(items)
         self._has_columns = len(self._rules[0]) > 2
         self._angle = angle
         self._list_edges = cache(self._compute_edges)
