@@ -46,8 +46,26 @@ def test_empty_cells_keep_columns():
         "Duty | Seller | Buyer",
         "Tax | Yes",
         "Freight | [empty] | Yes",
-        "Total | [empty] | $9",
+        "Total | [as left] | $9",
     ]
+
+
+def read_table_with_span(*values):
+    """The second of `values` spans two columns."""
+    cells = list(map(build_paragraph, values))
+    cells[1] = '<w:tcPr><w:gridSpan w:val="2"/></w:tcPr>' + cells[1]
+    header = build_row(*map(build_paragraph, ("Cost", "Seller", "Buyer", "Due")))
+    return read_word_clauses(f"<w:tbl>{header}{build_row(*cells)}</w:tbl>")[1]
+
+
+def test_spanned_column_is_not_empty():
+    assert read_table_with_span("Tax", "Liable", "Yearly") == "Tax | Liable | [as left] | Yearly"
+    assert read_table_with_span("Tax", "", "Yearly") == "Tax | [empty] | [empty] | Yearly"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row ends at its last text")
+def test_span_of_the_last_value_is_marked():
+    assert read_table_with_span("Tax", "Liable", "") != "Tax | Liable"
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,8 @@ import re
 from typing import Final
 
 CELL_SEPARATOR: Final = " | "
+# A column of a Word table that the cell to its left spans.
+SPANNED_CELL: Final = "[as left]"
 # A paragraph that only ends a clause. No extracted text contains a NUL character.
 CLAUSE_BREAK: Final = "\0"
 SUPERSCRIPT_DIGITS: Final = "\u2070\xb9\xb2\xb3\u2074\u2075\u2076\u2077\u2078\u2079"

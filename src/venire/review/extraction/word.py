@@ -23,7 +23,7 @@ from venire.review.extraction.symbols import format_superscript
 from venire.review.extraction.visibility import TextVisibility, check_covering_shapes
 from venire.review.extraction.word_covers import remove_covered_text, remove_hidden_drawings
 from venire.review.extraction.word_fields import ComputedText
-from venire.review.extraction.word_tables import Row, format_rows
+from venire.review.extraction.word_tables import Cell, Row, format_rows
 from venire.review.limits import check_character_count
 from venire.review.omissions import format_omission_notice
 
@@ -280,11 +280,11 @@ def _read_row(row: Element, formatting: _Formatting) -> Row:
     cells: Row = {}
     column = parse_integer(get_value(row, "w:trPr/w:gridBefore"))
     for cell in _find_outermost(row, _CELL, *_BLOCK_TAGS) if row.tag == _ROW else [row]:
-        if paragraphs := list(filter(None, _read_blocks([cell], formatting))):
-            cells[column] = paragraphs
-        elif get_value(cell, "w:tcPr/w:vMerge") in ("", "continue"):
-            cells[column] = []
-        column += max(parse_integer(get_value(cell, "w:tcPr/w:gridSpan")), 1)
+        paragraphs = list(filter(None, _read_blocks([cell], formatting)))
+        column_count = max(parse_integer(get_value(cell, "w:tcPr/w:gridSpan")), 1)
+        if paragraphs or get_value(cell, "w:tcPr/w:vMerge") in ("", "continue"):
+            cells[column] = Cell(paragraphs, column_count)
+        column += column_count
     return cells
 
 
