@@ -14,6 +14,8 @@ recovers after omitted sections.
 **Cost.** In 255 contracts of CUAD, 175 of 59,292 clauses are now cited by their number instead of a section, mostly real sections after
 an unrecognized one. None gets another section. A value that fits the sequence, such as "2.5" in section 2, still counts.
 
-**Open.** The successor of a rejected value, such as 99.0 after 98.0, is cited (`consecutive_values_cited_as_section`;
-`test_consecutive_values_are_not_cited_as_sections`, expected to fail). Rejecting it in a table's row would leave a contract that is laid out as a table
-without citations after an omitted section.
+**Second fix.** The successor of a rejected value, such as 99.0 after 98.0, was cited (`consecutive_values_cited_as_section`). It is now rejected if it skips more than
+ten sections and starts a table's row that is no sentence (`test_consecutive_values_are_not_cited_as_sections`). No citation changes in 255 contracts of CUAD.
+
+**Open.** Smaller values, and rows without cell separators as in a PDF, look like headings after an omitted section. Rejecting those would leave the rest of such a contract
+without citations. `test_consecutive_values_without_cell_separators_are_not_cited_as_sections` is expected to fail.

@@ -156,6 +156,35 @@ OUTLINES = {
         "The Employee shall not compete.": "",
         "3.1 The laws of California apply.": "§ 3.1",
     },
+    "statute after a keyword": {
+        "Section 2. Release.": "Section 2",
+        "§ 1542. A general release does not extend to unknown claims.": "",
+        "ARTICLE III": "ARTICLE III",
+        "§ 16.070.": "",
+        "The laws of Texas apply.": "",
+    },
+    "signed sections of articles": {
+        "ARTICLE I": "ARTICLE I",
+        "§ 101. Definitions": "§ 101",
+        "ARTICLE II": "ARTICLE II",
+        "§ 205. Fees": "§ 205",
+    },
+    "address after a subsection": {
+        "1.1 The Buyer shall pay the price.": "§ 1.1",
+        "1.2 Notices go to this address:": "§ 1.2",
+        "2 Market Street": "",
+        "They must be in writing.": "",
+        "2.1 The laws of Ohio apply.": "§ 2.1",
+    },
+    "values and sections in tables": {
+        "2. Service Levels": "§ 2",
+        "99.5 | High": "",
+        "99.6 | Low": "",
+        "7.4 | Fees": "",
+        "7.5 | Term": "§ 7.5",
+        "30.4 | The Buyer shall pay the price.": "",
+        "30.5 | The laws of Ohio apply.": "§ 30.5",
+    },
     "other scripts": {
         "Article \uff12 Governing Law": "Article \uff12",
         "\u0663. Fees": "§ \u0663",
@@ -185,7 +214,24 @@ def test_initial_starts_no_section():
     assert assign_sections(clauses)[-1] in ("§ 2.1", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sections can resume after a gap")
 def test_consecutive_values_are_not_cited_as_sections():
     clauses = ["2. Service Levels", "98.0 | High", "99.0 | Low", "The credit is the sole remedy."]
+    assert assign_sections(clauses)[-1] in ("", "§ 2")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a body can list a schedule there")
+def test_schedule_that_continues_the_numbering_is_not_cited_as_the_body():
+    clauses = ["2.1 The Buyer shall pay the price.", "SCHEDULE 3", "3.1 The price is fixed."]
+    assert assign_sections(clauses)[-1] in ("", "Schedule 3, § 3.1", "SCHEDULE 3, § 3.1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part can start at any article")
+def test_reference_directly_under_a_part_is_not_cited():
+    clauses = ["Part 2", "Article 28 GDPR applies to the processing."]
+    assert assign_sections(clauses)[-1] in ("", "Part 2")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="headings can resume after a gap")
+def test_consecutive_values_without_cell_separators_are_not_cited_as_sections():
+    clauses = ["2. Service Levels", "98.0 High", "99.0 Low", "The credit is the sole remedy."]
     assert assign_sections(clauses)[-1] in ("", "§ 2")

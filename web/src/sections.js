@@ -2,6 +2,7 @@
 
 const MAX_HEADING_WORD_COUNT = 12;
 const MAX_TITLE_WORD_COUNT = 4;
+const MAX_SKIPPED_SECTION_COUNT = 10;
 const FUNCTION_WORD =
   /^(?:an?|and|any|as|at|by|for|from|in|not|of|on|or|the|this|to|under|upon|with|without)$/i;
 const VERB =
@@ -85,6 +86,8 @@ class Outline {
   listItemNumber = 0;
   hasMarkedNumbers = false;
   hasRomanSections = false;
+  hasSignedSections = false;
+  hasBareSections = false;
   lastLetter = "";
 
   constructor(attachment, lastNumeral, adjacentLabels = new Set()) {
@@ -131,7 +134,12 @@ class Outline {
 
   isOutOfSequence(label, text, isHeading) {
     const numbers = parseNumbers(label);
-    const predecessors = [this.numbers, this.decimalNumbers, this.rejectedNumbers];
+    const isValueRow =
+      text.includes(" | ") &&
+      !/[.:;]$/.test(text) &&
+      numbers[0] > this.numbers[0] + MAX_SKIPPED_SECTION_COUNT;
+    const rejectedNumbers = isValueRow ? [] : this.rejectedNumbers;
+    const predecessors = [this.numbers, this.decimalNumbers, rejectedNumbers];
     if (predecessors.some((item) => item.length > 0 && isSuccessor(numbers, item))) return false;
     if (!/^\p{Nd}/u.test(label)) {
       const division = DIVISION.exec(this.section);
@@ -155,11 +163,7 @@ class Outline {
     const isCapitalizedHeading = isHeading && !/[a-z]/.test(text);
     if (this.isOutOfSequence(label, text, isHeading)) {
       [this.section, this.rejectedNumbers] = ["", numbers];
-    } else if (
-      label[0] === "§" &&
-      this.topLevelNumber > 0 &&
-      this.topLevelNumber < numbers[0] - 1
-    ) {
+    } else if (label[0] === "§" && this.canBeStatute(numbers[0], isRoman)) {
       this.section = "";
     } else if (isRoman && this.numbers.length && !(this.hasRomanSections || isCapitalizedHeading)) {
       this.section = "";
@@ -169,6 +173,7 @@ class Outline {
       [this.section, this.numbers, this.topLevelNumber] = [label, numbers, 0];
       this.hasMarkedNumbers = !/^part/i.test(label);
       this.hasRomanSections ||= isRoman;
+      this.hasSignedSections ||= label[0] === "§" && !isRoman;
     } else if (
       isInteger &&
       !isHeading &&
@@ -183,7 +188,14 @@ class Outline {
     if (this.numbers.length > 1) this.decimalNumbers = this.numbers;
   }
 
+  canBeStatute(number, isRoman) {
+    if (this.topLevelNumber || isRoman || this.hasSignedSections || !this.numbers.length)
+      return this.topLevelNumber > 0 && this.topLevelNumber < number - 1;
+    return this.numbers[0] < number - 1 && number !== 100 * this.numbers[0] + 1;
+  }
+
   addBareNumber(label, text, hasBodyStarted) {
+    const isSubsection = this.numbers.length > 1;
     const [number] = parseNumbers(label);
     const isNext = number === this.topLevelNumber + 1;
     const isListItem = this.listItemNumber > 0 && number === this.listItemNumber + 1;
@@ -194,6 +206,8 @@ class Outline {
       ((number === 1 && !hasBodyStarted) || (isNext && !isListItem))
     ) {
       this.startSection(label);
+      if (isSubsection && number > 1 && !this.hasBareSections) this.section = "";
+      this.hasBareSections = true;
     } else {
       [this.section, this.listItemNumber] = ["", number];
     }

@@ -32,6 +32,7 @@ _DATE: Final = re.compile(
     r"[0-9]+ (?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[A-Za-z]{0,6}[.,]? [0-9]{4}",
     re.ASCII,
 )
+_MAX_SKIPPED_SECTION_COUNT: Final = 10
 _ROMAN_VALUES: Final = {"I": 1, "V": 5, "X": 10, "L": 50}
 # The label that must precede a letter for it to be a Roman numeral.
 _PRECEDING_NUMERALS: Final = {"V": "IV", "X": "IX"}
@@ -52,6 +53,9 @@ class _Outline:
     # Whether the last top-level number had a full stop, a keyword or a section sign.
     has_marked_numbers: bool = False
     has_roman_sections: bool = False
+    # Whether a section had a label such as "§ 3", and one such as "3" without a full stop.
+    has_signed_sections: bool = False
+    has_bare_sections: bool = False
     last_letter: str = ""
     last_numeral: str = ""
     # The attachments whose titles directly precede this one's, as in a list, and this one.
@@ -92,7 +96,15 @@ class _Outline:
     def is_out_of_sequence(self, label: str, clause: str) -> bool:
         """Return whether `label` can be a value, such as "99.5", or a reference in a sentence."""
         numbers = _parse_numbers(label)
-        predecessors = (self.numbers, self.decimal_numbers, self.rejected_numbers)
+        # A table's values can follow each other too, but their rows are no sentences.
+        is_value_row = (
+            CELL_SEPARATOR in clause
+            and not clause.endswith((".", ":", ";"))
+            and len(self.numbers) > 0
+            and numbers[:1] > (self.numbers[0] + _MAX_SKIPPED_SECTION_COUNT,)
+        )
+        rejected_numbers = () if is_value_row else self.rejected_numbers
+        predecessors = (self.numbers, self.decimal_numbers, rejected_numbers)
         if any(_is_successor(numbers, item) for item in predecessors if item):
             return False
         if not label[0].isdigit():
@@ -119,8 +131,8 @@ class _Outline:
         is_capitalized_heading = is_heading(clause) and not _LOWERCASE_LETTER.search(clause)
         if self.is_out_of_sequence(label, clause):
             self.section, self.rejected_numbers = "", numbers
-        elif label[0] == "\xa7" and 0 < self.top_level_number < numbers[0] - 1:
-            self.section = ""  # It can be the number of a quoted statute.
+        elif label[0] == "\xa7" and self._can_be_statute(numbers[0], is_roman=is_roman):
+            self.section = ""
         elif is_roman and self.numbers and not (self.has_roman_sections or is_capitalized_heading):
             self.section = ""  # It can be a list's item, or a person's initial.
         elif label == "\xa7 I" and self.top_level_number > 0 and not is_heading(clause):
@@ -129,6 +141,7 @@ class _Outline:
             self.section, self.numbers, self.top_level_number = label, numbers, 0
             self.has_marked_numbers = not label.lower().startswith("part")
             self.has_roman_sections |= is_roman
+            self.has_signed_sections |= label[0] == "\xa7" and not is_roman
         elif (
             label.isdigit()
             and not is_heading(clause)
@@ -142,10 +155,17 @@ class _Outline:
         if len(self.numbers) > 1:
             self.decimal_numbers = self.numbers
 
+    def _can_be_statute(self, number: int, *, is_roman: bool) -> bool:
+        """Return whether `number`, after a section sign, skips too many to be the next section."""
+        if self.top_level_number or is_roman or self.has_signed_sections or not self.numbers:
+            return 0 < self.top_level_number < number - 1
+        # Article 2 can start with "§ 201".
+        return self.numbers[0] < number - 1 and number != 100 * self.numbers[0] + 1
+
     def add_bare_number(self, label: str, clause: str, *, has_body_started: bool) -> None:
         """Only its sequence tells "3 Governing law" from "3 Main Street" or a table's row."""
         number = int(label)
-        is_next = number == self.top_level_number + 1
+        is_next, is_subsection = number == self.top_level_number + 1, len(self.numbers) > 1
         if self.has_marked_numbers:
             if is_next and number > 1:
                 self.section = ""
@@ -154,6 +174,10 @@ class _Outline:
             or (is_next and not 0 < self.list_item_number == number - 1)
         ):
             self._start_section(label)
+            # After "1.2", the first bare number can also start an address.
+            if is_subsection and number > 1 and not self.has_bare_sections:
+                self.section = ""
+            self.has_bare_sections = True
         else:
             self.section, self.list_item_number = "", number
 
