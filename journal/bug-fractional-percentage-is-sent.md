@@ -12,6 +12,7 @@
 
 **Cost.** None measured.
 
-**Open.** The character "½" and words such as "thirds" stay, as the manual says. Verifiers let a replacement cover only numbers that are
-whole words, so removing them needs new rules in both verifiers. `test_fraction_of_a_percentage_is_replaced` is expected to fail, also for
-the "two point" of "two point five percent".
+**Open.** The character "½" and words such as "thirds" stay, as the manual says. Verifiers let a replacement cover only whole words that are numbers.
+"½" is no word for them, and changing that moves the word boundaries of stored bundles. With "third" and "quarter" as numbers, a bundle could blank
+"third party" or "each quarter". Both need a rule by context and version in both verifiers, which was not attempted. The whole part of the percentage is replaced.
+`test_fraction_of_a_percentage_is_replaced` is expected to fail for these two. Its "two point five percent" is fixed.

@@ -12,5 +12,6 @@
 
 **Cost.** An authority that is a party is replaced too.
 
-**Open.** A name made of jurisdictions stays (`test_party_that_is_named_like_jurisdictions_is_replaced`, expected to fail). A role after it proves
-nothing: 'incorporated in Hong Kong (the "Supplier")' would remove the governing law from the whole contract.
+**Second fix.** "Virginia Washington" is replaced as a whole phrase if a role follows it, and its first word is also a given name
+(`test_party_that_is_named_like_jurisdictions_is_replaced`). Any other jurisdiction before a role stays: 'incorporated in Hong Kong (the "Supplier")' would
+remove the governing law from the whole contract (`test_jurisdiction_before_a_role_stays`).

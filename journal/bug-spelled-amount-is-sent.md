@@ -13,5 +13,7 @@
 **Cost.** Together, the fixes for spelled amounts, fractions and periods change 58 sentences of the 510 contracts of CUAD. Two of
 them lose a weight in pounds or a pressure in words, whose digits were replaced already.
 
-**Open.** Words stay if the only unit is inside the parentheses, as in "ten (10%)" and "two point five (2.5%)". Replacing them also removed
-periods and labels (bug-period-before-currency-is-redacted.md). `test_words_before_a_parenthesis_with_the_only_unit_are_replaced` is expected to fail.
+**Second fix.** Words stayed if the only unit was inside the parentheses, as in "ten (10%)", because replacing them all removed periods and labels
+(bug-period-before-currency-is-redacted.md). They are now replaced if their value equals the digits and they follow a word such as "pay" or "of", which no label follows.
+"Two point five" is replaced too. That changes two sentences of CUAD, both amounts. Tests: `test_words_before_a_parenthesis_with_the_only_unit_are_replaced` and
+`test_amount_is_told_from_a_label_or_a_quantity`. After any other word they stay, as the manual says.

@@ -396,7 +396,6 @@ def test_party_that_is_named_like_an_authority_is_replaced():
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names of jurisdictions are kept")
 def test_party_that_is_named_like_jurisdictions_is_replaced():
     assert "Washington" not in list_texts_with_customer("Virginia Washington")[1]
 
@@ -429,15 +428,76 @@ def test_amount_beside_its_words_is_replaced(text, expected):
     assert expected in list_redacted_texts(text)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the words can be a label")
 def test_words_before_a_parenthesis_with_the_only_unit_are_replaced():
     assert list_redacted_texts("Pay ten (10%).") == ["Pay [AMOUNT] ([AMOUNT]%)."]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fraction is not a number word")
+FRACTION_STAYS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a fraction is not a number word"
+)
+
+
 @pytest.mark.parametrize(
     ("text", "fraction"),
-    [("1\xbd%", "\xbd"), ("two-thirds percent", "thirds"), ("two point five percent", "two")],
+    [
+        pytest.param("1\xbd%", "\xbd", marks=FRACTION_STAYS),
+        pytest.param("two-thirds percent", "thirds", marks=FRACTION_STAYS),
+        ("two point five percent", "two"),
+    ],
 )
 def test_fraction_of_a_percentage_is_replaced(text, fraction):
     assert fraction not in list_redacted_texts(f"Pay {text} of the price.")[0]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("It costs 750,- EUR or 80.\u2013 CHF.", "It costs [AMOUNT],- EUR or [AMOUNT].\u2013 CHF."),
+        ("5.- USD payments are final.", "5.- USD payments are final."),
+        ("It streams at 24kbps.", "It streams at 24kbps."),
+        ("It adds 250 bps.", "It adds [AMOUNT] bps."),
+        ("It is two point five (2.5%).", "It is [AMOUNT] point [AMOUNT] ([AMOUNT]%)."),
+        ("Pay Two Hundred Fifty ($250.00).", "Pay [AMOUNT] ($[AMOUNT])."),
+        ("It needs a majority of three (60%).", "It needs a majority of three ([AMOUNT]%)."),
+        ("It needs a panel of three (3).", "It needs a panel of three (3)."),
+        ("It rises in years one to five (5%).", "It rises in years one to five ([AMOUNT]%)."),
+        ("It rises after month 12 to 7%.", "It rises after month 12 to [AMOUNT]%."),
+        ("It rises in year 3 to 2 percent.", "It rises in year 3 to [AMOUNT] percent."),
+        ("It adds per month 1 to 2%.", "It adds per month [AMOUNT] to [AMOUNT]%."),
+    ],
+)
+def test_amount_is_told_from_a_label_or_a_quantity(text, expected):
+    assert list_redacted_texts(text) == [expected]
+
+
+@pytest.mark.parametrize(
+    ("header", "end"), [("Item | Fee | [as left] | Term", " | 12"), ("Item | Fee", "")]
+)
+def test_price_under_a_merged_header_is_replaced(header, end):
+    texts = list_redacted_texts(header, f"Support | [empty] | 725{end}")
+    assert texts[1] == f"Support | [empty] | [AMOUNT]{end}"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('(1) Standard Vexcor Holdings LLC (the "Buyer").', '(1) [NAME] (the "Buyer").'),
+        ("(2) Target Brixum Corporation, a retailer.", "(2) [NAME], a retailer."),
+        (
+            "1.1 Grant Thornton LLP shall audit the accounts.",
+            "1.1 [NAME] shall audit the accounts.",
+        ),
+        ("1.1 Grant Quillon Ltd a license.", "1.1 Grant [NAME] a license."),
+        ('(a) Appoint Quillon Ltd (the "Agent").', '(a) Appoint [NAME] (the "Agent").'),
+        ("1.2 Ensure Quillon Ltd will be paid.", "1.2 Ensure [NAME] will be paid."),
+        ("1.3 Thereafter Quillon Ltd shall pay.", "1.3 Thereafter [NAME] shall pay."),
+    ],
+)
+def test_first_word_of_a_numbered_paragraph_stays_only_as_a_verb(text, expected):
+    assert list_redacted_texts(text) == [expected]
+
+
+@pytest.mark.parametrize("jurisdiction", ["Hong Kong", "Virginia"])
+def test_jurisdiction_before_a_role_stays(jurisdiction):
+    text = f'It is a company that is incorporated in {jurisdiction} (the "Supplier").'
+    assert list_redacted_texts(text) == [text]

@@ -10,7 +10,13 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import Final
 
-from venire.review.redaction.public_terms import ROLE, is_defined_party, is_public_term
+from venire.review.redaction.public_terms import (
+    GIVEN_NAME_JURISDICTIONS,
+    JURISDICTIONS,
+    ROLE,
+    is_defined_party,
+    is_public_term,
+)
 from venire.review.redaction.replacements import Replacement
 from venire.review.redaction.rules import WORD, is_in_class, is_ordinary_word, is_proper_noun
 from venire.review.structure import is_heading
@@ -47,6 +53,11 @@ _REFERENCE: Final = re.compile(
     r"|item|phase|part|table)s?\b(?:[ ,]|and|or|\d\w{0,2}+){1,12}$"
 )
 _ENUMERATORS: Final = re.compile(r"(?:(?:\d[\d.]{0,12}|\(?\w{1,4}[.)]|\u2022) ?){1,3}")
+# What follows the subject of a sentence, or an entry in a list of parties.
+_PREDICATE: Final = re.compile(
+    r"\.? (?:shall|will|may|must|hereby|agrees|is (?:an?|the))\b"
+    r"|\.?, (?:an?|whose|incorporated|registered)\b"
+)
 _LAW_PREFIX: Final = re.compile(r"\blaws? of(?: the(?: \w+ of)?)?$")
 # The first term that is defined after a name, or after its description.
 _DEFINITION: Final = re.compile(
@@ -118,7 +129,7 @@ class NameFinder:
                 if label in ("ORG", "PER") and parts[1:] and all(map(_is_uppercase_noun, parts)):
                     self.uppercase_names.append(" ".join(parts))
         for words in all_words:
-            for indices in _find_companies(words):
+            for indices in (*_find_companies(words), *_find_jurisdiction_names(words)):
                 self._learn_name(words, indices)
 
     def find_names(self, text: str) -> Iterator[Replacement]:
@@ -170,7 +181,11 @@ class NameFinder:
             stop += 1
         if stop - start > 1 and (
             is_in_class(words.words[start], "condition_word")
-            or (_is_ending(words.words[stop - 1]) and _starts_list_item(words, start))
+            or (
+                _is_ending(words.words[stop - 1])
+                and _starts_list_item(words, start)
+                and not _is_subject(words, range(start, stop))
+            )
         ):
             start += 1
         keys = words.keys[start:stop]
@@ -225,6 +240,18 @@ def _find_companies(words: _Words) -> Iterator[range]:
             yield range(start, index + 1)
 
 
+def _find_jurisdiction_names(words: _Words) -> Iterator[range]:
+    """Yield each party such as "Virginia Washington", which the recognizer does not read."""
+    for index, key in enumerate(words.keys[:-1]):
+        if (
+            key in GIVEN_NAME_JURISDICTIONS
+            and words.keys[index + 1] in JURISDICTIONS
+            and words.text[words.matches[index].end() : words.matches[index + 1].start()] == " "
+            and any(map(ROLE.fullmatch, _read_defined_term(words, index + 1)))
+        ):
+            yield range(index, index + 2)
+
+
 def _is_prose(words: _Words, index: int) -> bool:
     """Return whether a word's capital may only mark a sentence's start, or a text in capitals."""
     word = words.words[index]
@@ -243,6 +270,18 @@ def _starts_list_item(words: _Words, index: int) -> bool:
         is_ordinary_word(word)
         and not (is_ordinary_word(next_word) or _LEGAL_FORM.fullmatch(next_word))
         and _ENUMERATORS.fullmatch(words.text, 0, words.matches[index].start()) is not None
+    )
+
+
+def _is_subject(words: _Words, indices: range) -> bool:
+    """Return whether the name that starts a list's item is no object, so that it has no verb."""
+    if _PREDICATE.match(words.text, words.matches[indices[-1]].end()):
+        return True
+    # A lowercase label can continue a sentence, as in '(a) Appoint Quillon Ltd (the "Agent")'.
+    term = [] if words.words[0].islower() else _read_defined_term(words, indices[-1])
+    return bool(term) and (
+        ROLE.fullmatch(term[-1]) is not None
+        or set(term) <= set(words.keys[indices.start : indices.stop])
     )
 
 

@@ -5,9 +5,10 @@ from collections.abc import Iterable, Iterator
 from itertools import accumulate, count
 from typing import Final, NamedTuple
 
+from venire.review.redaction.number_words import parse_number_words
 from venire.review.redaction.replacements import Kind, Replacement
 from venire.review.redaction.rules import PATTERNS
-from venire.review.structure import CELL_SEPARATOR
+from venire.review.structure import CELL_SEPARATOR, SPANNED_CELL
 
 # Every repetition is bounded, so the time is linear in the length of a text.
 _NUMBER_WORDS: Final = rf"(?:{PATTERNS['number_word']}|{PATTERNS['scale_word']})\b"
@@ -39,7 +40,7 @@ _CURRENCY: Final = (
 _UNIT: Final = (
     rf"(?:{_CURRENCY})(?!\d)|%|(?i:(?:(?:U\.?S\.?|United States|Canadian|Australian|Swiss) )?"
     r"(?:dollar|cent|euro|pound|pence|franc|yen|yuan|rupee|peso|kr|krone?r|kronor"
-    r"|per ?cent|basis point)s?\b)"
+    r"|per ?cent|basis point)s?\b|(?<![a-z])bps\b)"
 )
 _CAPITALIZED: Final = r"(?:[A-Z\xc0-\xde][\w'\u2019-]{0,30}|\d{1,3}(?:st|nd|rd|th))"
 _STREET_TYPE: Final = (
@@ -118,16 +119,28 @@ _IP_ADDRESS: Final = (
 _RANGE_START: Final = (
     rf"(?<![\w.,/-])(?!(?:19|20)\d\d\b)({_NUMBER})[-\u2013]{_NUMBER} ?(?:{_UNIT})(?! ?\d)"
 )
-# After a capitalized word, the first number is a label, as in "Year 1 - 5%".
+# The first number is a label in "Year 1 - 5%" and "after month 12 to 7%".
 _SPACED_RANGE_START: Final = (
-    rf"(?:\b[a-z]{{1,20}} |[(:|] ?)(?!(?:19|20)\d\d\b)({_NUMBER}) (?:[-\u2013]|to) {_NUMBER} ?"
-    rf"(?:{_UNIT})(?! ?\d)"
+    r"(?:\b(?:(?:per|a) |(?!(?:day|week|month|quarter|year|period|phase|stage|tier) ))"
+    r"[a-z]{1,20} |[(:|] ?)"
+    rf"(?!(?:19|20)\d\d\b)({_NUMBER}) (?:[-\u2013]|to) {_NUMBER} ?(?:{_UNIT})(?! ?\d)"
+)
+# A dash stands for no cents, as in "750,- EUR". "5.-" can also number a section.
+_DASHED_AMOUNT: Final = (
+    rf"(?<![\w.,])(?!^\d\d?\.)({_NUMBER})[,.][-\u2013\u2014]{{1,2}} ?(?:{_UNIT})(?! ?\d)"
 )
 # Words that digits repeat, as in "fifteen (15%) percent". Without the final unit, they can be
 # a label, as in "Year Two (2%)". A singular currency can qualify a period: "(3) Euro-Dollar Days".
 _REPEATED_AMOUNT: Final = (
     rf"\b({_SPELLED_NUMBER}{_FRACTION}?(?: and \d\d/100)?) ?\((?:US ?)?(?:{_CURRENCY})? ?"
     rf"\d[\d,.]{{0,24}}{_FRACTION}? ?%?\) ?(?i:%|per ?cent\b|(?:{_UNIT})(?<=s))"
+)
+# Such as "pay ten (10%)". A label, as in "year two (2%)", follows none of these words.
+_RESTATED_AMOUNT: Final = re.compile(
+    r"\b(?i:pays?|receives?|retains?|owns?|holds?|exceed(?:s|ing)?|be|is|an?|the|additional|of|at|by"
+    r"|than|least|plus|(?:up|equal|limited|entitled) to) "
+    rf"({_SPELLED_NUMBER}) ?\((?=[\d,.]{{1,24}} ?%|\D)(?:(?:US ?)?(?:{_CURRENCY}) ?)?"
+    r"(\d[\d,]{0,20})(?:\.00?)? ?%?\)"
 )
 _PHONE_NUMBER: Final = r"\b((?:1[ .-]\(?)?\d{3}(?:\) ?|[ .-])\d{3}[ .-]\d{4})\b"
 # A clause of the DFARS, such as "252.227-7014", has the form of a telephone number.
@@ -143,6 +156,7 @@ _NUMBER_PATTERNS: Final = (
     _CODE,
     _RANGE_START,
     _SPACED_RANGE_START,
+    _DASHED_AMOUNT,
 )
 # In order of precedence. The first group of each is replaced. Currencies and units stay.
 _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
@@ -159,7 +173,13 @@ _PATTERNS: Final[tuple[tuple[Kind, str], ...]] = (
     ("amount", rf"(?:{_CURRENCY}) ?\.?({_NUMBER})"),
     ("amount", rf"\b({_NUMBER}{_FRACTION})\)? ?(?:%|(?i:per ?cent))"),
     ("amount", rf"\b({_NUMBER})\)? ?(?:{_UNIT})"),
+    ("amount", _DASHED_AMOUNT),
     ("amount", _REPEATED_AMOUNT),
+    (
+        "amount",
+        rf"\b({_SPELLED_NUMBER} (?i:point) {_SPELLED_NUMBER})"
+        rf"(?: ?\(\d{{1,3}}\.\d{{1,4}} ?%\)| ?(?:{_UNIT}))",
+    ),
     (
         "amount",
         rf"(?:(?:{_CURRENCY}) ?{_NUMBER}|\d ?(?:{_UNIT})) \(({_SPELLED_NUMBER})(?i: only)?\)",
@@ -231,6 +251,11 @@ def find_formatted_values(texts: Iterable[str]) -> Iterator[list[Replacement]]:
             if not (may_be_reference and _is_reference(text, match.start(1)))
             and not (pattern.pattern == _PHONE_NUMBER and _is_dfars_clause(text, match.start(1)))
         ]
+        candidates += [
+            Replacement(*match.span(1), "amount")
+            for match in _RESTATED_AMOUNT.finditer(text)
+            if parse_number_words(match[1]) == int(match[2].replace(",", ""))
+        ]
         yield [*(item for item in candidates if not _is_period(text, item)), *table.add_text(text)]
 
 
@@ -281,6 +306,16 @@ class _Table:
         self._column_count = max(self._column_count, cells[-1].column + 1)
         if not any(_CELL_NUMBER.fullmatch(cell.text) for cell in cells):
             columns = {cell.column for cell in cells if _AMOUNT_HEADER.search(cell.text)}
+            for cell in cells:
+                if cell.text == SPANNED_CELL and cell.column - 1 in columns:
+                    columns.add(cell.column)
+            # The last header can span a column for the currency and one for the number.
+            if (
+                is_first_header
+                and cells[-1].column in columns
+                and not _ROW_INTERRUPTION.search(text)
+            ):
+                columns.add(cells[-1].column + 1)
             # A row of text, such as "Filter | No charge.", can resemble a header.
             if is_continuation or _ROW_INTERRUPTION.search(text):
                 self._amount_columns |= columns

@@ -30,6 +30,10 @@ finland france germany hong india ireland israel italy japan kong korea netherla
 quebec scotland singapore spain sweden switzerland taiwan wales zealand
 """
 JURISDICTIONS: Final = frozenset(_JURISDICTIONS.split())
+# These are given names too, and no place's name continues them with another jurisdiction.
+GIVEN_NAME_JURISDICTIONS: Final = frozenset(
+    ("carolina", "dakota", "georgia", "india", "israel", "montana", "virginia")
+)
 _PUBLIC_WORDS: Final = """
 united states state america kingdom people republic commonwealth union europe european nations new
 north south west island islands us usa uk eu eea prc american english chinese canadian french german
