@@ -26,8 +26,12 @@ the scan's cursor. After a crash in between, the simulator reported 8 requests i
 **Erased during a catch-up.** A request that was erased while its gateway was down did not count, once that gateway published a later
 position. An independent tester, a model, showed a report that fell from 200 to 1 after a lost disk. The other gateways knew the count,
 so a gateway now asks them after each catch-up, before it reports or publishes. It cannot verify their word, so it checks only the
-entry and its number of requests, and keeps those totals under both names. The count is still lost if no gateway that has it answers:
-the sizes were erased, and waiting for every gateway would stop the publications during an outage.
+entry and its number of requests, and keeps those totals under both names. It
+publishes only once every ledger gateway has answered, or after 30 s.
+
+**Still open.** The count is lost if no gateway that has it answers within those 30 s, because the sizes were erased. An unbounded wait would stop the
+publications for a whole outage, while every gateway keeps a row per `Accept` and scans them all each second. A later correction needs records that
+list which entries they cover, instead of one position.
 
 **A mixed network.** An independent tester, a model, got 497 from the only upgraded ledger gateway and 407 from the others, for at most 452 IDs.
 A smaller run on seven gateways, of which one ledger gateway and one light gateway were upgraded, showed two causes:
@@ -45,8 +49,8 @@ No correction is possible. A record of 0.3.0 holds only totals, without IDs or a
 A recount from the texts would omit every erased or pruned request, so the difference between the two shows no excess.
 `test_id_that_two_gateways_of_an_earlier_release_billed_counts_once`, which writes such records itself, is expected to fail.
 
-**Tests.** `tests/gateway/test_usage.py`, whose `test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down` is expected to fail.
-See also [recovered counts](bug-recovered-usage-is-not-passed-on.md).
+**Tests.** `tests/gateway/test_usage.py`, whose `test_erased_request_counts_if_the_other_gateways_stay_down_for_a_minute` is expected to fail.
+See also [recovered counts](bug-recovered-usage-is-not-passed-on.md) and [short partitions](bug-short-partition-loses-usage.md).
 
 **Scripts.** `requests/usage_counts_concurrent_retries`, `tenants/usage_omits_delayed_requests`, `restored_gateway_discards_reported_usage`,
 `pruned_usage_is_not_recovered` (the first query omitted pruned requests). A cluster of 0.3.0 with three light gateways was

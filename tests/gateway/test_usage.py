@@ -1,5 +1,7 @@
 """Usage equals the bindings in the log, in the simulator. gateway-2 is a light gateway."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
@@ -9,7 +11,7 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import change_policy, start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.storage import DiskStore, LogConnection
+from tests.simulation.storage import LOG_NAME, DiskStore, LogConnection
 from venire.gateway.keyring import Keyring
 from venire.gateway.store.records import UsageRecord
 from venire.gateway.tenancy.usage import UsageMeter, compute_shard
@@ -269,15 +271,52 @@ def test_witness_can_falsify_only_the_totals_that_name_it(network):
         assert read_usage(cluster, name)[0].by_gateway["gateway-0 via gateway-1"] == (1, 900)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the gateways that answer are asked for counts"
-)
 def test_erased_request_counts_if_its_gateway_returns_while_the_others_are_down(network):
     cluster, _ = network
     expected = erase_request_during_disk_loss(network, is_witness_paused=True)
     cluster.machines["gateway-1"].process.resume()
     cluster.loop.run_for(15)
     assert read_totals(cluster, "gateway-1") == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a gateway waits only 30 s for the others' counts"
+)
+def test_erased_request_counts_if_the_other_gateways_stay_down_for_a_minute(network):
+    cluster, _ = network
+    expected = erase_request_during_disk_loss(network, is_witness_paused=True)
+    cluster.loop.run_for(40)
+    cluster.machines["gateway-1"].process.resume()
+    cluster.loop.run_for(15)
+    assert read_totals(cluster, "gateway-1") == expected
+
+
+def test_gateway_publishes_while_another_stays_down(network):
+    cluster, _ = network
+    erase_request_during_disk_loss(network, is_witness_paused=True)
+    cluster.loop.run_for(30)
+    assert not list(cluster.read_tables("gateway-0").unpublished_usage.scan())
+
+
+def test_request_that_is_erased_during_a_short_partition_of_the_source_counts(network):
+    cluster, clients = network
+    first_count, light = read_request_count(cluster), cluster.machines["gateway-2"]
+    source = cluster.gateways[light.process]._store._sources.selected.name
+    other = cluster.machines["gateway-1" if source == "gateway-0" else "gateway-0"].process
+    names = [LOG_NAME, *cluster.machines.keys() - {source}]
+    links = [link for name in sorted(names) for link in permutations((source, name))]
+    cluster.loop.block_links(links)
+    cluster.loop.run_for(0.7)
+    assert call_gateway(clients, light, "id", "text").has_outcome()
+    other.start_task(cluster.frontends[other].erase_request(TENANT, "id"))
+    cluster.loop.run_for(0.3)
+    # The source fetches the rounds before it receives their records.
+    cluster.loop.unblock_links([link for link in links if LOG_NAME not in link])
+    cluster.loop.run_for(0.8)
+    cluster.loop.unblock_links(links)
+    cluster.loop.run_for(2)
+    assert call_gateway(clients, light, "other", "text").has_outcome()
+    assert read_request_count(cluster) == first_count + 2
 
 
 def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answers():
@@ -305,6 +344,7 @@ def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answer
             pytest.fail("gateway-0 does not serve")
         run_for(15)
         assert read_totals(cluster, "gateway-0")[0] == first_count + 2
+        run_for(25)
         by_gateway = read_usage(cluster, "gateway-2")[0].by_gateway
         assert by_gateway["gateway-0 via gateway-1 via gateway-2"] == (1, 4)
 

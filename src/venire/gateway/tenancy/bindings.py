@@ -1,6 +1,7 @@
 """Derives usage from the `Accept` entries in the ledger."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
@@ -26,6 +27,8 @@ Totals: TypeAlias = dict[Key, tuple[int, int]]
 _CURSOR_NAME: Final = b"usage"
 _SCAN_INTERVAL_S: Final = 1.0
 _PAYLOADS_PER_STEP: Final = 64
+# How long a missing gateway suspends the publications after a catch-up. Rows accumulate meanwhile.
+_RECOVERY_TIMEOUT_S: Final = 30.0
 
 
 class EntryUsage(NamedTuple):
@@ -84,6 +87,10 @@ class UnpublishedUsage:
         self._unstored_positions: set[int] = set()
         # Rise with each catch-up, and once the peers were asked for what it may have omitted.
         self._catch_up_count, self._recovered_count = 1, 0
+        # The last round of the latest catch-up, and the peers that have answered since they had it.
+        self._catch_up_round = self._header.round
+        self._answered_names: set[str] = set()
+        self._recovery_end_s = math.inf
         follower.list_erased_usage = self._list_erased_rows
         # By gateway and month: the row that sums the entries of rules version 1.
         self._version_1_positions: dict[tuple[str, str], int] = {}
@@ -95,7 +102,12 @@ class UnpublishedUsage:
     def handle_round(self, update: RoundUpdate) -> None:
         """Count a round's entries before a later round can erase them."""
         previous, self._header = self._header, update.completed.header
-        self._catch_up_count += not (update.is_single_round and self._follower.is_current())
+        # A gateway that stays current also fetches rounds, whose erased payloads are omitted.
+        if not (update.is_single_round and self._follower.is_current()) or any(
+            map(self._is_payload_missing, update.completed.entries)
+        ):
+            self._catch_up_count += 1
+            self._catch_up_round, self._answered_names = self._header.round, set()
         if not update.is_single_round or self._ledger.header.rules_version == 1:
             return
         for logged in update.completed.entries:
@@ -141,6 +153,19 @@ class UnpublishedUsage:
                 self._store_rows()
                 ledger.tables.cursors[_CURSOR_NAME] = self.position
 
+    def _is_payload_missing(self, logged: LoggedEntry) -> bool:
+        """An `Accept` that has bound no request loses its payload at once, and has no usage."""
+        entry, position = logged.entry, logged.position
+        return (
+            logged.is_valid
+            and isinstance(entry, Accept)
+            and not self._ledger.tables.payloads.get(position)
+            and any(
+                state is not None and state.accept_position == position
+                for state in map(self._ledger.requests.get_state, entry.request_keys)
+            )
+        )
+
     def _list_erased_rows(self) -> list[bytes]:
         pruned_position, erasures = self._ledger.get_pruned_position(), self._ledger.erasures
         records = (
@@ -156,18 +181,35 @@ class UnpublishedUsage:
 
     async def recover_erased_rows(self) -> None:
         """A catch-up omits erased payloads, but the other gateways may have counted them."""
-        if self.is_recovered() or not self._follower.is_current():
+        follower, now_s = self._follower, asyncio.get_running_loop().time()
+        if self.is_recovered() or not follower.is_current():
+            self._recovery_end_s = math.inf
             return
-        catch_up_count, peers = self._catch_up_count, self._follower.peers
-        for name in self._follower.get_gateway_statuses():
-            if (live_peer := peers.get_live_peers().get(name)) and live_peer[1].supports_queries:
-                response = await live_peer[0].send_query(
-                    ListErasedUsage(), timeout_s=RECONNECT_TIMEOUT_S
-                )
-                for data in response.rows if isinstance(response, ErasedUsage) else ():
-                    with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-                        self._add_peer_record(name, msgspec.msgpack.decode(data, type=UsageRecord))
-        self._recovered_count = max(self._recovered_count, catch_up_count)
+        self._recovery_end_s = min(self._recovery_end_s, now_s + _RECOVERY_TIMEOUT_S)
+        catch_up_count, answered_names = self._catch_up_count, self._answered_names
+        specs = follower.get_epoch().policy.list_ledger_gateways()
+        names = [spec.name for spec in specs if spec.name != follower.name]
+        for name in names:
+            if name not in answered_names and await self._query_gateway(name):
+                answered_names.add(name)
+        if answered_names.issuperset(names) or now_s >= self._recovery_end_s:
+            self._recovered_count = max(self._recovered_count, catch_up_count)
+            self._recovery_end_s = math.inf
+
+    async def _query_gateway(self, name: str) -> bool:
+        """Return whether gateway `name` has no further rows for the latest catch-up."""
+        if (live_peer := self._follower.peers.get_live_peers().get(name)) is None:
+            return False
+        peer, status = live_peer
+        if not status.supports_queries:
+            return True
+        response = await peer.send_query(ListErasedUsage(), timeout_s=RECONNECT_TIMEOUT_S)
+        if not isinstance(response, ErasedUsage):
+            return False
+        for data in response.rows:
+            with suppress(msgspec.DecodeError, UnicodeError, RecursionError):
+                self._add_peer_record(name, msgspec.msgpack.decode(data, type=UsageRecord))
+        return status.signed_round >= self._catch_up_round
 
     def _add_peer_record(self, name: str, record: UsageRecord) -> None:
         """A count that gateway `name` only passes on is kept under its name too."""
