@@ -189,3 +189,15 @@ def test_waiting_request_at_an_earlier_release_gets_410_from_a_tombstone(network
     cluster.loop.run_for(0.1)
     delete_requests(cluster, ["id"])
     assert count_statuses(cluster, call) == {410: 1}
+
+
+def test_deletion_behind_a_query_to_a_hung_gateway_takes_at_most_7_s(network):
+    cluster, _ = network
+    cluster.loop.run_for(6)
+    process = cluster.machines["gateway-1"].process
+    cluster.machines["gateway-0"].process.is_paused = True
+    process.start_task(cluster.frontends[process].erase_request(TENANT, "first"))
+    cluster.loop.run_for(0.2)
+    start_time_s = cluster.loop.now_s
+    assert delete_requests(cluster, ["second"]) == {None: 1}
+    assert cluster.loop.now_s - start_time_s < 7.5

@@ -27,7 +27,9 @@ class UnboundKeyFinder:
         """Return False only if every gateway has denied it since this call began."""
         future = self._results.setdefault(request_key, asyncio.get_running_loop().create_future())
         self._query_event.set()
-        return await asyncio.shield(future)
+        # The queue, the wait for a silent gateway and the query share one timeout.
+        await asyncio.wait([future], timeout=_LIVENESS_TIMEOUT_S)
+        return not future.done() or future.result()
 
     async def run(self) -> None:
         while True:
