@@ -1,5 +1,6 @@
 """Usage equals the bindings in the log, in the simulator. gateway-2 is a light gateway."""
 
+import json
 from itertools import permutations
 
 import pytest
@@ -13,7 +14,9 @@ from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import LOG_NAME, DiskStore, LogConnection
 from venire.gateway.keyring import Keyring
+from venire.gateway.messages import GetUsage
 from venire.gateway.store.records import UsageRecord
+from venire.gateway.tenancy.bindings import UnpublishedUsage
 from venire.gateway.tenancy.usage import UsageMeter, compute_shard
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record, encode_record
@@ -389,3 +392,75 @@ def test_id_that_two_gateways_of_an_earlier_release_billed_counts_once(network, 
     for name in names:
         cluster.machines[name].process.start_task(publish_as_earlier_release(name))
     assert read_request_count(cluster) == first_count + 1
+
+
+def restart_with_paused_scan(network, monkeypatch):
+    """gateway-0 binds a request, and returns without its disk. Return a function that scans."""
+
+    def scan_unless_paused(usage):
+        return not (is_paused and usage._follower.name == "gateway-0") and scan_entries(usage)
+
+    async def run_after_pause(usage):
+        await usage._follower.wait_until(lambda: not is_paused)
+        await run(usage)
+
+    (cluster, clients), is_paused = network, [True]
+    scan_entries, run = UnpublishedUsage.scan_entries, UnpublishedUsage.run
+    machine = cluster.machines["gateway-0"]
+    assert call_gateway(clients, machine, "id", "text").has_outcome()
+    machine.process.crash()
+    cluster.loop.run_for(5)
+    machine.store = DiskStore()
+    monkeypatch.setattr(UnpublishedUsage, "scan_entries", scan_unless_paused)
+    monkeypatch.setattr(UnpublishedUsage, "run", run_after_pause)
+    cluster.start_machine(machine)
+    assert cluster.loop.run_until(lambda: machine.process in cluster.gateways, timeout_s=10)
+    follower = cluster.gateways[machine.process].follower
+    assert cluster.loop.run_until(lambda: follower._has_caught_up, timeout_s=10)
+    return is_paused.clear
+
+
+def start_usage_call(cluster):
+    process = cluster.machines["gateway-0"].process
+    backend = cluster.frontends[process]._backend
+    return process.start_task(backend.perform_operation(GetUsage(TENANT.tenant_id), b"tenant"))
+
+
+def wait_for_request_count(cluster, call):
+    cluster.loop.run_until(call.done, timeout_s=20)
+    return sum(row["request_count"] for row in json.loads(call.result())["usage"])
+
+
+def test_request_that_is_erased_between_a_report_and_the_scan_counts(network, monkeypatch):
+    cluster, clients = network
+    first_count = read_request_count(cluster)
+    resume_scan = restart_with_paused_scan(network, monkeypatch)
+    cluster.loop.run_for(0.5)
+    wait_for_request_count(cluster, start_usage_call(cluster))
+    erase_request(cluster, "id")
+    resume_scan()
+    assert call_gateway(clients, cluster.machines["gateway-0"], "other", "text").has_outcome()
+    cluster.loop.run_for(11)
+    assert read_request_count(cluster) == first_count + 2
+
+
+@pytest.mark.parametrize(
+    "scan_duration_s",
+    [
+        2,
+        pytest.param(
+            8,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a report waits only 5 s for the scan"
+            ),
+        ),
+    ],
+)
+def test_report_after_a_catch_up_has_the_unpublished_counts(network, monkeypatch, scan_duration_s):
+    cluster, _ = network
+    first_count = read_request_count(cluster)
+    resume_scan = restart_with_paused_scan(network, monkeypatch)
+    call = start_usage_call(cluster)
+    cluster.loop.run_for(scan_duration_s)
+    resume_scan()
+    assert wait_for_request_count(cluster, call) == first_count + 1

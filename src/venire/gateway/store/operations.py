@@ -63,6 +63,7 @@ class LedgerOperations:
                 async with cpu_slice:
                     return self._merge_revocations(operation.pem)
             case messages.GetUsage():
+                await self._usage.wait_for_scan()
                 await self._usage.recover_erased_rows()
                 async with self._usage_budget.acquire_slice(is_busy=True):
                     tenants = self._get_tenants()

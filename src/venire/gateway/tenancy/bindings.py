@@ -87,7 +87,8 @@ class UnpublishedUsage:
         self._unstored_positions: set[int] = set()
         # Rise with each catch-up, and once the peers were asked for what it may have omitted.
         self._catch_up_count, self._recovered_count = 1, 0
-        # The last round of the latest catch-up, and the peers that have answered since they had it.
+        self._catch_up_position = self._header.log_position
+        # The round that a peer must have for its answer to be complete, and the peers that had it.
         self._catch_up_round = self._header.round
         self._answered_names: set[str] = set()
         self._recovery_end_s = math.inf
@@ -106,8 +107,8 @@ class UnpublishedUsage:
         if not (update.is_single_round and self._follower.is_current()) or any(
             map(self._is_payload_missing, update.completed.entries)
         ):
-            self._catch_up_count += 1
-            self._catch_up_round, self._answered_names = self._header.round, set()
+            self._catch_up_position = self._header.log_position
+            self._invalidate_answers()
         if not update.is_single_round or self._ledger.header.rules_version == 1:
             return
         for logged in update.completed.entries:
@@ -124,6 +125,9 @@ class UnpublishedUsage:
         tables, end_position = self._ledger.tables, self._ledger.header.log_position
         # The payloads of a catch-up may have gaps until the gateway is current.
         if self.position < end_position and self._follower.is_current():
+            if self.is_scan_pending():  # An erasure since the latest query may precede the scan.
+                self._invalidate_answers()
+                self._recovery_end_s = math.inf
             rows = tables.payloads.scan_encoded(range(self.position + 1, end_position + 1))
             positions = [int.from_bytes(key) for key, _ in islice(rows, _PAYLOADS_PER_STEP)]
             for position in positions:
@@ -131,6 +135,14 @@ class UnpublishedUsage:
             self.position = positions[-1] if len(positions) == _PAYLOADS_PER_STEP else end_position
             self._store_rows()
         return self.position >= end_position
+
+    def is_scan_pending(self) -> bool:
+        """Return whether `scan_entries` has entries of a catch-up to count."""
+        return self.position < self._catch_up_position and self._follower.is_current()
+
+    def _invalidate_answers(self) -> None:
+        self._catch_up_count += 1
+        self._catch_up_round, self._answered_names = self._ledger.header.round, set()
 
     def is_recovered(self) -> bool:
         return self._recovered_count == self._catch_up_count

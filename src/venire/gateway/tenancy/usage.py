@@ -23,6 +23,8 @@ from venire.protocol.api import MonthlyUsage, UsageReport
 from venire.protocol.encoding import Uint
 
 _PUBLISH_INTERVAL_S: Final = 10.0
+# The scan of a whole history can take hours, and most of its entries are already published.
+_SCAN_TIMEOUT_S: Final = 5.0
 # The log keeps every version of a record, so each holds only a part of the tenants.
 _SHARD_COUNT: Final = 16
 
@@ -46,6 +48,7 @@ class UsageMeter:
     """Usage is the sum of the shared records, and of the bindings after each record's position."""
 
     def __init__(self, follower: Follower, keyring: Keyring) -> None:
+        self._follower = follower
         self._records = SharedRecords(follower, keyring)
         self._keys: dict[tuple[str, str, int], bytes] = {}
         self._unpublished = UnpublishedUsage(follower, keyring, self._is_published)
@@ -55,6 +58,11 @@ class UsageMeter:
 
     async def run(self) -> None:
         await self._unpublished.run()
+
+    async def wait_for_scan(self) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SCAN_TIMEOUT_S):
+                await self._follower.wait_until(lambda: not self._unpublished.is_scan_pending())
 
     async def recover_erased_rows(self) -> None:
         await self._unpublished.recover_erased_rows()
