@@ -2,6 +2,9 @@
 
 import asyncio
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +14,8 @@ from tests.support.network import TENANT_ID
 from venire.client import Client
 from venire.client.bulk import derive_request_id
 from venire.client.errors import PrunedError
-from venire.client.file_job import FileJob
+from venire.client.file_job import FileJob, ForeignOutputError
+from venire.files import write_file_atomically
 from venire.protocol import api
 
 
@@ -97,3 +101,19 @@ def test_output_is_written_through_a_symbolic_link(network, tmp_path):
     run_job(tmp_path, RefusingClient(network), [{"text": "Clause."}])
     assert (tmp_path / "out.jsonl").is_symlink()
     assert json.loads((tmp_path / "target.jsonl").read_text())["text"] == "Clause."
+
+
+def test_only_one_of_two_overlapping_rewrites_succeeds(tmp_path, monkeypatch):
+    barrier = threading.Barrier(2)
+
+    def write_with_the_other_job(path, content):
+        with suppress(threading.BrokenBarrierError):
+            barrier.wait(1)  # It times out if the other job cannot pass its check meanwhile.
+        write_file_atomically(path, content)
+
+    monkeypatch.setattr("venire.client.file_job.write_file_atomically", write_with_the_other_job)
+    (tmp_path / "in.jsonl").write_text('{"text": "Clause."}')
+    jobs = [FileJob(tmp_path / "in.jsonl", tmp_path / "new" / "out.jsonl") for _ in range(2)]
+    with ThreadPoolExecutor(2) as executor:
+        futures = [executor.submit(job._write_ordered_replies) for job in jobs]
+    assert {type(future.exception()) for future in futures} == {type(None), ForeignOutputError}

@@ -16,7 +16,7 @@ from venire.client.bulk import derive_request_id
 from venire.client.errors import GatewayError, PrunedError
 from venire.client.synchronous import Client
 from venire.errors import VenireError
-from venire.files import write_file_atomically
+from venire.files import create_directory, lock_directory, write_file_atomically
 from venire.model.datasets import DatasetError, TextRecord, read_records
 from venire.protocol.api import InvalidRequestError, Submission
 from venire.protocol.certificate import Certificate, Reply, decode_reply
@@ -154,14 +154,18 @@ class FileJob:
         return failed_ids
 
     def _write_ordered_replies(self) -> None:
-        if _read_file_version(self._output_path) != self._output_version:
-            raise ForeignOutputError(
-                f"another process has changed {self._output_path}; choose another output file"
-            )
         replies = [self.replies[index] for index in sorted(self.replies)]
         content = msgspec.json.Encoder().encode_lines(replies)
-        write_file_atomically(self._output_path.resolve(), content)
-        self._output_version = _read_file_version(self._output_path)
+        path = self._output_path.resolve()
+        create_directory(path.parent)
+        # No other job may replace the file between the check and the replacement.
+        with lock_directory(path.parent):
+            if _read_file_version(path) != self._output_version:
+                raise ForeignOutputError(
+                    f"another process has changed {self._output_path}; choose another output file"
+                )
+            write_file_atomically(path, content)
+            self._output_version = _read_file_version(path)
 
 
 def _read_file_version(file: Path | int) -> tuple[int, int] | None:

@@ -1,16 +1,14 @@
 """The names of a review's output files, and their writing."""
 
-import fcntl
 import hashlib
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
 
-from venire.files import write_file_atomically
+from venire.files import lock_directory, write_file_atomically
 from venire.review.bundle import Bundle, read_bundle
 from venire.review.document import hash_file
 from venire.review.errors import BundleError
@@ -64,21 +62,11 @@ def store_review(
 
     `is_reused` means that `bundle` was read from `paths`. Another command can have moved it since.
     """
-    with _lock_directory(paths.bundle.parent):
+    with lock_directory(paths.bundle.parent):
         if not (is_reused and _read_review_id(paths.bundle) == bundle.compute_review_id()):
             _archive_review(paths)
             write_file_atomically(paths.bundle, msgspec.json.encode(bundle))
         write_reports(bundle, paths, min_confidence=min_confidence)
-
-
-@contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def _read_review_id(bundle_path: Path) -> bytes | None:
