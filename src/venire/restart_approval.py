@@ -12,6 +12,10 @@ def write_restart_approval(directory: Path) -> None:
     write_file_atomically(directory / _FILE_NAME, b"")
 
 
+def has_restart_approval(directory: Path) -> bool:
+    return (directory / _FILE_NAME).exists()
+
+
 def consume_restart_approval(directory: Path) -> bool:
     try:
         (directory / _FILE_NAME).unlink()

@@ -198,3 +198,17 @@ def test_moved_log_member_is_revoked_before_its_replacement_starts(tmp_path, mon
     monkeypatch.setattr(rollout, "time", MagicMock())
     plan._start_machines()
     assert submitted_pems == [crl_pem] * is_moved
+
+
+def test_approval_lasts_until_a_manual_restart_has_used_it(tmp_path, monkeypatch):
+    """The previous process fails its probe while the others restart, and then passes it again."""
+    (tmp_path / "log").mkdir()
+    (tmp_path / "log/restart-pending").touch()
+    approvals = []
+    setup = MagicMock(_directory=tmp_path, _get_approval_directory=lambda _: tmp_path)
+    setup._approve_restart = partial(joining.MachineSetup._approve_restart, setup)
+    monkeypatch.setattr(joining, "is_process_ready", MagicMock(side_effect=[True, False]))
+    clock = MagicMock(sleep=lambda _: approvals.append(consume_restart_approval(tmp_path)))
+    monkeypatch.setattr(joining, "time", clock)
+    joining.MachineSetup._start_processes(setup, ["log"], ["log"], uses_systemd=False)
+    assert approvals == [True]

@@ -24,8 +24,11 @@ from venire.gateway.light.addresses import SourceAddresses
 from venire.gateway.secret_file import unseal_secrets, write_secrets
 from venire.log.config import LogMemberConfig
 from venire.protocol.policy import Genesis, decode_genesis
-from venire.replica.config import STORE_DIRECTORY_NAME
-from venire.restart_approval import consume_restart_approval, write_restart_approval
+from venire.restart_approval import (
+    consume_restart_approval,
+    has_restart_approval,
+    write_restart_approval,
+)
 from venire.signer.config import SignerConfig, load_signer_keys
 
 _PROBE_INTERVAL_S: Final = 0.1
@@ -56,6 +59,9 @@ class MachineSetup:
         with _switch_to_owner(self._directory):
             for process in processes:
                 self._check_directory(process)
+                # A new CA restarts all processes together.
+                if not (self._assignment.starts_stopped_first or has_ceremony):
+                    self._report_stopped_voter(process)
             for process in processes:
                 self._install_certificate(process)
             self._client.send_file("certified")
@@ -73,10 +79,7 @@ class MachineSetup:
                 self._client.send_file("lacks-keys")
                 self._report("The signer has no keys, so it starts only after a resharing.")
                 processes = [process for process in processes if process.role != "signer"]
-            elif (
-                config.get_new_store_path().exists()
-                or not (config.data_directory / STORE_DIRECTORY_NAME).exists()
-            ):
+            elif config.get_new_store_path().exists():
                 self._client.send_file("lacks-store")
         self._client.send_file("configured")
         roles: list[str] = [process.role for process in processes]
@@ -123,6 +126,17 @@ class MachineSetup:
             if is_process_ready(process.role, config_path):
                 self._running_roles.add(process.role)
                 self._client.send_file("running")
+
+    def _report_stopped_voter(self, process: ProcessAssignment) -> None:
+        """Only its start shows whether its disk is empty or corrupt, so it may confirm no other."""
+        if process.role in self._running_roles:
+            return
+        if process.role == "log":
+            self._client.send_file("lacks-log")
+        elif process.role == "signer":
+            keys_path = Path(msgspec.toml.decode(process.config)["keys_path"]).expanduser()
+            has_keys = (self._directory / "signer" / keys_path).exists()
+            self._client.send_file("lacks-store" if has_keys else "lacks-keys")
 
     def _install_certificate(self, process: ProcessAssignment) -> None:
         directory = self._directory / process.role / "tls"
@@ -247,8 +261,13 @@ class MachineSetup:
                     self._report(f"Started venire@{role}. Waiting until it is ready.")
                 else:
                     self._report(f"Start or restart: venire {role} --config {path}")
-                    while was_ready and is_process_ready(role, path):
-                        time.sleep(_PROBE_INTERVAL_S)
+                    if role in approved_roles:
+                        # The others' restarts also fail the previous process's probe for a time.
+                        while has_restart_approval(self._get_approval_directory(role)):
+                            time.sleep(_PROBE_INTERVAL_S)
+                    else:
+                        while was_ready and is_process_ready(role, path):
+                            time.sleep(_PROBE_INTERVAL_S)
                 marker_path.unlink(missing_ok=True)
 
     def _wait_until_ready(self, roles: Iterable[str]) -> None:

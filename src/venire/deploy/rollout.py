@@ -25,7 +25,7 @@ from venire.deploy.enrollment import (
 )
 from venire.deploy.errors import DeploymentError
 from venire.deploy.genesis import write_genesis
-from venire.deploy.inventory import Inventory, Process
+from venire.deploy.inventory import Inventory, Process, Role
 from venire.deploy.keyrings import load_checked_keyring
 from venire.deploy.moves import (
     check_gateway_moves,
@@ -155,6 +155,8 @@ class Rollout:
         server = EnrollmentServer(self._inventory.enrollment_address)
         with server.serve_in_thread(listen_address), tempfile.TemporaryDirectory() as directory:
             self._send_assignments(server)
+            if self._has_new_authority:
+                self._check_machines()
             self._wait_for_file("certified", self._mailboxes)
             self._record_attempt(has_resharing=self._has_ceremony and self._policy is not None)
             ceremony = Ceremony(Path(directory))
@@ -186,28 +188,42 @@ class Rollout:
                 write_json(self._attempts_path, attempts)
             else:
                 self._attempts_path.unlink(missing_ok=True)
-        elif keyless:  # The next rollout reshares, even if it belongs to a later command.
-            write_json(self._attempts_path, replace(self._attempts, has_resharing=True))
+        else:
+            self._record_remaining_work(has_resharing=bool(keyless))
         self._operator.pending_authority_path.unlink(missing_ok=True)
         return keyless
 
+    def _record_remaining_work(self, *, has_resharing: bool) -> None:
+        """After a new CA, the next rollout does this, even if it belongs to a later command."""
+        processes = self._inventory.iterate_processes()
+        omitted_machines = {item.machine_name for item in processes if item not in self._processes}
+        attempts = replace(
+            self._attempts,
+            renewed_machines=self._attempts.renewed_machines | omitted_machines,
+            has_resharing=self._attempts.has_resharing or has_resharing,
+        )
+        write_json(self._attempts_path, attempts)
+
     def _plan_authority_change(self) -> None:
-        """A machine that the inventory has dropped may be lost, so nothing waits for it."""
+        """A machine that the inventory drops or gives a new host may be lost, so it is omitted."""
         # No gateway has a certificate of this CA yet, so the policy cannot be fetched.
         self._policy = self._operator.read_genesis().policy
-        kept = {(item.name, item.machine_name) for item in self._inventory.iterate_processes()}
+        kept = set(map(_get_placement, self._inventory.iterate_processes()))
         if self._applied:
             address = self._inventory.enrollment_address
             self._inventory = replace(self._applied, enrollment_address=address)
         self._renewed_machines = frozenset(self._inventory.machines)
         processes = list(self._inventory.iterate_processes())
-        self._processes = [item for item in processes if (item.name, item.machine_name) in kept]
+        self._processes = [item for item in processes if _get_placement(item) in kept]
+        ledger_names = {
+            spec.name for spec in self._inventory.list_gateway_specs() if spec.has_ledger
+        }
         counts = Counter(process.role for process in processes)
         kept_counts = Counter(process.role for process in self._processes)
         if (
             2 * kept_counts["log"] <= counts["log"]
             or kept_counts["signer"] < compute_threshold(counts["signer"])
-            or not kept_counts["gateway"]
+            or ledger_names.isdisjoint(process.name for process in self._processes)
         ):
             raise DeploymentError("apply the new CA first, with the previous inventory")
 
@@ -432,12 +448,7 @@ class Rollout:
         running = [name for name, box in self._mailboxes.items() if "running" in box.received]
         if self._has_new_authority:
             running = []  # A restarted log member cannot reach one that has the previous CA.
-        approved_roles = self._list_unconfirmable_roles() if self._has_new_authority else []
-        if approved_roles and not self._trust_data:
-            raise DeploymentError(
-                f"too few machines remain to confirm that the disks of {approved_roles} are "
-                "current; if none was restored from a copy, repeat the command with --trust-data"
-            )
+        approved_roles = self._approve_unconfirmable_roles() if self._has_new_authority else []
         self._check_keyless_signers()
         self._add_light_gateways()
         self._revoke_moved_log_members()
@@ -498,6 +509,26 @@ class Rollout:
                 raise DeploymentError("no gateway stored the moved log member's revocation")
             time.sleep(_REVOCATION_DELAY_S)
 
+    def _check_machines(self) -> None:
+        """Refuse a new CA before any certificate is issued, which a running etcd may reject.
+
+        A machine reports its stopped processes before it requests its first certificate.
+        """
+        first_roles = {item.machine_name: item.role for item in reversed(self._processes)}
+        for role in sorted(set(first_roles.values())):
+            names = [name for name, first_role in first_roles.items() if first_role == role]
+            self._wait_for_file(f"request-{role}", names, issues_certificates=False)
+        self._approve_unconfirmable_roles()
+
+    def _approve_unconfirmable_roles(self) -> list[str]:
+        if (roles := self._list_unconfirmable_roles()) and not self._trust_data:
+            raise DeploymentError(
+                f"too few running processes remain to confirm that the disks of {roles} are "
+                "current; start the stopped ones or, if no disk was restored from a copy, repeat "
+                "the command with --trust-data"
+            )
+        return roles
+
     def _list_unconfirmable_roles(self) -> list[str]:
         """Return the roles that lost so many processes that the others cannot confirm a restart.
 
@@ -508,13 +539,15 @@ class Rollout:
         started_counts["signer"] -= sum(
             "lacks-keys" in mailbox.received for mailbox in self._mailboxes.values()
         )
-        if started_counts["signer"] < counts["signer"]:
-            # An empty store confirms nothing. A corrupt one is found and emptied only at its start.
-            empty_count = sum("lacks-store" in box.received for box in self._mailboxes.values())
-            started_counts["signer"] -= max(empty_count, self._trust_data)
+        file_names: dict[Role, str] = {"log": "lacks-log", "signer": "lacks-store"}
+        for role, file_name in file_names.items():
+            if started_counts[role] < counts[role]:
+                # An empty disk confirms nothing. Even a running process may find it corrupt.
+                empty_count = sum(file_name in box.received for box in self._mailboxes.values())
+                started_counts[role] -= max(empty_count, self._trust_data)
         return [
             role
-            for role in ("log", "signer")
+            for role in file_names
             if started_counts[role] < counts[role]
             and started_counts[role] - 1 <= counts[role] - compute_threshold(counts[role])
         ]
@@ -570,11 +603,14 @@ class Rollout:
         for mailbox in self._mailboxes.values():
             mailbox.sent[file_name] = content
 
-    def _wait_for_file(self, file_name: str, machine_names: Iterable[str]) -> None:
+    def _wait_for_file(
+        self, file_name: str, machine_names: Iterable[str], *, issues_certificates: bool = True
+    ) -> None:
         """Issue the requested certificates until each machine has sent `file_name`."""
         names, report_time_s = sorted(machine_names), time.monotonic() + _REPORT_INTERVAL_S
         while names := [name for name in names if file_name not in self._mailboxes[name].received]:
-            self._issue_certificates()
+            if issues_certificates:
+                self._issue_certificates()
             if time.monotonic() > report_time_s:
                 report_time_s += _REPORT_INTERVAL_S
                 self._report(f"Waiting at step {file_name!r} for {', '.join(names)}.")
@@ -594,6 +630,10 @@ class Rollout:
                 )
                 mailbox.sent[f"chain-{role}"] = chain_pem.encode()
                 self._report(f"Issued the certificate of {name}.")
+
+
+def _get_placement(process: Process) -> tuple[str, str, str]:
+    return process.name, process.machine_name, process.machine.host
 
 
 def _find_process(inventory: Inventory, process: Process) -> Process | None:
