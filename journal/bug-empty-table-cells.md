@@ -14,7 +14,8 @@
   `tests/review/test_pdf_layout.py::test_table_value_keeps_its_column`, and
   `tests/review/test_pdf_tables.py`, which has seeded tables.
 - **Cost:** Some rows hold placeholders.
-- **Limit:** Without rules, two columns, or a row with a single cell, look like indented text and get none.
+- **Limit:** Without rules, two columns, or a row with a single cell, look like indented text and get none
+  (`tests/review/test_ambiguous_content.py::test_only_cell_of_a_row_without_rules_keeps_its_column_or_has_notice`, expected to fail).
 
 The later fixes to footers, tables, Word's layout and damaged PDFs were compared on 38 files: contracts as text, as .docx and as
 PDFs of LibreOffice, Chromium and Cairo, with tables, columns, footers, forms and signatures, and two manuals set by TeX. They gave

@@ -13,4 +13,5 @@ out counts for 5 s more. Without every confirmation, the command also waits for 
 
 **Tests.** `tests/gateway/test_erasure_confirmation.py` and `tests/deploy/test_tenant_erasure.py`.
 
-**Cost.** `admin erase` takes 4 s longer if a gateway is down or its URL is missing. A gateway of 0.3.0 still confirms early.
+**Cost.** `admin erase` takes 4 s longer if a gateway is down or its URL is missing. A gateway of 0.3.0 still confirms early
+(`tests/compatibility/test_mixed_releases.py::test_earlier_gateway_confirms_an_erasure_only_after_its_appends`, expected to fail).

@@ -10,4 +10,6 @@
 
 **Test.** `tests/review/test_sections.py`.
 
-**Cost.** A reference in that position is cited again. A row such as "7.1 | Fees" directly under "PART 2" stays uncertain.
+**Cost.** A reference in that position is cited again
+(`tests/review/test_ambiguous_content.py::test_reference_directly_under_an_article_is_not_cited`, expected to fail).
+A row such as "7.1 | Fees" directly under "PART 2" stays uncertain.

@@ -16,4 +16,5 @@ It stores a new count before it signs it, so that this holds after a crash.
 
 **Script.** `leave_during_return_reports_success`.
 
-**Cost.** One write of the status file per new count. Gateways of 0.3.0 still confirm the departure early.
+**Cost.** One write of the status file per new count. Gateways of 0.3.0 still confirm the departure early
+(`tests/compatibility/test_mixed_releases.py::test_leave_at_earlier_gateways_outlasts_a_delayed_join`, expected to fail).

@@ -19,4 +19,5 @@ would avoid the gap in the listing, but needs a new rules version and new verifi
 **Cost.** A request that is bound during the change waits for the second one, a few seconds, and is
 refused if its deadline is shorter. If the command is interrupted in between, its repetition says to add
 the model again. An unknown model costs a read. The OpenAI and Open Inference routes need the model's
-manifest for their response, so they still answer 404 for a retired model.
+manifest for their response, so they still answer 404 for a retired model or a former name
+(`test_tensor_retry_returns_its_outcome_after_its_model_is_renamed`, expected to fail).

@@ -17,6 +17,7 @@
 - **Still open:** The recognizer misses some names: one remained in 18 of 75 contracts. A protected word, such
   as "May" or "Save", stays in a name unless a number or a legal form follows, because a rule that always allowed its
   removal would let a submitter remove the verb.
+  `tests/review/test_ambiguous_content.py::test_party_name_that_is_an_ordinary_word_is_replaced` shows both, and is expected to fail.
 - **Tests:** `tests/review/test_redaction.py`: `test_confidential_value_is_replaced`,
   `test_terms_of_a_contract_stay`, `test_price_keeps_its_column_if_a_sentence_ends_in_its_row`,
   `test_month_in_a_birth_column_is_replaced`, `test_hyphenated_name_is_not_sent`,

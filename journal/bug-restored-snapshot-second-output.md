@@ -34,7 +34,7 @@ evidence. These tests now pass `--trust-data`, and keep their assertions.
 
 The fix first made a change of the CA wait forever beside a lost log member or signer, which
 `tests/faults/test_deployment.py` showed. That change restarts every process, and must precede the
-replacement, so `deploy apply` now lets the remaining ones skip the confirmation for that one start.
+replacement, so `deploy apply --trust-data` lets the remaining ones skip the confirmation for that one start.
 
 **Cost.** A restart needs both other log members of 3, and 3 other signers of 5, or else an operator with
 `--trust-data`. Two corrupt signers can keep a restarted one from signing. A log member starts etcd two or

@@ -12,5 +12,5 @@ Otherwise it belongs to the interrupted table, whose rows get a notice instead o
 **Test.** `tests/review/test_pdf_tables.py::test_incomplete_row_after_a_subheading_is_no_header`.
 
 **Cost.** A new table with fewer columns, all aligned with those of the previous one and one heading below it, can get a notice too.
-A row that is not aligned with the columns can still count as a header
-(`test_unaligned_row_after_a_subheading_keeps_its_columns_or_has_notice`, expected to fail).
+A row of new words that is not aligned with the columns can still count as a header
+(`test_unaligned_row_of_new_words_after_a_subheading_keeps_its_column_or_has_notice`, expected to fail).

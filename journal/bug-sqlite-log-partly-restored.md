@@ -12,4 +12,5 @@ that ends earlier. For etcd, the [other members](bug-restored-snapshot-second-ou
 
 **Test.** `tests/log/test_embedded_faults.py::test_restore_of_only_the_database_is_refused`.
 
-**Cost.** One small synced file a second. A copy from the last second before a crash is not detected.
+**Cost.** One small synced file a second. A copy from the last second before a crash is not detected
+(`test_database_from_the_last_second_before_a_crash_is_refused`, expected to fail). Detecting it takes a second sync for every append.

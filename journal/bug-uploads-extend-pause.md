@@ -10,4 +10,4 @@ of debt.
 
 **Test.** `test_uploads_to_a_cache_port_do_not_pause_its_node` in `tests/delivery/test_cache_abuse.py`.
 
-**Cost.** As in 0.3.0, those bytes are missing from the node's traffic.
+**Cost.** As in 0.3.0, those bytes are missing from the node's traffic (`test_uploads_to_a_cache_port_count_as_its_traffic`, expected to fail).

@@ -12,7 +12,8 @@ recovers after omitted sections.
 **Test.** `OUTLINES` in `tests/review/test_sections.py`, which `tests/web/test_outline.py` also runs in JavaScript.
 
 **Cost.** In 255 contracts of CUAD, 175 of 59,292 clauses are now cited by their number instead of a section, mostly real sections after
-an unrecognized one. None gets another section. A value that fits the sequence, such as "2.5" in section 2, still counts.
+an unrecognized one. None gets another section. A value that fits the sequence, such as "2.5" in section 2, still counts
+(`tests/review/test_ambiguous_content.py::test_value_that_fits_the_outline_is_not_cited`, expected to fail).
 
 **Second fix.** The successor of a rejected value, such as 99.0 after 98.0, was cited (`consecutive_values_cited_as_section`). It is now rejected if it skips more than
 ten sections and starts a table's row that is no sentence (`test_consecutive_values_are_not_cited_as_sections`). No citation changes in 255 contracts of CUAD.

@@ -13,4 +13,5 @@
 - **Test:** `tests/review/test_text_files.py::test_content_that_resembles_pagination_is_kept` and
   the two tests after it.
 - **Cost:** Some page numbers and numbered footers now remain as text. Values 1, 2, 3 that each end
-  the page of that number still cannot be told from page numbers.
+  the page of that number still cannot be told from page numbers
+  (`tests/review/test_ambiguous_content.py::test_values_that_equal_their_page_numbers_are_kept`, expected to fail).

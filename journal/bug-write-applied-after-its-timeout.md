@@ -20,7 +20,9 @@ that version. The member repeats a failed comparison only while the call lasts. 
 before it takes its second cutoff, so an earlier write is either covered or void. The test is
 `test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants`, which delivers the transaction late itself.
 
-**Limits.** Members of 0.3.0 neither drop nor fence a write. A [third attempt](bug-third-attempt-unfenced.md) was at first not fenced.
+**Limits.** Members of 0.3.0 neither drop nor fence a write
+(`tests/compatibility/test_mixed_releases.py::test_late_write_of_an_earlier_log_member_does_not_follow_an_erasure`, expected to fail).
+A [third attempt](bug-third-attempt-unfenced.md) was at first not fenced.
 
 **Cost.** `Append` and `Heartbeat` have more fields, which earlier releases ignore. After a change of tenants, each
 member's first write takes two transactions. The deadline

@@ -94,6 +94,25 @@ async def test_uploads_to_a_cache_port_do_not_pause_its_node(network):
     assert node.meter.find_pause_reason() == ""
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a charge for them lets anyone pause the node"
+)
+async def test_uploads_to_a_cache_port_count_as_its_traffic(network):
+    network.start_gateway()
+    config = network.create_node_config(is_cache=True)
+    await network.wait_for_model([node := network.start_node(config)], network.keys.model_id)
+    request = b"POST / HTTP/1.1\r\nContent-Length: 4000\r\n\r\n" + bytes(4_000)
+    expected_bytes = node.meter._report.received_bytes + 200 * len(request)
+    for _ in range(200):
+        reader, writer = await asyncio.open_connection(*parse_address(config.cache_listen_address))
+        writer.write(request)
+        writer.write_eof()
+        with suppress(ConnectionError):
+            await reader.read()
+        writer.transport.abort()
+    assert node.meter._report.received_bytes >= expected_bytes
+
+
 async def test_cache_port_runs_up_a_bounded_debt_in_the_grace_time(network, monkeypatch):
     monkeypatch.setattr("venire.node.node._PAUSE_GRACE_S", 3_600)
     network.start_gateway()

@@ -173,6 +173,7 @@ def read_pages_with_small_lines(marked_text, mark, lines, *, size=9):
 )
 def test_footnote_stays_out_of_the_sentence_that_crosses_its_page():
     text = read_pages_with_small_lines("Tax is due.", "1", ["1 Exports are exempt."])
+    assert "Exports are exempt." in text
     assert "The Buyer pays for the delivery of each pump." in text
 
 

@@ -1,8 +1,10 @@
 """Requests that precede the renaming or the retirement of their model."""
 
+import asyncio
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import aiohttp
 import msgspec
 import pytest
 
@@ -79,6 +81,30 @@ def test_retry_returns_its_outcome_after_its_model_is_retired(cluster):
         assert error.value.status == 400
     with pytest.raises(ConflictError, match="already bound to the model"):
         infer_text(cluster, "first", "0" * 64)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the route resolves the model before the IDs"
+)
+async def test_tensor_retry_returns_its_outcome_after_its_model_is_renamed(cluster):
+    async def post_tensor():
+        tensor = {"name": "text", "datatype": "BYTES", "shape": [1], "data": [TEXT]}
+        async with aiohttp.request(
+            "POST",
+            f"{config.gateway_urls[0]}/v2/models/clauses/infer",
+            json={"id": "first", "inputs": [tensor], "parameters": {"deadline_ms": DEADLINE_MS}},
+            headers={"Authorization": f"Bearer {config.api_key}"},
+            raise_for_status=not responses,
+        ) as response:
+            responses.append((response.status, await response.json()))
+
+    config, responses = load_client_config(cluster.config_path), []
+    await post_tensor()
+    command = f"model set-name {load_model().model_id.hex()} contracts"
+    await asyncio.to_thread(run_admin, cluster, command)
+    await asyncio.to_thread(infer_text, cluster, "second", "contracts")
+    await post_tensor()
+    assert responses[1] == responses[0]
 
 
 def test_retry_that_names_another_unlisted_model_gets_no_outcome(cluster):
