@@ -128,6 +128,11 @@ new scheduler, these single runs under `withhold` were all fully certified. Thei
 - A light gateway's loop used about 0.5 cores, of which compressing tasks was 9%.
 - The 5-minute run and the failover were repeated on 32 machines at 652eeec, but their reports were lost unread.
 
+## Measured commits
+
+In [the manual](../docs/performance-distributed.md), the first rate and the site failures and upgrades are of 652eeec.
+The other rates and the failover are of 91611ae.
+
 ## Alternatives
 
 Each pair ran alternately on the same 8 machines at 2c52a6b, with 2,560 nodes at 40,000/min. Only
