@@ -16,6 +16,10 @@ from venire.signer.config import SignerConfig
 
 @pytest.mark.parametrize("store_state", ["missing", "new", "admitted"])
 def test_join_reports_a_signer_without_an_admitted_store(tmp_path, monkeypatch, store_state):
+    def is_process_ready(*_):
+        """A signer without a store is stopped until `join` starts it."""
+        return store_state != "missing" or "configured" in mailbox.received
+
     inventory, config_path = build_inventory(), tmp_path / "signer/config.toml"
     [process] = [item for item in inventory.iterate_processes() if item.name == "signer-0"]
     config_path.parent.mkdir()
@@ -30,7 +34,7 @@ def test_join_reports_a_signer_without_an_admitted_store(tmp_path, monkeypatch, 
 
     assignment = Assignment(
         ca_pem="",
-        processes=[ProcessAssignment("signer", "signer-0", "", "", False, False)],
+        processes=[ProcessAssignment("signer", "signer-0", config_path.read_text(), "", False)],
         has_ceremony=False,
         gateway_urls=[],
         has_public_https=False,
@@ -40,9 +44,9 @@ def test_join_reports_a_signer_without_an_admitted_store(tmp_path, monkeypatch, 
     mailbox.sent["assignment"] = msgspec.json.encode(assignment)
     monkeypatch.setattr(joining, "EnrollmentClient", create_client)
     monkeypatch.setattr(joining, "decode_genesis", MagicMock())
-    monkeypatch.setattr(joining, "is_process_ready", lambda *_: True)
+    monkeypatch.setattr(joining, "is_process_ready", is_process_ready)
     monkeypatch.setattr(joining, "is_share_missing", lambda _: False)
-    for name in ("_install_certificate", "_write_files"):
+    for name in ("_install_certificate", "_write_files", "_start_processes"):
         monkeypatch.setattr(joining.MachineSetup, name, MagicMock())
     joining.MachineSetup(mailbox, tmp_path, print).run(print, uses_systemd=False)
 
