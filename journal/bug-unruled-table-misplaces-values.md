@@ -27,7 +27,9 @@ addresses, signatures or tables whose lines CUAD has run together.
 
 **Open,** each with a test that is expected to fail:
 
-- A right-aligned value that spans columns and fits into the last has the position of that column's value
-  (`test_right_aligned_value_that_spans_columns_has_no_placeholders`). A notice would be due for every ordinary table of amounts with an empty cell.
+- A right-aligned value that spans columns and fits into the last has the position of that column's value. A row's only value after two or more empty cells now gets
+  a notice instead of placeholders (`test_right_aligned_value_that_can_span_all_columns_has_notice`). That adds 2 false notices to 137 PDFs, both in generated tables, and
+  `test_each_value_of_a_generated_table_keeps_its_column` expects it. After one empty cell, most tables of amounts would get one
+  (`test_right_aligned_value_that_spans_two_columns_has_no_placeholder`).
 - An unaligned row of new words after a subheading looks like a signature block or the next table's header
   (`test_unaligned_row_of_new_words_after_a_subheading_keeps_its_column_or_has_notice`).

@@ -64,9 +64,29 @@ def test_repeated_heading_stays_as_its_own_paragraph():
 
 def test_repeated_prose_is_a_footer_only_if_it_also_stands_between_sentences():
     prose = "Buyer has requested confidential treatment of"
-    lines = [line for goods in GOODS for line in (f"For {goods}", prose, f"{goods} only.")]
+    page = " The fees are due." * 60
+    lines = [line for goods in GOODS for line in (f"For {goods}", prose, f"{goods} only.{page}")]
     assert separate_embedded_lines(lines) == (lines, [])
     assert separate_embedded_lines([*lines, prose, "Fees apply."])[1] == [prose]
+
+
+@pytest.mark.parametrize(
+    ("first_line", "sentence_count"), [("Data", 0), ("Not", 0), ("Not", 60), ("12", 60)]
+)
+@pytest.mark.parametrize("next_line", ["included", "Included"])
+def test_first_line_of_a_wrapped_cell_is_no_footer(first_line, sentence_count, next_line):
+    text = "The fees are due. " * sentence_count
+    lines = [line for goods in GOODS for line in (f"{text}For {goods}", first_line, next_line)]
+    body, running_lines = separate_embedded_lines(lines)
+    assert (list(filter(None, body)), running_lines) == (lines, [])
+    assert body == lines or first_line == "Data"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it recurs exactly like a footer")
+def test_first_line_of_cells_a_page_apart_is_no_footer():
+    text = "The fees are due. " * 60
+    lines = [line for goods in GOODS for line in (f"{text}For {goods}", "Data", "backup")]
+    assert separate_embedded_lines(lines)[1] == []
 
 
 def write_office_files(source_directory):

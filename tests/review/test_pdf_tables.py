@@ -111,8 +111,13 @@ def test_each_value_of_a_generated_table_keeps_its_column():
         text = read_flowables([Paragraph("Fees apply."), table])
         expected = " ".join(cell or "[empty]" for row in [header, *rows] for cell in row)
         # Without rules, a centered value between two empty cells looks like one that spans them.
-        if alignment == "CENTER" and rule != "GRID":
-            expected, row_count = re.subn(r"\[empty\] (\$\d+) \[empty\]", r"\1", expected)
+        # So does a right-aligned value after two or more, if it is the only value of its row.
+        if alignment != "LEFT" and rule != "GRID":
+            pattern = {
+                "CENTER": r"\[empty\] (\$\d+) \[empty\]",
+                "RIGHT": r"(Lot\d+)(?: \[empty\]){2,}(?= Yes)",
+            }[alignment]
+            expected, row_count = re.subn(pattern, r"\1", expected)
             text, notice_count = re.subn(r" \[Not reviewed: the columns of a table.*?]", "", text)
             assert bool(notice_count) == bool(row_count), f"{seed=}"
         assert text == f"Fees apply. {expected}", f"{seed=}"
@@ -284,9 +289,6 @@ def test_right_aligned_value_that_reaches_another_column_has_notice():
     assert read_flowables([table]).endswith(f"of the years {NOTICE}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is drawn exactly like a value of the last column"
-)
 def test_right_aligned_value_that_spans_columns_has_no_placeholders():
     table = build_table_with_a_right_aligned_span("Free")
     assert "Support Free" in read_flowables([table])
@@ -352,3 +354,25 @@ def test_borders_of_separate_dashes_enclose_cells(length, period):
 def test_close_columns_without_rules_keep_their_values_or_have_notice():
     text = read_rows([["Freight", (116, "Seller"), (152, "Buyer")], ["Tax", (152, "Yes")]])
     assert "[empty]" in text or NOTICE in text
+
+
+def test_right_aligned_value_that_can_span_all_columns_has_notice():
+    assert read_flowables([build_table_with_a_right_aligned_span("Free")]).endswith(NOTICE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one empty cell before it is usual")
+def test_right_aligned_value_that_spans_two_columns_has_no_placeholder():
+    rows = [["Service", "Year 1", "Year 2"], ["Support", "Free", ""]]
+    style = [("ALIGN", (1, 0), (-1, -1), "RIGHT"), ("SPAN", (1, 1), (2, 1))]
+    assert "Support Free" in read_flowables([Table(rows, colWidths=100, style=style)])
+
+
+def test_justified_lines_of_a_cell_get_no_placeholders():
+    rows = [["Hosting", "This", "License"], ["", "affirms", "your"], ["", "right", "here."]]
+    assert read_rows(rows) == f"Hosting This License affirms your right here. {NOTICE}"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new row can have no label too")
+def test_middle_cell_that_continues_on_the_next_page_gets_no_placeholder():
+    pages = [HEADER, ["Tax", "It is paid at the", "No"]], [["", "Buyer's cost.", ""]]
+    assert "[empty]" not in read_rows(*pages, is_ruled=True)

@@ -127,6 +127,13 @@ def count_empty_cells(
         for cell, index in zip(row, indices, strict=True)
     ):
         return None
+    # So can the only value of a row, if it is aligned right in the last of three or more.
+    if (
+        indices == [0, len(columns) - 1]
+        and len(empty_indices) > 1
+        and _is_aligned_right(row[1], columns[-1].header)
+    ):
+        return None
     bottom, top = min(cell.bottom for cell in row), max(cell.top + cell.size for cell in row)
     return [
         sum(
@@ -221,6 +228,11 @@ def _has_unheaded_label(row: Row, header: Row) -> bool:
 def _is_aligned(cell: Span, column: Column | Span) -> bool:
     offsets = cell.left - column.left, cell.right - column.right
     return min(*map(abs, offsets), abs(sum(offsets)) / 2) <= _MAX_ALIGNMENT_OFFSET_POINTS
+
+
+def _is_aligned_right(cell: Span, header: Span) -> bool:
+    left_offset, right_offset = abs(cell.left - header.left), abs(cell.right - header.right)
+    return right_offset <= _MAX_ALIGNMENT_OFFSET_POINTS < left_offset
 
 
 def _can_be_centered(cell: Span, header: Span) -> bool:

@@ -30,15 +30,20 @@ def list_footnote_lines(lines: Sequence[Line]) -> list[str]:
 
 
 def has_interrupting_footnote(pages: Sequence[Page], footnotes: Sequence[list[str]]) -> bool:
-    """Return whether one of `footnotes` ends its page inside a sentence.
+    """Return whether one of `footnotes` ends its page or its column inside a sentence.
 
     A table in small type can look the same, so the lines must stay in place.
     """
-    for page, next_page, lines in zip(pages, pages[1:], footnotes, strict=False):
-        if not (lines and next_page and lines[0] in page):
+    for page, next_page, lines in zip(pages, [*pages[1:], []], footnotes, strict=True):
+        if not (lines and lines[0] in page):
             continue
         start = len(page) - 1 - page[::-1].index(lines[0])
         previous_line = next(filter(None, reversed(page[:start])), "")
-        if set(page[start:]) <= {"", *lines} and is_inside_sentence(previous_line, next_page[0]):
+        # The first can be a footer, or start the next column.
+        next_lines = [
+            *[line for line in page[start:] if line not in ("", *lines)][:1],
+            *next_page[:1],
+        ]
+        if any(is_inside_sentence(previous_line, line) for line in next_lines):
             return True
     return False

@@ -37,6 +37,7 @@ _HAIRLINE_WIDTH_POINTS: Final = 0.1
 
 class Character(NamedTuple):
     character_index: int
+    # Also true for a currency sign, a percent sign or a bracket.
     is_alphanumeric: bool
     bounds: Bounds
     object_address: bytes

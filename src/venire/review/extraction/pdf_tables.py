@@ -79,7 +79,11 @@ class Tables:
             row_counts = count_empty_cells(row, table.columns, centers)
             if row_counts is None or (
                 any(row_counts)
-                and (table.is_interrupted or _is_wrapped_row(row, has_label=row_counts[0] == 0))
+                and (
+                    table.is_interrupted
+                    or _is_wrapped_row(row, has_label=row_counts[0] == 0)
+                    or _can_be_justified_line(row, table)
+                )
             ):
                 self.has_unplaced_value = True
             else:
@@ -139,6 +143,13 @@ def _is_wrapped_row(row: Row, *, has_label: bool) -> bool:
     """Return whether a row without rules can hold the later lines of the sentences above it."""
     return (not has_label or row[0].first.text.islower()) and any(
         cell.first.text.islower() and len(cell.words) >= _MIN_PROSE_WORD_COUNT for cell in row
+    )
+
+
+def _can_be_justified_line(row: Row, table: Table) -> bool:
+    """The words of a justified cell can pass for a header, and for rows that all lack a label."""
+    return row[0].first.text.islower() and all(
+        other[0].left > table.columns[0].right for other in table.rows
     )
 
 

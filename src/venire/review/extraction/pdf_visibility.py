@@ -1,6 +1,7 @@
 """Text that is in a PDF page's text layer, but that a reader cannot see, or sees struck out."""
 
 import ctypes
+import unicodedata
 from collections.abc import Iterator, Sequence
 from typing import Final
 
@@ -87,9 +88,10 @@ class VisibleText:
             if address in paint_indices and not character.isspace():
                 raw.FPDFText_GetCharBox(handle, index, left, right, bottom, top)
                 bounds = (left.value, bottom.value, right.value, top.value)
-                word.append(
-                    Character(index, character.isalnum(), bounds, address, paint_indices[address])
-                )
+                # These are as tall as a digit, and one can start the replacement of struck text.
+                is_sign = character in "%()[]" or unicodedata.category(character) == "Sc"
+                is_tall = character.isalnum() or is_sign
+                word.append(Character(index, is_tall, bounds, address, paint_indices[address]))
             elif word:
                 yield word
                 word = []

@@ -6,6 +6,7 @@ They remain when a contract is copied or converted into a new document, whose pa
 import re
 from collections import Counter, defaultdict
 from itertools import accumulate, groupby, pairwise
+from statistics import median_low
 from typing import Final
 
 from venire.review.extraction.pagination import (
@@ -15,6 +16,7 @@ from venire.review.extraction.pagination import (
     is_inside_sentence,
     parse_page_number,
 )
+from venire.review.redaction.rules import is_in_class
 from venire.review.structure import is_heading, parse_section_number
 
 # The characters of a page of running text.
@@ -22,6 +24,7 @@ _PAGE_LENGTHS: Final = range(1_000, 10_000)
 _MIN_REPEAT_COUNT: Final = 5
 # A heading or a field of a repeated form does not stand inside this many different sentences.
 _MIN_INTERRUPTION_COUNT: Final = 2
+_NUMBER: Final = re.compile(r"\W?\d[\d,.]*%?")
 _SENTENCE_FRAGMENT: Final = re.compile(r"[A-Za-z]+,? [a-z]{2,},?")
 _SENTENCE_BOUNDARY: Final = re.compile(r"\. [^a-z]")
 
@@ -36,11 +39,14 @@ def separate_embedded_lines(lines: list[str]) -> tuple[list[str], list[str]]:
     }
     running_lines: list[str] = []
     for block, starts in _find_repeated_blocks(texts).items():
-        gaps = (offsets[second] - offsets[first] for first, second in pairwise(starts))
+        gaps = [offsets[second] - offsets[first] for first, second in pairwise(starts)]
         covered_length = sum(gap for gap in gaps if gap < _PAGE_LENGTHS.stop)
         if len(starts) < _MIN_REPEAT_COUNT or 2 * covered_length <= offsets[-1]:
             continue
         is_running = _is_running_block(block, starts, texts)
+        # The first line of a table's wrapped cell also recurs between lowercase words.
+        if _can_start_value(block) or (is_running and median_low(gaps) < _PAGE_LENGTHS.start):
+            continue
         if is_running:
             running_lines += block
         elif not all(map(is_heading, block)):
@@ -100,6 +106,15 @@ def _find_repeated_blocks(texts: list[str]) -> dict[tuple[str, ...], list[int]]:
             starts_by_block[block].append(start)
         start += len(block)
     return starts_by_block
+
+
+def _can_start_value(block: tuple[str, ...]) -> bool:
+    """Return whether `block` resembles the "Not" of "Not included", or the "12" of "12 hours"."""
+    words = " ".join(block).split()
+    return len(words) <= 2 and (
+        _NUMBER.fullmatch(words[0]) is not None
+        or any(is_in_class(word, "protected_word") for word in words)
+    )
 
 
 def _is_running_block(block: tuple[str, ...], starts: list[int], texts: list[str]) -> bool:
