@@ -11,6 +11,7 @@ none but its successor.
 
 **Still open** for clients that hold a CA of 0.3.0 or earlier, and no fix is possible. The constraint is in the certificate
 that they hold, and meeting it takes a gateway certificate signed by the very key that is being replaced.
+A running etcd is such a client, so a change of that CA must [not stay interrupted](bug-refused-ca-change-installs-certificates.md).
 
 **Test.** `test_chain_of_a_new_authority_fits_the_path_length_of_the_previous_one` in
 `tests/deploy/test_operator_directory.py`. The case of a released CA is expected to fail. Reproduction:

@@ -1,6 +1,6 @@
 """`venire deploy apply` with a new CA or public HTTPS. Mocks stand for the machines."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -127,6 +127,39 @@ def test_new_authority_is_refused_before_any_certificate_is_issued(tmp_path, mon
     with pytest.raises(InterruptedError if is_ready else DeploymentError):
         plan.run("127.0.0.1:1")
     assert "request-signer" in plan._mailboxes["signer-3"].received
+
+
+def start_without_applied_inventory(directory, monkeypatch, *, genesis_signer_count, **options):
+    """Two of five signers are omitted. Return the roles that each machine may start unconfirmed."""
+    applied = build_inventory()
+    operator = plan_rollout(directory, monkeypatch, applied, applied)._operator
+    (directory / "applied-inventory.json").unlink()
+    operator.read_genesis().policy.signers = [MagicMock()] * genesis_signer_count
+    inventory = omit_machines(applied, "signer-3", "signer-4")
+    plan = rollout.Rollout(inventory, operator, print, has_new_authority=True, **options)
+    monkeypatch.setattr(plan, "_wait_for_file", MagicMock())
+    with suppress(DeploymentError):
+        plan._check_machines()
+        plan._start_machines()
+    return {mailbox.sent.get("start") for mailbox in plan._mailboxes.values()}
+
+
+@pytest.mark.parametrize(
+    ("signer_count", "trust_data", "expected"),
+    [(5, False, None), (5, True, b"signer"), (3, True, b"signer")],
+)
+def test_omitted_signers_need_trust_data_without_an_applied_inventory(
+    tmp_path, monkeypatch, signer_count, trust_data, expected
+):
+    options = {"genesis_signer_count": signer_count, "trust_data": trust_data}
+    assert start_without_applied_inventory(tmp_path, monkeypatch, **options) == {expected}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the present policy is unknown")
+def test_omitted_signers_of_a_grown_network_are_noticed_without_an_applied_inventory(
+    tmp_path, monkeypatch
+):
+    assert start_without_applied_inventory(tmp_path, monkeypatch, genesis_signer_count=3) == {None}
 
 
 def test_machine_with_a_new_host_is_not_restarted_at_its_previous_one(tmp_path, monkeypatch):

@@ -535,6 +535,11 @@ class Rollout:
         A lost process can be replaced only after the change of the CA, which restarts all others.
         """
         counts = Counter(process.role for process in self._inventory.iterate_processes())
+        if self._policy and not self._applied:
+            # The inventory may omit signers, and only the genesis policy is known. With
+            # `trust_data`, assume as many omitted ones as the others can serve without.
+            assumed_count = 2 * counts["signer"] - 1 if self._trust_data else counts["signer"]
+            counts["signer"] = max(assumed_count, len(self._policy.signers))
         started_counts = Counter(process.role for process in self._processes)
         started_counts["signer"] -= sum(
             "lacks-keys" in mailbox.received for mailbox in self._mailboxes.values()
