@@ -352,7 +352,22 @@ def test_erased_request_counts_if_only_a_gateway_that_recovered_its_count_answer
         assert by_gateway["gateway-0 via gateway-1 via gateway-2"] == (1, 4)
 
 
-@pytest.mark.parametrize("witness", ["unlisted", "gateway-1", "gateway-0 via gateway-0", "<b>"])
+def test_count_survives_disk_losses_that_return_it_to_its_witness(network):
+    cluster, clients = network
+    first_count, light = read_request_count(cluster), cluster.machines["gateway-2"]
+    assert call_gateway(clients, light, "id", "text").has_outcome()
+    light.process.crash()
+    erase_request(cluster, "id")
+    for name in ["gateway-0", "gateway-1"] * 2:
+        machine = cluster.machines[name]
+        machine.process.crash()
+        machine.store = DiskStore()
+        cluster.start_machine(machine)
+        cluster.loop.run_for(10)
+        assert read_totals(cluster, name)[0] == first_count + 1
+
+
+@pytest.mark.parametrize("witness", ["unlisted", "gateway-0 via unlisted", "<b>"])
 def test_count_with_invalid_witnesses_is_ignored(network, witness):
     def forge_rows(_, __, message):
         [record] = [decode(data, type=UsageRecord) for data in message.rows]

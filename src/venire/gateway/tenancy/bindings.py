@@ -229,8 +229,8 @@ class UnpublishedUsage:
             self._add_witnessed_row(name, record)
         policy = self._follower.get_epoch().policy
         for witness, totals in record.witnessed_totals.items():
-            names = [*witness.split(WITNESS_SEPARATOR), name]
-            if len(set(names)) == len(names) and all(map(policy.has_gateway, names)):
+            names = dict.fromkeys([*witness.split(WITNESS_SEPARATOR), name])
+            if all(map(policy.has_gateway, names)):
                 self._add_witnessed_row(
                     WITNESS_SEPARATOR.join(names),
                     UsageRecord(record.month, totals, record.position),
