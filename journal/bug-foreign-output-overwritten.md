@@ -14,7 +14,7 @@ this job or is itself cut off. Before each rewrite, the file's inode and size mu
 **Tests.** In `tests/client/test_infer_file.py`: `test_last_line_without_a_newline_is_dropped_only_if_this_job_wrote_it` and
 `test_output_that_another_job_writes_meanwhile_is_kept`.
 
-**Remainder.** The check and the rename were two steps, so two jobs whose rewrites overlapped could both pass it. A lock on the directory
+**Remainder.** The check and the rename were two steps, so two jobs whose rewrites overlapped could both pass it. A lock file beside the output
 now covers both (`test_only_one_of_two_overlapping_rewrites_succeeds` in `tests/client/test_file_job.py`).
 
-**Cost.** One `fstat` per reply. Jobs with outputs in one directory rewrite them one at a time.
+**Cost.** One `fstat` per reply. Jobs with one output rewrite it one at a time.

@@ -1,6 +1,7 @@
 """Crash-safe file replacement, and typed JSON files."""
 
 import fcntl
+import hashlib
 import os
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -28,13 +29,24 @@ def sync_directory(directory: Path) -> None:
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
+def lock_output(path: Path) -> Iterator[None]:
+    """Exclude other writers of `path`. Other programs may hold a lock on it or on its directory."""
+    digest = hashlib.sha256(os.fsencode(path.name.casefold())).hexdigest()
+    lock_path = path.with_name(f".venire-{digest[:16]}.lock")
+    while True:
+        with lock_path.open("ab") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            # The previous holder deletes its file, and a third writer may have created another.
+            try:
+                if not os.path.samestat(os.fstat(file.fileno()), lock_path.stat()):
+                    continue
+            except FileNotFoundError:
+                continue
+            try:
+                yield
+            finally:
+                lock_path.unlink(missing_ok=True)
+            return
 
 
 def create_directory(directory: Path, *, mode: int = 0o777) -> None:

@@ -1,7 +1,9 @@
 """Resumption of a file job after refusals, erasure and a change of the default model."""
 
 import asyncio
+import fcntl
 import json
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -117,3 +119,16 @@ def test_only_one_of_two_overlapping_rewrites_succeeds(tmp_path, monkeypatch):
     with ThreadPoolExecutor(2) as executor:
         futures = [executor.submit(job._write_ordered_replies) for job in jobs]
     assert {type(future.exception()) for future in futures} == {type(None), ForeignOutputError}
+
+
+def test_lock_on_the_output_directory_does_not_block_a_job(tmp_path):
+    (tmp_path / "in.jsonl").write_text('{"text": "Clause."}')
+    job = FileJob(tmp_path / "in.jsonl", tmp_path / "out.jsonl")
+    with ThreadPoolExecutor(1) as executor:
+        descriptor = os.open(tmp_path, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            executor.submit(job._write_ordered_replies).result(timeout=20)
+        finally:
+            os.close(descriptor)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["in.jsonl", "out.jsonl"]

@@ -106,3 +106,20 @@ def test_interrupted_call_has_ended_before_the_interruption_is_raised(client, mo
         with pytest.raises(KeyboardInterrupt):
             client._run_coroutine(handle_replies())
     assert ended.is_set()
+
+
+@pytest.mark.parametrize("error_type", [SystemExit, KeyboardInterrupt])
+async def test_exit_in_handle_reply_is_raised_to_the_caller(network, genesis_path, error_type):
+    def raise_error(*_):
+        raise error_type
+
+    def call_client(url):
+        with Client([url], API_KEY, genesis_path) as client:
+            with pytest.raises(error_type):
+                client.infer_many(["Clause."], handle_reply=raise_error)
+            return client.infer("Clause.")
+
+    async with serve_gateways(network, 1) as [gateway]:
+        future = start_thread(lambda: call_client(gateway.url))
+        reply = await asyncio.to_thread(future.result, TIMEOUT_S)
+    assert reply.text == "Clause."

@@ -16,7 +16,7 @@ from venire.client.bulk import derive_request_id
 from venire.client.errors import GatewayError, PrunedError
 from venire.client.synchronous import Client
 from venire.errors import VenireError
-from venire.files import create_directory, lock_directory, write_file_atomically
+from venire.files import create_directory, lock_output, write_file_atomically
 from venire.model.datasets import DatasetError, TextRecord, read_records
 from venire.protocol.api import InvalidRequestError, Submission
 from venire.protocol.certificate import Certificate, Reply, decode_reply
@@ -159,7 +159,7 @@ class FileJob:
         path = self._output_path.resolve()
         create_directory(path.parent)
         # No other job may replace the file between the check and the replacement.
-        with lock_directory(path.parent):
+        with lock_output(path):
             if _read_file_version(path) != self._output_version:
                 raise ForeignOutputError(
                     f"another process has changed {self._output_path}; choose another output file"

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from venire.files import lock_directory, write_file_atomically
+from venire.files import lock_output, write_file_atomically
 from venire.review.bundle import Bundle, read_bundle
 from venire.review.document import hash_file
 from venire.review.errors import BundleError
@@ -62,7 +62,7 @@ def store_review(
 
     `is_reused` means that `bundle` was read from `paths`. Another command can have moved it since.
     """
-    with lock_directory(paths.bundle.parent):
+    with lock_output(paths.bundle):
         if not (is_reused and _read_review_id(paths.bundle) == bundle.compute_review_id()):
             _archive_review(paths)
             write_file_atomically(paths.bundle, msgspec.json.encode(bundle))
