@@ -17,6 +17,10 @@ Otherwise it is joined with a notice, which an ordinary word does not need.
 **Open in part.** A spaced word that shares its object with unspaced text, as cairo writes it, is stored like a label with one-letter cells. On a page without stored spaces, as TeX writes it,
 the gaps can be word spaces. Both stay split, with a notice if they have four different lowercase letters in a row. Italics whose overhang closes many gaps can stay split too.
 
+A tester, a model, found two more forms without a notice. Glyphs of a fallback font are sorted in after the join, by a fixed gap (`pdf_spaced_name_with_fallback_glyphs_is_split`),
+and a run whose words only tabs separate has no single spacing. No fix was attempted: `test_spaced_word_with_a_fallback_glyph_is_joined` and
+`test_spaced_words_around_a_tab_are_joined_or_have_notice` are expected to fail.
+
 **Tests.** `tests/review/test_pdf_layout.py::test_expanded_letter_spacing_splits_no_word` and `tests/review/test_pdf_spacing.py`, where
 `test_spaced_word_in_an_unspaced_object_is_joined` is expected to fail.
 

@@ -10,4 +10,4 @@
 
 **Test.** `tests/review/test_redaction.py::test_first_word_of_a_numbered_paragraph_stays_only_as_a_verb`.
 
-**Cost.** A heading without punctuation can be replaced with the name, as in "3.1 Insurance Quillon Ltd shall". Without such evidence the word stays, as the manual says.
+**Cost.** A heading without punctuation can be replaced with the name, as in "3.1 Insurance Quillon Ltd shall". So can a verb (bug-list-verb-is-redacted-with-name.md). Without such evidence the word stays, as the manual says.

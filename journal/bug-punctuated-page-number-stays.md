@@ -6,11 +6,7 @@
 
 **Cause.** Such a line always counted as a section's number.
 
-**Fix.** "2." and "(2)" are dropped from a PDF's margins if most pages, and at least three, have their own number there. A label that its page repeats stays.
+**Attempt.** "2." and "(2)" were dropped from a PDF's margins if most pages, and at least three, had their own number there. That also dropped section numbers
+(bug-section-number-taken-for-page-number.md), and was undone.
 
-**Test.** `tests/review/test_pdf_page_edges.py::test_punctuated_page_numbers_are_omitted`.
-
-**Cost.** None measured in 137 PDFs.
-
-**Open.** They stay in a PDF of two pages, after a cover page, and outside the margins. Any consecutive numbers would also match a list's labels on pages with narrow margins.
-`test_punctuated_page_numbers_after_a_cover_are_omitted` is expected to fail.
+**Open.** In `tests/review/test_pdf_page_edges.py`, `test_punctuated_page_numbers_are_omitted` and `test_punctuated_page_numbers_after_a_cover_are_omitted` are expected to fail.

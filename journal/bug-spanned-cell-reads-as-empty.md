@@ -14,3 +14,6 @@
 
 **Open.** A row ends at its last text, so merged cells after it are not marked. Markers there would follow every heading and paragraph of a contract that is laid out
 as a table, and hide its bare section numbers. `test_span_of_the_last_value_is_marked` is expected to fail.
+
+So the third price under a last header that spans three columns is sent (`price_under_wide_merged_header_is_sent`). Assuming a wider span would remove more of an adjacent table.
+`test_third_price_under_a_merged_last_header_is_replaced` is expected to fail.

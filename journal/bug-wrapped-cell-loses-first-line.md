@@ -6,11 +6,11 @@
 
 **Cause.** A line that recurred between lowercase words counted as an earlier layout's footer, however close its occurrences were.
 
-**Fix.** Most occurrences must be 1,000 characters apart. A line of up to two words stays at any distance if it starts with a number or has a word such as "Not".
+**Fix.** Most occurrences must be 1,000 characters apart. A single word such as "Not", or a number such as "12", stays at any distance.
 
 **Test.** `tests/review/test_office_files.py::test_first_line_of_a_wrapped_cell_is_no_footer`. The older test of repeated prose had its footers 70 characters apart, and now has pages between them.
 
-**Cost.** None measured: no clause changes in 510 contracts of CUAD and 137 PDFs.
+**Cost.** A converted footer that is only such a word or number stays inside sentences.
 
-**Open.** Another line, such as "Data", still moves if it starts five cells that are a page apart throughout the document. The text of a converted footer has exactly that form.
+**Open.** Another line, such as "Data" or "No Data", still moves if it starts five cells that are a page apart throughout the document. The text of a converted footer has exactly that form.
 `test_first_line_of_cells_a_page_apart_is_no_footer` is expected to fail.

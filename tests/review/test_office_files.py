@@ -83,10 +83,20 @@ def test_first_line_of_a_wrapped_cell_is_no_footer(first_line, sentence_count, n
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it recurs exactly like a footer")
-def test_first_line_of_cells_a_page_apart_is_no_footer():
+@pytest.mark.parametrize("first_line", ["Data", "No Data"])
+def test_first_line_of_cells_a_page_apart_is_no_footer(first_line):
     text = "The fees are due. " * 60
-    lines = [line for goods in GOODS for line in (f"{text}For {goods}", "Data", "backup")]
+    lines = [line for goods in GOODS for line in (f"{text}For {goods}", first_line, "backup")]
     assert separate_embedded_lines(lines)[1] == []
+
+
+@pytest.mark.parametrize(
+    "footer", ["10458932.4", "48231234.2 QUILLON", "2024 Lease", "Exclusive License"]
+)
+def test_footer_with_a_number_or_a_protected_word_leaves_sentences(footer):
+    text = "The fees are due. " * 60
+    lines = [line for goods in GOODS for line in (f"{text}For {goods}", footer, "are due.")]
+    assert separate_embedded_lines([*lines, footer, "Fees apply."])[1] == [footer]
 
 
 def write_office_files(source_directory):

@@ -18,10 +18,16 @@ def read_pages(*pages):
     return " ".join(list_clauses(canvas.getpdfdata()))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they can be section numbers")
 @pytest.mark.parametrize("template", ["{}.", "({})"])
 def test_punctuated_page_numbers_are_omitted(template):
     pages = [[(700, body), (36, template.format(index))] for index, body in enumerate(BODIES, 1)]
     assert read_pages(*pages) == " ".join(BODIES)
+
+
+def test_section_numbers_that_equal_their_page_numbers_stay():
+    pages = [[(820, f"{index}."), (700, body)] for index, body in enumerate(BODIES, 1)]
+    assert {"1.", "2.", "3."} <= set(read_pages(*pages).split())
 
 
 def test_labels_of_items_in_the_margins_stay():
@@ -29,7 +35,7 @@ def test_labels_of_items_in_the_margins_stay():
     assert {"7.", "8.", "9."} <= set(read_pages(*pages).split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 1., 2., 3. count pages")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they can be section numbers")
 def test_punctuated_page_numbers_after_a_cover_are_omitted():
     pages = [[(700, body), (36, f"{index}.")] for index, body in enumerate(BODIES, 1)]
     assert read_pages([(700, "Terms.")], *pages) == " ".join(["Terms.", *BODIES])

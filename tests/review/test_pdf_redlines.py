@@ -20,3 +20,24 @@ from tests.review.test_pdf_tables import read_flowables
 def test_sign_follows_its_own_strike(markup, expected):
     text = read_flowables([Paragraph(f"It is {markup} now.")])
     assert text == f"It is {expected} now. [Not reviewed: struck text.]"
+
+
+@pytest.mark.parametrize(
+    ("markup", "expected"),
+    [
+        ("<strike>[</strike>2<strike>]</strike>.5%", "2.5%"),
+        ("<strike>$</strike>.50", ".50"),
+        ("<strike>(</strike>-5%<strike>)</strike>", "-5%"),
+        ("<strike>[</strike>thirty days<strike>]</strike>. Pay", "thirty days. Pay"),
+        ("5<strike>%</strike>. Pay", "5. Pay"),
+        ("$<strike>.50</strike>75", "$75"),
+    ],
+)
+def test_punctuation_does_not_follow_a_sign(markup, expected):
+    text = read_flowables([Paragraph(f"It is {markup} now.")])
+    assert text == f"It is {expected} now. [Not reviewed: struck text.]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="punctuation follows its neighbor")
+def test_decimal_point_after_a_struck_digit_stays():
+    assert "2.5%" in read_flowables([Paragraph("It is 2<strike>0</strike>.5% now.")])

@@ -501,3 +501,27 @@ def test_first_word_of_a_numbered_paragraph_stays_only_as_a_verb(text, expected)
 def test_jurisdiction_before_a_role_stays(jurisdiction):
     text = f'It is a company that is incorporated in {jurisdiction} (the "Supplier").'
     assert list_redacted_texts(text) == [text]
+
+
+PRICE_ROWS = ["Item | Price", "License | 500"]
+PERIOD_ROWS = ["Event | Party | Notice in days", "Termination | Buyer | 30"]
+
+
+def test_last_price_header_spans_no_column_of_a_later_table():
+    assert list_redacted_texts(*PRICE_ROWS, "These apply.", *PERIOD_ROWS)[-2:] == PERIOD_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clauses mark no table boundary")
+def test_last_price_header_spans_no_column_of_an_adjacent_table():
+    assert list_redacted_texts(*PRICE_ROWS, *PERIOD_ROWS)[-2:] == PERIOD_ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a last cell's span is not marked")
+def test_third_price_under_a_merged_last_header_is_replaced():
+    assert "350" not in list_redacted_texts("Service | Fees", "Hosting | 150 | 250 | 350")[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of parties has the same form")
+def test_verb_before_a_described_company_stays():
+    text = "2. Transfer Quillon Ltd, a company incorporated in England, to the Buyer."
+    assert "Transfer" in list_redacted_texts(text)[0]

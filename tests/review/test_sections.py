@@ -169,6 +169,12 @@ OUTLINES = {
         "ARTICLE II": "ARTICLE II",
         "§ 205. Fees": "§ 205",
     },
+    "signed sections after a gap": {
+        "PART I": "PART I",
+        "§ 3 Fees": "",
+        "§ 4 Term": "§ 4",
+        "§ 5 Liability": "§ 5",
+    },
     "address after a subsection": {
         "1.1 The Buyer shall pay the price.": "§ 1.1",
         "1.2 Notices go to this address:": "§ 1.2",

@@ -86,6 +86,7 @@ class Outline {
   listItemNumber = 0;
   hasMarkedNumbers = false;
   hasRomanSections = false;
+  statuteNumbers = [];
   hasSignedSections = false;
   hasBareSections = false;
   lastLetter = "";
@@ -163,8 +164,8 @@ class Outline {
     const isCapitalizedHeading = isHeading && !/[a-z]/.test(text);
     if (this.isOutOfSequence(label, text, isHeading)) {
       [this.section, this.rejectedNumbers] = ["", numbers];
-    } else if (label[0] === "§" && this.canBeStatute(numbers[0], isRoman)) {
-      this.section = "";
+    } else if (label[0] === "§" && this.canBeStatute(numbers, isRoman)) {
+      [this.section, this.statuteNumbers] = ["", numbers];
     } else if (isRoman && this.numbers.length && !(this.hasRomanSections || isCapitalizedHeading)) {
       this.section = "";
     } else if (label === "§ I" && this.topLevelNumber > 0 && !isHeading) {
@@ -188,9 +189,11 @@ class Outline {
     if (this.numbers.length > 1) this.decimalNumbers = this.numbers;
   }
 
-  canBeStatute(number, isRoman) {
+  canBeStatute(numbers, isRoman) {
+    const [number] = numbers;
     if (this.topLevelNumber || isRoman || this.hasSignedSections || !this.numbers.length)
       return this.topLevelNumber > 0 && this.topLevelNumber < number - 1;
+    if (isSuccessor(numbers, this.statuteNumbers)) return false;
     return this.numbers[0] < number - 1 && number !== 100 * this.numbers[0] + 1;
   }
 

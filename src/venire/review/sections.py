@@ -48,6 +48,8 @@ class _Outline:
     # Those of the last number with several parts, and of the last that was out of sequence.
     decimal_numbers: tuple[int, ...] = ()
     rejected_numbers: tuple[int, ...] = ()
+    # Those of the last number that could be a statute's.
+    statute_numbers: tuple[int, ...] = ()
     top_level_number: int = 0
     list_item_number: int = 0
     # Whether the last top-level number had a full stop, a keyword or a section sign.
@@ -131,8 +133,8 @@ class _Outline:
         is_capitalized_heading = is_heading(clause) and not _LOWERCASE_LETTER.search(clause)
         if self.is_out_of_sequence(label, clause):
             self.section, self.rejected_numbers = "", numbers
-        elif label[0] == "\xa7" and self._can_be_statute(numbers[0], is_roman=is_roman):
-            self.section = ""
+        elif label[0] == "\xa7" and self._can_be_statute(numbers, is_roman=is_roman):
+            self.section, self.statute_numbers = "", numbers
         elif is_roman and self.numbers and not (self.has_roman_sections or is_capitalized_heading):
             self.section = ""  # It can be a list's item, or a person's initial.
         elif label == "\xa7 I" and self.top_level_number > 0 and not is_heading(clause):
@@ -155,10 +157,13 @@ class _Outline:
         if len(self.numbers) > 1:
             self.decimal_numbers = self.numbers
 
-    def _can_be_statute(self, number: int, *, is_roman: bool) -> bool:
-        """Return whether `number`, after a section sign, skips too many to be the next section."""
+    def _can_be_statute(self, numbers: tuple[int, ...], *, is_roman: bool) -> bool:
+        """Return whether `numbers`, after a section sign, skips too many to be the next section."""
+        number = numbers[0]
         if self.top_level_number or is_roman or self.has_signed_sections or not self.numbers:
             return 0 < self.top_level_number < number - 1
+        if _is_successor(numbers, self.statute_numbers):
+            return False
         # Article 2 can start with "§ 201".
         return self.numbers[0] < number - 1 and number != 100 * self.numbers[0] + 1
 

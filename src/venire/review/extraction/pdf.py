@@ -36,7 +36,7 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     page_labels = find_page_labels([item.margin_lines for item in contents])
     pages, running_lines = separate_running_lines(
         [
-            _remove_labels(item.text.splitlines(), labels)
+            [line for line in item.text.splitlines() if line not in labels]
             for item, labels in zip(contents, page_labels, strict=True)
         ],
         {line for item in contents for line in item.margin_lines},
@@ -54,11 +54,6 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
         notices.append(format_omission_notice("whether numbers in the text are line numbers"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
     return [*unwrap_lines([lines]), CLAUSE_BREAK, *notices, *running_lines, *embedded_lines]
-
-
-def _remove_labels(page: Page, labels: set[str]) -> Page:
-    """A label that the body repeats, such as a section's "2.", stays."""
-    return [line for line in page if line not in labels or page.count(line) > 1]
 
 
 def _append_page_notices(pages: list[Page], contents: list[PageContent]) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import Final
 
-from venire.review.extraction.pagination import MIN_PAGE_NUMBER_COUNT, is_inside_sentence
+from venire.review.extraction.pagination import is_inside_sentence
 from venire.review.extraction.pdf_cells import Span, list_words
 from venire.review.extraction.pdf_layout import Line, is_in_margin
 from venire.review.extraction.pdf_objects import Bounds
@@ -96,21 +96,8 @@ def find_page_labels(margin_lines: Sequence[Sequence[str]]) -> list[set[str]]:
             for (series, number), line in current.items()
             if (series, number - 1) in previous or (series, number + 1) in following
         }
-        | numbers
-        for (previous, current, following), numbers in zip(
-            neighbors, _find_punctuated_numbers(margin_lines), strict=True
-        )
+        for previous, current, following in neighbors
     ]
-
-
-def _find_punctuated_numbers(margin_lines: Sequence[Sequence[str]]) -> list[set[str]]:
-    """A line such as "2." can also label an item, so most pages must have their own number."""
-    numbers = [
-        {line for line in lines if line.strip() in (f"{number}.", f"({number})")}
-        for number, lines in enumerate(margin_lines, start=1)
-    ]
-    min_count = max(MIN_PAGE_NUMBER_COUNT, len(numbers) // 2 + 1)
-    return numbers if sum(map(bool, numbers)) >= min_count else [set() for _ in numbers]
 
 
 def _parse_label(line: str) -> tuple[str, int] | None:

@@ -37,8 +37,9 @@ _HAIRLINE_WIDTH_POINTS: Final = 0.1
 
 class Character(NamedTuple):
     character_index: int
-    # Also true for a currency sign, a percent sign or a bracket.
     is_alphanumeric: bool
+    # True for a letter, a digit, a currency sign, a percent sign or a bracket.
+    is_tall: bool
     bounds: Bounds
     object_address: bytes
     paint_index: int

@@ -107,7 +107,7 @@ def _find_crossed_indices(
                 ratio = (y - bottom) / height
                 if low_ratio <= ratio <= high_ratio and left <= x <= right:
                     crossed.append(item)
-                elif _MIN_UNDERLINE_HEIGHT_RATIO <= ratio < low_ratio and item.is_alphanumeric:
+                elif _MIN_UNDERLINE_HEIGHT_RATIO <= ratio < low_ratio and item.is_tall:
                     underlined.append(item)
         # An underline crosses a subscript, and a strike passes below a superscript.
         if _sum_squared_heights(crossed) > _sum_squared_heights(underlined):

@@ -90,8 +90,11 @@ class VisibleText:
                 bounds = (left.value, bottom.value, right.value, top.value)
                 # These are as tall as a digit, and one can start the replacement of struck text.
                 is_sign = character in "%()[]" or unicodedata.category(character) == "Sc"
-                is_tall = character.isalnum() or is_sign
-                word.append(Character(index, is_tall, bounds, address, paint_indices[address]))
+                is_alphanumeric, paint_index = character.isalnum(), paint_indices[address]
+                is_tall = is_alphanumeric or is_sign
+                word.append(
+                    Character(index, is_alphanumeric, is_tall, bounds, address, paint_index)
+                )
             elif word:
                 yield word
                 word = []
@@ -120,7 +123,7 @@ class VisibleText:
         # OCR locates words, not characters, and its font can have empty glyphs.
         boxes = [self.text_page.get_charbox(item.character_index, loose=True) for item in word]
         blank_count = sum(not rendering.has_background_mark(box) for box in boxes)
-        return any(item.is_alphanumeric for item in word) and 2 * blank_count > len(word)
+        return any(item.is_tall for item in word) and 2 * blank_count > len(word)
 
     def _probe_missing_glyphs(
         self, page: pypdfium2.PdfPage, all_texts: list[PageObject], words: list[list[Character]]
@@ -162,8 +165,8 @@ class VisibleText:
 
 
 def _find_small_indices(words: list[list[Character]]) -> list[int]:
-    """Return the letters and digits of the text objects below _MIN_GLYPH_SIZE_POINTS."""
-    characters = [item for word in words for item in word if item.is_alphanumeric]
+    """Return the tall characters of the text objects below _MIN_GLYPH_SIZE_POINTS."""
+    characters = [item for word in words for item in word if item.is_tall]
     legible_addresses = {
         item.object_address
         for item in characters
@@ -190,12 +193,12 @@ def _fill_with_letters(item: PageObject) -> PageObject:
 
 
 def _select_part(word: list[Character], flags: list[bool]) -> Iterator[int]:
-    """Yield the flagged characters' indices. Punctuation is small, so it follows its neighbor."""
+    """Yield the flagged characters' indices. Small punctuation follows a letter or a digit."""
     pairs = list(zip(word, flags, strict=True))
     is_selected = next((flag for item, flag in pairs if item.is_alphanumeric), all(flags))
     for item, flag in pairs:
         is_selected = flag if item.is_alphanumeric else is_selected
-        if is_selected:
+        if flag if item.is_tall else is_selected:
             yield item.character_index
 
 

@@ -24,7 +24,7 @@ _PAGE_LENGTHS: Final = range(1_000, 10_000)
 _MIN_REPEAT_COUNT: Final = 5
 # A heading or a field of a repeated form does not stand inside this many different sentences.
 _MIN_INTERRUPTION_COUNT: Final = 2
-_NUMBER: Final = re.compile(r"\W?\d[\d,.]*%?")
+_NUMBER: Final = re.compile(r"\W?\d{1,3}(?:[,.]\d{1,3})*%?")
 _SENTENCE_FRAGMENT: Final = re.compile(r"[A-Za-z]+,? [a-z]{2,},?")
 _SENTENCE_BOUNDARY: Final = re.compile(r"\. [^a-z]")
 
@@ -110,10 +110,10 @@ def _find_repeated_blocks(texts: list[str]) -> dict[tuple[str, ...], list[int]]:
 
 def _can_start_value(block: tuple[str, ...]) -> bool:
     """Return whether `block` resembles the "Not" of "Not included", or the "12" of "12 hours"."""
-    words = " ".join(block).split()
-    return len(words) <= 2 and (
-        _NUMBER.fullmatch(words[0]) is not None
-        or any(is_in_class(word, "protected_word") for word in words)
+    return (
+        " " not in block[0]
+        and len(" ".join(block).split()) <= 2
+        and (_NUMBER.fullmatch(block[0]) is not None or is_in_class(block[0], "protected_word"))
     )
 
 

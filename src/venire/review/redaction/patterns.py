@@ -264,6 +264,8 @@ class _Table:
 
     def __init__(self) -> None:
         self._amount_columns: set[int] = set()
+        # The column after a last price header. It does not carry over to a later table.
+        self._spanned_column: int | None = None
         self._birth_column: int | None = None
         self._column_count = 0
         self._is_first_row = True
@@ -303,6 +305,8 @@ class _Table:
         is_first_header = self._is_first_row and not is_continuation and not _DIGIT.search(text)
         if is_first_header:
             self._column_count = 0
+        if self._is_first_row and not is_continuation:
+            self._spanned_column = None
         self._column_count = max(self._column_count, cells[-1].column + 1)
         if not any(_CELL_NUMBER.fullmatch(cell.text) for cell in cells):
             columns = {cell.column for cell in cells if _AMOUNT_HEADER.search(cell.text)}
@@ -315,7 +319,7 @@ class _Table:
                 and cells[-1].column in columns
                 and not _ROW_INTERRUPTION.search(text)
             ):
-                columns.add(cells[-1].column + 1)
+                self._spanned_column = cells[-1].column + 1
             # A row of text, such as "Filter | No charge.", can resemble a header.
             if is_continuation or _ROW_INTERRUPTION.search(text):
                 self._amount_columns |= columns
@@ -336,6 +340,7 @@ class _Table:
         for index, cell in enumerate(cells):
             if _CELL_NUMBER.fullmatch(cell.text) and (
                 cell.column in self._amount_columns
+                or cell.column == self._spanned_column
                 or (index > 0 and is_labeled)
                 or (index == len(cells) - 1 and cell.column < last_column)
             ):
