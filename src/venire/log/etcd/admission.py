@@ -76,6 +76,8 @@ async def _is_omitted_by(config: LogMemberConfig, peer: LogPeer) -> bool:
         members = msgspec.json.decode(await fetch_member_list(config, peer))
     except (OSError, msgspec.DecodeError):
         return False
+    if not members:  # An etcd that is starting can reply with `null`.
+        return False
     own_url = get_peer_url(config.get_own_peer())
     return not any(own_url in item["peerURLs"] and not item.get("isLearner") for item in members)
 

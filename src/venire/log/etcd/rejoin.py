@@ -120,7 +120,8 @@ async def _wait_until_listed(config: LogMemberConfig, member_id: int) -> bool:
         for peer in sorted(config.get_other_peers(), key=get_peer_url):
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 members = msgspec.json.decode(await fetch_member_list(config, peer))
-                if any(member["id"] == member_id for member in members):
+                # An etcd that is starting can reply with `null`.
+                if any(member["id"] == member_id for member in members or ()):
                     return True
                 break
         await asyncio.sleep(_POLL_INTERVAL_S)
