@@ -11,4 +11,8 @@ printed no token and succeeded, although no process could reach that signer.
 
 **Test.** `test_later_command_renews_an_omitted_machine_that_returns` in `tests/deploy/test_authority_change.py`.
 
+**Still open** for a machine whose log member was omitted. Recording it blocked the replacement of a lost machine
+(`bug-new-ca-blocks-replacement-of-lost-machine.md`), and `apply` cannot tell a lost machine from one that has returned.
+`apply --renew MACHINE` renews it. `test_later_command_renews_an_omitted_log_member_that_returns` is expected to fail.
+
 **Cost.** A machine that loses only one of its processes renews the others' certificates a second time.

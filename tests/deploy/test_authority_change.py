@@ -194,6 +194,40 @@ def test_later_command_renews_an_omitted_machine_that_returns(tmp_path, monkeypa
     assert next_plan.list_machine_names() == {"signer-4"}
 
 
+def complete_authority_change(directory, monkeypatch, applied, inventory):
+    plan = plan_rollout(directory, monkeypatch, applied, inventory, has_new_authority=True)
+    monkeypatch.setattr(rollout, "EnrollmentServer", MagicMock())
+    monkeypatch.setattr(plan, "_trust_data", True)
+    for name in (
+        "_wait_for_file",
+        "_send_network_files",
+        "_write_client_config",
+        "_unlist_unknown_gateways",
+    ):
+        monkeypatch.setattr(plan, name, MagicMock())
+    plan.run("127.0.0.1:1")
+    return plan._operator
+
+
+def test_signer_replacement_does_not_wait_for_an_omitted_log_member(tmp_path, monkeypatch):
+    """The inventory must list the lost log member's machine until the signer is replaced."""
+    applied = build_inventory()
+    inventory = omit_machines(applied, "signer-4")
+    inventory.machines["signer-5"] = replace(applied.machines["signer-4"], signer="signer-5")
+    first_inventory = change_host(inventory, "log-2")
+    operator = complete_authority_change(tmp_path, monkeypatch, applied, first_inventory)
+    machine_names = rollout.Rollout(inventory, operator, print).list_machine_names()
+    assert "signer-5" in machine_names and "log-2" not in machine_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its omission is not recorded")
+def test_later_command_renews_an_omitted_log_member_that_returns(tmp_path, monkeypatch):
+    applied = build_inventory()
+    inventory = change_host(applied, "log-2")
+    operator = complete_authority_change(tmp_path, monkeypatch, applied, inventory)
+    assert rollout.Rollout(applied, operator, print).list_machine_names() == {"log-2"}
+
+
 def test_later_command_reshares_for_a_signer_without_keys(tmp_path, monkeypatch):
     inventory = build_inventory()
     plan = plan_rollout(tmp_path, monkeypatch, inventory, inventory, has_new_authority=True)

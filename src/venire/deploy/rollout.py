@@ -196,7 +196,10 @@ class Rollout:
     def _record_remaining_work(self, *, has_resharing: bool) -> None:
         """After a new CA, the next rollout does this, even if it belongs to a later command."""
         processes = self._inventory.iterate_processes()
-        omitted_machines = {item.machine_name for item in processes if item not in self._processes}
+        omitted = [item for item in processes if item not in self._processes]
+        # A lost log member stays in the inventory until it can move, so nothing may wait for it.
+        log_machines = {item.machine_name for item in omitted if item.role == "log"}
+        omitted_machines = {item.machine_name for item in omitted} - log_machines
         attempts = replace(
             self._attempts,
             renewed_machines=self._attempts.renewed_machines | omitted_machines,
