@@ -21,7 +21,7 @@ from venire.protocol.header import Header
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.output import Output, build_output, check_output, encode_output
-from venire.protocol.policy import Genesis, check_rules_version
+from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Genesis, check_rules_version
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
@@ -108,9 +108,14 @@ class Verifier:
             model_id, name = proof.evidence.model_id.hex(), self.verify_evidence(proof).model_name
             has_later_name = self._named_rounds.get((model_id, model), 0) > proof.draw.header.round
             if model not in (None, model_id, name) and not has_later_name:
-                raise ModelMismatchError(
-                    f"the answer is from model {name or model_id}, expected {model}"
-                )
+                message = f"the answer is from model {name or model_id}, expected {model}"
+                header = proof.draw.header
+                if model == DEFAULT_MODEL_ALIAS and not self.has_model_name(header, model):
+                    message += (
+                        ", an alias of the tenant's default model that only a gateway can resolve:"
+                        " pass the model's name or ID"
+                    )
+                raise ModelMismatchError(message)
         if not is_valid_path(
             outcome.path, leaf=leaf, leaf_index=outcome.index, root=outcome.header.outcomes_root
         ):
