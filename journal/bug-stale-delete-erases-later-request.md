@@ -33,3 +33,6 @@ before the response. A source of 0.3.0 ignores the new field and erases with the
 
 **Limits.** A late first call can still bind a tombstone, so that a submission gets 410 instead of an acknowledgement. A `DELETE` without
 a response can arrive at any time, and no gateway can tell it from a new one. Neither breaks a promise: the call's effect was reported as unknown.
+
+**Still open.** Through a source of 0.3.0, a `DELETE` that got 503 can erase a later request, because that release has only the one call.
+`test_deletion_that_got_503_from_an_earlier_source_erases_no_later_request` patches that behavior in, and is expected to fail.

@@ -1,4 +1,4 @@
-"""Deletions that take effect after their 503, in the simulator. gateway-2 is a light gateway."""
+"""Deletions and appends that take effect after their 503. gateway-2 is a light gateway."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,10 +7,13 @@ from tests.gateway import test_tombstones
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tombstones import assert_tombstone, delete_requests
 from tests.simulation.clients import TENANT
-from venire.gateway.errors import UnavailableError
+from tests.simulation.storage import LogConnection
+from venire.gateway.errors import PrunedError, UnavailableError
 from venire.gateway.messages import EraseRequest
 from venire.gateway.operations import OperationService
 from venire.gateway.store.operations import LedgerOperations
+from venire.log.interface import LogUnavailableError
+from venire.protocol.entries import Accept, decode_record
 
 network = test_tombstones.network
 
@@ -83,3 +86,48 @@ def test_source_of_an_earlier_release_erases_with_one_call(network, monkeypatch)
     assert delete_requests(cluster, ["id"], "gateway-2") == {None: 1}
     assert len(calls) == 1
     assert_tombstone(network, "id")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 ignores keeps_bound_request")
+def test_deletion_that_got_503_from_an_earlier_source_erases_no_later_request(network, monkeypatch):
+    async def erase_as_earlier_release(operations, operation):
+        return await erase_request(operations, EraseRequest(operation.request_key))
+
+    erase_request = LedgerOperations._erase_request
+    monkeypatch.setattr(LedgerOperations, "_erase_request", erase_as_earlier_release)
+    test_deletion_that_got_503_erases_no_later_request(network, monkeypatch, "gateway-2")
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a restart discards unconfirmed keys"
+            ),
+        ),
+    ],
+)
+def test_deletion_covers_a_write_in_a_paused_etcd(network, monkeypatch, is_restarted):
+    async def hold_accepts(connection, data):
+        if isinstance(decode_record(data)[0], Accept):
+            records.append(data)
+            raise LogUnavailableError("no confirmation")
+        await append(connection, data)
+
+    (cluster, clients), records, append = network, [], LogConnection.append
+    machine = cluster.machines["gateway-0"]
+    with monkeypatch.context() as patch:
+        patch.setattr(LogConnection, "append", hold_accepts)
+        call_gateway(clients, machine, "id", "text", wait_ms=0, deadline_ms=600_000)
+    if is_restarted:
+        machine.process.crash()
+        cluster.loop.run_for(0.1)
+        cluster.start_machine(machine)
+    cluster.loop.run_for(15)
+    delete_requests(cluster, ["id"])
+    cluster.log.append_record(records[0])
+    cluster.loop.run_for(10)
+    assert call_gateway(clients, machine, "id").error is PrunedError
