@@ -38,6 +38,26 @@ def test_punctuation_does_not_follow_a_sign(markup, expected):
     assert text == f"It is {expected} now. [Not reviewed: struck text.]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="punctuation follows its neighbor")
 def test_decimal_point_after_a_struck_digit_stays():
     assert "2.5%" in read_flowables([Paragraph("It is 2<strike>0</strike>.5% now.")])
+
+
+@pytest.mark.parametrize(
+    ("markup", "expected"),
+    [
+        ("2<strike>.</strike>5%", "25%"),
+        ("2<strike>.0</strike>5%", "25%"),
+        ("2<strike>.5</strike>%", "2%"),
+        ("1<strike>0</strike>,500", "1,500"),
+        ("<strike>1,</strike>500", "500"),
+        ("<strike>-</strike>5%", "5%"),
+        ("<strike>2.5</strike>3.5%", "3.5%"),
+        ("due<strike> monthly</strike>. Pay", "due . Pay"),
+        ("<strike>due...</strike> paid", "paid"),
+        ('<strike>"due").</strike> paid', "paid"),
+        ("<u>2.5%, or <strike>1.5</strike></u> less", "2.5%, or less"),
+    ],
+)
+def test_punctuation_is_omitted_only_if_the_strike_covers_it(markup, expected):
+    text = read_flowables([Paragraph(f"It is {markup} now.")])
+    assert text == f"It is {expected} now. [Not reviewed: struck text.]"

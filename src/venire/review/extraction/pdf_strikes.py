@@ -34,16 +34,18 @@ _MAX_OVERHANG_RATIO_BELOW: Final = 1
 
 
 def find_struck_indices(
-    text_page: pypdfium2.PdfTextPage, characters: Iterable[Character], subpaths: Sequence[Subpath]
+    text_page: pypdfium2.PdfTextPage, words: Iterable[list[Character]], subpaths: Sequence[Subpath]
 ) -> Iterator[int]:
     # By their counterclockwise angle in degrees, with the bounds that they have when upright.
     groups: defaultdict[int, list[Character]] = defaultdict(list)
-    x, y = ctypes.c_double(), ctypes.c_double()
-    for item in characters if subpaths else ():
-        degrees = read_character_angle(text_page, item.character_index)
-        raw.FPDFText_GetCharOrigin(text_page.raw, item.character_index, x, y)
-        bounds = _compute_upright_bounds(item.bounds, (x.value, y.value), degrees)
-        groups[degrees].append(item._replace(bounds=bounds))
+    for word in words if subpaths else ():
+        upright_word = [_read_upright_character(text_page, item) for item in word]
+        # A strike passes above a full stop, so punctuation takes the height of its neighbor.
+        neighbor = next((item for _, item in upright_word if item.is_tall), None)
+        for degrees, item in upright_word:
+            neighbor = item if item.is_tall else neighbor
+            (left, _, right, _), (_, bottom, _, top) = item.bounds, (neighbor or item).bounds
+            groups[degrees].append(item._replace(bounds=(left, bottom, right, top)))
     for degrees, items in groups.items():
         lines = (
             (line, subpath.paint_index)
@@ -58,6 +60,16 @@ def read_character_angle(text_page: pypdfium2.PdfTextPage, index: int) -> int:
     raw.FPDFText_GetMatrix(text_page.raw, index, matrix := raw.FS_MATRIX())
     degrees = math.degrees(math.atan2(matrix.b, matrix.a))
     return round(degrees) % 360 if math.isfinite(degrees) else 0
+
+
+def _read_upright_character(
+    text_page: pypdfium2.PdfTextPage, item: Character
+) -> tuple[int, Character]:
+    degrees = read_character_angle(text_page, item.character_index)
+    x, y = ctypes.c_double(), ctypes.c_double()
+    raw.FPDFText_GetCharOrigin(text_page.raw, item.character_index, x, y)
+    bounds = _compute_upright_bounds(item.bounds, (x.value, y.value), degrees)
+    return degrees, item._replace(bounds=bounds)
 
 
 def _compute_upright_bounds(bounds: Bounds, origin: tuple[float, float], degrees: int) -> Bounds:

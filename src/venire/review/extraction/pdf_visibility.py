@@ -156,11 +156,7 @@ class VisibleText:
     def _find_struck_text(self, words: list[list[Character]], paths: list[PageObject]) -> None:
         # One path can draw the strikes of several lines, or both lines of a double strike.
         subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
-        characters = (item for word in words for item in word)
-        crossed_indices = set(find_struck_indices(self.text_page, characters, subpaths))
-        for word in words if crossed_indices else ():
-            flags = [item.character_index in crossed_indices for item in word]
-            self.struck_indices.update(_select_part(word, flags))
+        self.struck_indices.update(find_struck_indices(self.text_page, words, subpaths))
         self.struck_indices -= self.hidden_indices
 
 
