@@ -9,8 +9,9 @@
 
 **Fix.** Such a store's files move into a directory inside it, and files that are not the store's stay. The corruption marker
 is written first and deleted last, so the next start completes an interrupted move. Renaming the link would have put the new
-store on another disk, which may be too small or unencrypted.
+store on another disk, which may be too small or unencrypted. A bind mount within one file system is recognized by the
+rename's `EBUSY`.
 
-**Tests.** `tests/replica/test_linked_store.py`. Its mount point is a mock.
+**Tests.** `tests/replica/test_linked_store.py`. Its mount points are mocks.
 
-**Cost.** None. A bind mount within one file system is not recognized, and still needs the operator to empty it.
+**Cost.** None.

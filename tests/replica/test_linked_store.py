@@ -1,5 +1,6 @@
 """Recovery of a corrupt store that is a symbolic link or a mount point."""
 
+import errno
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -77,3 +78,37 @@ def test_light_gateway_deletes_the_quarantine_on_the_volume(genesis, volume, tmp
     for directory in recovery.list_stores(tmp_path / "data"):
         recovery.delete_store(directory)
     assert [path.name for path in volume.iterdir()] == ["notes.log"]
+
+
+def test_light_gateway_deletes_only_the_store_files_of_a_mount_point(
+    genesis, volume, tmp_path, monkeypatch
+):
+    def remove_directory(path):
+        raise OSError(errno.EBUSY if path == volume else errno.ENOTEMPTY, "rmdir failed")
+
+    read_last_round(genesis, tmp_path / "data")
+    (tmp_path / "data/store").unlink()
+    volume = volume.rename(tmp_path / "data/store")
+    (volume / "lost+found").mkdir()
+    monkeypatch.setattr(Path, "rmdir", remove_directory)
+    for _ in range(2):
+        for directory in recovery.list_stores(tmp_path / "data"):
+            recovery.delete_store(directory)
+        assert {path.name for path in volume.glob("*")} == {"lost+found", "notes.log"}
+
+
+def test_corrupt_store_on_a_bind_mount_is_quarantined(genesis, volume, tmp_path, monkeypatch):
+    """`Path.is_mount` is false for a bind mount within one file system."""
+
+    def replace_path(path, target):
+        if path == volume:
+            raise OSError(errno.EBUSY, "Device or resource busy")
+        return path.rename(target)
+
+    data_directory, tables = tmp_path / "data", read_tables(volume)
+    (data_directory / "store").unlink()
+    volume = volume.rename(data_directory / "store")
+    monkeypatch.setattr(Path, "replace", replace_path)
+    assert read_last_round(genesis, data_directory) == 0
+    [quarantine] = recovery.list_quarantined_stores(data_directory)
+    assert quarantine.parent == volume and read_tables(quarantine) == tables

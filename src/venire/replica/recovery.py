@@ -1,5 +1,6 @@
 """Restarts a replica whose store has failed, and replaces a corrupt store with an empty one."""
 
+import errno
 import logging
 import os
 import shutil
@@ -53,10 +54,23 @@ def _open_or_replace_store(genesis: Genesis, data_directory: Path) -> tuple[Rock
     if has_own_volume:
         move_corrupt_store_files(directory, Path(quarantine))
     else:
-        directory.replace(quarantine)
+        _rename_corrupt_store(directory, Path(quarantine))
     sync_directory(parent)
     store = RocksStore(directory)
     return store, Ledger(genesis, store)
+
+
+def _rename_corrupt_store(directory: Path, quarantine: Path) -> None:
+    try:
+        directory.replace(quarantine)
+    except OSError as error:
+        if error.errno != errno.EBUSY:
+            raise
+        # `is_mount` does not recognize a bind mount within one file system.
+        quarantine.rmdir()
+        quarantine = Path(tempfile.mkdtemp(prefix=_QUARANTINE_PREFIX, dir=directory))
+        logger.warning("the store is a mount point", extra={"quarantine": str(quarantine)})
+        move_corrupt_store_files(directory, quarantine)
 
 
 def delete_incomplete_restore(data_directory: Path) -> None:
@@ -84,8 +98,14 @@ def delete_store(directory: Path) -> None:
         if directory.is_symlink():  # Its target may be a volume with other files.
             delete_store_files(directory)
             directory.unlink()
-        else:
-            shutil.rmtree(directory)
+            return
+        try:
+            directory.rmdir()
+        except OSError as error:
+            if error.errno == errno.EBUSY:  # A mount point, even one that `is_mount` misses.
+                delete_store_files(directory)
+            else:
+                shutil.rmtree(directory)
 
 
 def has_free_space(data_directory: Path) -> bool:
