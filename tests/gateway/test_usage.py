@@ -367,6 +367,21 @@ def test_count_survives_disk_losses_that_return_it_to_its_witness(network):
         assert read_totals(cluster, name)[0] == first_count + 1
 
 
+@pytest.mark.parametrize("witness", ["gateway-1", "gateway-1 via gateway-1"])
+def test_repeated_witness_is_listed_once(network, witness):
+    def relay_rows(_, __, message):
+        [record] = [decode(data, type=UsageRecord) for data in message.rows]
+        relayed = replace(record, totals={}, witnessed_totals={witness: record.totals})
+        return [ErasedUsage([encode(relayed)])]
+
+    cluster, _ = network
+    cluster.loop.intercept_messages(ErasedUsage, relay_rows)
+    expected = erase_request_during_disk_loss(network)
+    assert read_totals(cluster, "gateway-0") == expected
+    names = read_usage(cluster, "gateway-0")[0].by_gateway
+    assert [name for name in names if " via " in name] == ["gateway-0 via gateway-1"]
+
+
 @pytest.mark.parametrize("witness", ["unlisted", "gateway-0 via unlisted", "<b>"])
 def test_count_with_invalid_witnesses_is_ignored(network, witness):
     def forge_rows(_, __, message):
