@@ -1,9 +1,10 @@
 """Signs and brackets at the border of struck and inserted text."""
 
 import pytest
+from reportlab.pdfgen.canvas import Canvas
 from reportlab.platypus import Paragraph
 
-from tests.review.test_pdf_tables import read_flowables
+from tests.review.test_pdf_tables import list_clauses, read_flowables
 
 
 @pytest.mark.parametrize(
@@ -61,3 +62,55 @@ def test_decimal_point_after_a_struck_digit_stays():
 def test_punctuation_is_omitted_only_if_the_strike_covers_it(markup, expected):
     text = read_flowables([Paragraph(f"It is {markup} now.")])
     assert text == f"It is {expected} now. [Not reviewed: struck text.]"
+
+
+@pytest.mark.parametrize("degrees", [0, 90])
+@pytest.mark.parametrize("is_in_form", [False, True])
+@pytest.mark.parametrize(("clip_width", "expected"), [(0.05, "-5%"), (3.5, "5%"), (50, "%")])
+def test_strike_ends_at_its_clip(clip_width, expected, is_in_form, degrees):
+    canvas = Canvas(None)
+    left = canvas.stringWidth("It is ")
+
+    def draw_strike():
+        clip_path = canvas.beginPath()
+        clip_path.rect(left, 0, clip_width, 12)
+        canvas.clipPath(clip_path, stroke=0)
+        canvas.line(left, 4, left + canvas.stringWidth("-5"), 4)
+
+    canvas.beginForm("strike")
+    draw_strike()
+    canvas.endForm()
+    canvas.translate(200, 400)
+    canvas.rotate(degrees)
+    canvas.drawString(0, 0, "It is -5% now.")
+    if is_in_form:
+        canvas.doForm("strike")
+    else:
+        draw_strike()
+    assert list_clauses(canvas.getpdfdata())[0] == f"It is {expected} now."
+
+
+def read_script_line(script, rise, line_height, script_line_height, suffix=""):
+    """Draw a line over "30", `script` and `suffix`, in one segment for each, as browsers do."""
+    canvas, left = Canvas(None), 72
+    for text, size, baseline, height in [
+        ("It is ", 12, 0, None),
+        ("30", 12, 0, line_height),
+        (script, 9, rise, script_line_height),
+        (suffix, 12, 0, line_height),
+        (" due.", 12, 0, None),
+    ]:
+        canvas.setFontSize(size)
+        canvas.drawString(left, 700 + baseline, text)
+        right = left + canvas.stringWidth(text)
+        if text and height is not None:
+            canvas.line(left, 700 + height, right, 700 + height)
+        left = right
+    return " ".join(list_clauses(canvas.getpdfdata()))
+
+
+@pytest.mark.parametrize(("script", "suffix"), [("th", ". The"), ("er", ", the")])
+def test_struck_punctuation_after_a_superscript_is_omitted(script, suffix):
+    assert (
+        read_script_line(script, 4, 3.5, 6.5, suffix) == "It is due. [Not reviewed: struck text.]"
+    )

@@ -52,6 +52,8 @@ class Subpath(NamedTuple):
     # 0 if the subpath is only filled.
     stroke_width: float
     paint_index: int
+    # The bounds of each clip path. Nothing is painted outside one of them.
+    clip_bounds: Sequence[Bounds] = ()
 
 
 class PageObject(NamedTuple):
@@ -141,16 +143,31 @@ def list_subpaths(path: PageObject) -> list[Subpath]:
     raw.FPDFPageObj_GetStrokeWidth(handle, width)
     scale = math.sqrt(abs(matrix.a * matrix.d - matrix.b * matrix.c))
     stroke_width = is_stroked.value * max(width.value * scale, _HAIRLINE_WIDTH_POINTS)
+    clip_bounds = _read_clip_bounds(handle)
     subpaths: list[Subpath] = []
     for index in range(raw.FPDFPath_CountSegments(handle)):
         segment = raw.FPDFPath_GetPathSegment(handle, index)
         segment_type = raw.FPDFPathSegment_GetType(segment)
         if not subpaths or segment_type == raw.FPDF_SEGMENT_MOVETO:
-            subpaths.append(Subpath([], [], stroke_width, path.paint_index))
+            subpaths.append(Subpath([], [], stroke_width, path.paint_index, clip_bounds))
         raw.FPDFPathSegment_GetPoint(segment, x, y)
         subpaths[-1].points.append(matrix.on_point(x.value, y.value))
         subpaths[-1].curve_flags.append(segment_type == raw.FPDF_SEGMENT_BEZIERTO)
     return subpaths
+
+
+def _read_clip_bounds(item: pypdfium2.PdfObject) -> list[Bounds]:
+    clip, x, y = raw.FPDFPageObj_GetClipPath(item), ctypes.c_float(), ctypes.c_float()
+    clip_bounds = []
+    for path_index in range(raw.FPDFClipPath_CountPaths(clip)):
+        points = []
+        for index in range(raw.FPDFClipPath_CountPathSegments(clip, path_index)):
+            segment = raw.FPDFClipPath_GetPathSegment(clip, path_index, index)
+            raw.FPDFPathSegment_GetPoint(segment, x, y)
+            points.append((x.value, y.value))
+        if points:
+            clip_bounds.append(_convert_to_page(enclose_points(points), item))
+    return clip_bounds
 
 
 def enclose_points(points: Sequence[Point]) -> Bounds:

@@ -3,7 +3,7 @@
 import ctypes
 import math
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
@@ -31,6 +31,9 @@ _MIN_UNDERLINE_HEIGHT_RATIO: Final = -0.5
 _MAX_OVERHANG_RATIO: Final = 4
 # A line that is painted before its text is more likely a signature line than a strike.
 _MAX_OVERHANG_RATIO_BELOW: Final = 1
+# In heights of a glyph. One that is farther from a baseline is a superscript or a subscript.
+_MAX_BASELINE_OFFSET_RATIO: Final = 0.2
+_MAX_SUPERSCRIPT_LENGTH: Final = 8
 
 
 def find_struck_indices(
@@ -38,13 +41,20 @@ def find_struck_indices(
 ) -> Iterator[int]:
     # By their counterclockwise angle in degrees, with the bounds that they have when upright.
     groups: defaultdict[int, list[Character]] = defaultdict(list)
+    tall_characters: deque[Character] = deque(maxlen=_MAX_SUPERSCRIPT_LENGTH + 1)
     for word in words if subpaths else ():
         upright_word = [_read_upright_character(text_page, item) for item in word]
         # A strike passes above a full stop, so punctuation takes the height of its neighbor.
-        neighbor = next((item for _, item in upright_word if item.is_tall), None)
-        for degrees, item in upright_word:
-            neighbor = item if item.is_tall else neighbor
-            (left, _, right, _), (_, bottom, _, top) = item.bounds, (neighbor or item).bounds
+        neighbor = next((item for _, _, item in upright_word if item.is_tall), None)
+        for degrees, baseline, item in upright_word:
+            if item.is_tall:
+                reference = neighbor = item
+                tall_characters.appendleft(item)
+            elif neighbor:
+                reference = _find_on_baseline([neighbor, *tall_characters], baseline) or neighbor
+            else:
+                reference = item
+            (left, _, right, _), (_, bottom, _, top) = item.bounds, reference.bounds
             groups[degrees].append(item._replace(bounds=(left, bottom, right, top)))
     for degrees, items in groups.items():
         lines = (
@@ -64,12 +74,21 @@ def read_character_angle(text_page: pypdfium2.PdfTextPage, index: int) -> int:
 
 def _read_upright_character(
     text_page: pypdfium2.PdfTextPage, item: Character
-) -> tuple[int, Character]:
+) -> tuple[int, float, Character]:
+    """Return the angle of `item`, its upright baseline, and `item` with upright bounds."""
     degrees = read_character_angle(text_page, item.character_index)
     x, y = ctypes.c_double(), ctypes.c_double()
     raw.FPDFText_GetCharOrigin(text_page.raw, item.character_index, x, y)
     bounds = _compute_upright_bounds(item.bounds, (x.value, y.value), degrees)
-    return degrees, item._replace(bounds=bounds)
+    return degrees, rotate_point((x.value, y.value), -degrees)[1], item._replace(bounds=bounds)
+
+
+def _find_on_baseline(characters: list[Character], baseline: float) -> Character | None:
+    for item in characters:
+        _, bottom, _, top = item.bounds
+        if abs(bottom - baseline) <= _MAX_BASELINE_OFFSET_RATIO * (top - bottom):
+            return item
+    return None
 
 
 def _compute_upright_bounds(bounds: Bounds, origin: tuple[float, float], degrees: int) -> Bounds:
@@ -97,7 +116,11 @@ def _compute_line_bounds(subpath: Subpath, degrees: int) -> Bounds | None:
         # Chromium fills a rectangle with a pattern of waves. A stroked rectangle is a frame.
         and (not subpath.stroke_width or abs(points[-1][0] - points[0][0]) > length / 2)
     )
-    return (left - margin, bottom, right + margin, top) if is_straight or is_wavy else None
+    left, right = left - margin, right + margin
+    for bounds in subpath.clip_bounds:
+        xs = [rotate_point((x, y), -degrees)[0] for x in bounds[::2] for y in bounds[1::2]]
+        left, right = max(left, min(xs)), min(right, max(xs))
+    return (left, bottom, right, top) if (is_straight or is_wavy) and left <= right else None
 
 
 def _find_crossed_indices(
