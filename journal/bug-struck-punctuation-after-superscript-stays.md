@@ -11,3 +11,6 @@
 **Test.** `tests/review/test_pdf_redlines.py::test_struck_punctuation_after_a_superscript_is_omitted`.
 
 **Cost.** None known.
+
+**Open.** In Chromium's PDFs, and with a letter spacing of 1 pt, the mark can be extracted as a word of its own, which has no neighbor. It then stays, as it did before the regression.
+`test_struck_punctuation_that_is_stored_apart_from_a_superscript_is_omitted` is expected to fail.

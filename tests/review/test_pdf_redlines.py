@@ -114,3 +114,29 @@ def test_struck_punctuation_after_a_superscript_is_omitted(script, suffix):
     assert (
         read_script_line(script, 4, 3.5, 6.5, suffix) == "It is due. [Not reviewed: struck text.]"
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a word without a neighbor")
+def test_struck_punctuation_that_is_stored_apart_from_a_superscript_is_omitted():
+    assert "," not in read_script_line("th ", 4, 3.5, 6.5, ", the")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the underline crosses the subscript")
+def test_underlined_subscript_stays():
+    assert "2025" in read_script_line("2025", -4, -1.5, -1.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its strike looks like an underline")
+def test_struck_subscript_is_omitted():
+    assert "2" not in read_script_line("2", -3, 3.5, -0.5, ", or")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strike passes below the glyph")
+def test_struck_superscript_glyph_is_omitted():
+    assert "\u00b2" not in read_flowables([Paragraph("It is <strike>5 m\u00b2</strike> due.")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="punctuation follows its neighbor")
+def test_full_stop_after_covered_text_stays():
+    markup = 'It is paid by <font backColor="black">Quillon</font>. The rest is due.'
+    assert "." in read_flowables([Paragraph(markup)]).partition("The rest")[0]

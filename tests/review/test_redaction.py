@@ -525,3 +525,10 @@ def test_third_price_under_a_merged_last_header_is_replaced():
 def test_verb_before_a_described_company_stays():
     text = "2. Transfer Quillon Ltd, a company incorporated in England, to the Buyer."
     assert "Transfer" in list_redacted_texts(text)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text that is no row ends the span")
+@pytest.mark.parametrize("text", ["Optional services", "Hosting of the site."])
+def test_price_under_a_merged_last_header_is_replaced_after_a_subheading(text):
+    rows = ["Service | Price", "Hosting | EUR | 150", text, "Support | EUR | 250"]
+    assert "250" not in list_redacted_texts(*rows)[-1]
