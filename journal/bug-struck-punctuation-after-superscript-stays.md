@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Open.** In Chromium's PDFs, and with a letter spacing of 1 pt, the mark can be extracted as a word of its own, which has no neighbor. It then stays, as it did before the regression.
+**Open.** In Chromium's PDFs, with a letter spacing of 1 pt, and in LibreOffice's before a space (`pdf_struck_comma_after_superscript_stays`), the mark can be extracted as a word of its own, which has no neighbor. It then stays, as it did before the regression.
 `test_struck_punctuation_that_is_stored_apart_from_a_superscript_is_omitted` is expected to fail.

@@ -10,6 +10,7 @@ from unittest.mock import patch
 import pytest
 
 from tests.replica.test_backup import config, release  # noqa: F401
+from venire.deploy.errors import DeploymentError
 from venire.deploy.restore import restore_replica
 from venire.protocol.policy import decode_genesis
 from venire.replica.backup import write_backup
@@ -62,3 +63,12 @@ def test_start_deletes_an_interrupted_snapshot(cluster):
     cluster.start_machine(machine)
     cluster.loop.run_for(0.1)
     assert not (directory / "snapshot.tmp").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=DeploymentError, reason="the copy is renamed into place")
+def test_backup_is_restored_onto_an_empty_volume(release, config, tmp_path):
+    (volume := tmp_path / "volume").mkdir()
+    config.data_directory.mkdir(parents=True, exist_ok=True)
+    (config.data_directory / "store").symlink_to(volume)
+    restore_replica(config, release / "gateway-backup")
+    assert (volume / "CURRENT").is_file()
