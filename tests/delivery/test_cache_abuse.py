@@ -38,6 +38,20 @@ async def test_minority_with_its_own_link_version_excludes_no_cache(
     assert network.sender.get_failed_addresses() == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task's reports suffice")
+async def test_fifth_that_is_half_of_one_task_excludes_no_cache(network):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(50), await network.add_caches(1)
+    links = [network.links[key] for key in list_keys(nodes)]
+    for link in links[:10]:
+        link.version = 2
+    await network.run_task(nodes[:19])
+    for digest in list(network.sender._publisher._publications):
+        for link in links[:10]:
+            network.sender.handle_message(link, messages.CacheMiss(digest))
+    assert network.sender.get_failed_addresses() == []
+
+
 async def test_node_does_not_reopen_a_stream_that_sent_unrequested_stripes(network):
     network.start_gateway()
     [node], [cache] = await network.add_nodes(1), await network.add_caches(1)
