@@ -234,6 +234,21 @@ def test_disconnect_binds_the_bulk_items_behind_a_backlog(network, gateway):
     assert count_bound_requests(cluster, range(1_000)) == 1_000
 
 
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+def test_disconnect_drops_the_texts_of_a_large_atomic_call(network, gateway):
+    cluster, _ = network
+    unblock_tasks = block_tasks(cluster)
+    call = start_call(cluster, range(100), gateway=gateway, is_bulk=True)
+    cluster.loop.run_for(0.3)
+    call.cancel()
+    cluster.loop.run_for(0.2)
+    unblock_tasks()
+    cluster.loop.run_for(5)
+    assert count_bound_requests(cluster, range(100)) == 0
+    call = start_call(cluster, range(100), gateway=gateway, is_bulk=True)
+    assert count_statuses(cluster, call) == {"certified": 100}
+
+
 def test_queued_items_of_ended_calls_have_a_memory_limit(network, monkeypatch):
     cluster, _ = network
     service = cluster.gateways[cluster.machines["gateway-0"].process]._requests

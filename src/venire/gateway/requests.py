@@ -303,14 +303,16 @@ class RequestService:
         timer = asyncio.get_running_loop().call_later(
             max(expiry_ms - read_clock_ms(), 0) / 1000, self._expire_request, request
         )
-        self._unappended[request.key] = _UnappendedRequest({}, timer, atomic_keys, submit.is_bulk)
+        # Nobody may know the IDs of an atomic call, so its texts end with it, whatever its size.
+        outlives_call = submit.is_bulk and not atomic_keys
+        self._unappended[request.key] = _UnappendedRequest({}, timer, atomic_keys, outlives_call)
         self._binder.unbound[request.key] = request
-        if submit.is_bulk and read.is_waiting and not atomic_keys:
+        if outlives_call and read.is_waiting:
             request.is_behind_backlog = self._scheduler.has_long_backlog(
                 get_flow_key(request), submit.timeout_ms
             )
         self._driver.add_request(request)
-        if submit.is_bulk and not request.is_behind_backlog:
+        if outlives_call and not request.is_behind_backlog:
             self._binder.bind_requests([request.key])
         self._start_read(caller, read)
 
