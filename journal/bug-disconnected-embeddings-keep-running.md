@@ -10,4 +10,11 @@
 
 **Test.** `test_disconnect_drops_the_texts_of_a_large_atomic_call` in `tests/gateway/test_admission.py`.
 
-**Cost.** A retry after a disconnect computes the unfinished texts from the start, as in 0.3.0.
+**Regressions.** An independent tester, a model, found two, which smaller calls already had. The two tests after that one show them.
+
+- `overlapping_embeddings_retry_gets_503`: a retry's reads were still queued when the first call's disconnect dropped the texts. They now wait on an unbound text at once, even without a read token.
+- `bulk_items_dropped_with_embeddings_call`: a bulk item with the ID of a waiting request only read it. It now binds that request.
+
+Their scripts then passed 2 of 3 runs and 1 of 1. The failed run, beside other tests, had one 503 for too few responding nodes, which was not examined.
+
+**Cost.** A retry after a disconnect computes the unfinished texts from the start, as in 0.3.0. Like a smaller call, a large one gets 503 if its gateway is cut off for 5 s.

@@ -249,6 +249,35 @@ def test_disconnect_drops_the_texts_of_a_large_atomic_call(network, gateway):
     assert count_statuses(cluster, call) == {"certified": 100}
 
 
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+def test_retry_of_an_atomic_call_outlives_the_first_call(network, monkeypatch, gateway):
+    cluster, _ = network
+    service = cluster.gateways[cluster.machines[gateway].process]._requests
+    unblock_tasks = block_tasks(cluster)
+    first_call = start_call(cluster, range(20), gateway=gateway)
+    cluster.loop.run_for(0.1)
+    with monkeypatch.context() as patch:
+        patch.setattr(service._queue_event, "set", lambda: None)
+        retry = start_call(cluster, range(20), gateway=gateway)
+        cluster.loop.run_for(0.1)
+        first_call.cancel()
+        cluster.loop.run_for(0.1)
+    service._queue_event.set()
+    unblock_tasks()
+    assert count_statuses(cluster, retry) == {"certified": 20}
+
+
+@pytest.mark.parametrize("gateway", ["gateway-0", "gateway-2"])
+def test_bulk_item_binds_the_waiting_request_with_its_id(network, gateway):
+    cluster, _ = network
+    block_tasks(cluster)
+    start_call(cluster, range(20), gateway=gateway)
+    cluster.loop.run_for(0.1)
+    start_bulk_call(cluster, range(10), gateway=gateway)
+    cluster.loop.run_for(0.3)
+    assert count_bound_requests(cluster, range(10)) == 10
+
+
 def test_queued_items_of_ended_calls_have_a_memory_limit(network, monkeypatch):
     cluster, _ = network
     service = cluster.gateways[cluster.machines["gateway-0"].process]._requests

@@ -195,6 +195,9 @@ class RequestService:
         read = submit.read
         try:
             if self._is_known(read.request_key):
+                unappended = self._unappended.get(read.request_key)
+                if submit.is_bulk and unappended and not unappended.outlives_call:
+                    self._binder.bind_requests([read.request_key])
                 self._queue_call(caller, read)
             elif (log_time_ms := self._admit_requests(caller, submit, 1)) is None:
                 self._start_lease(read.tenant_id)[caller, read.call_id] = submit
@@ -211,7 +214,11 @@ class RequestService:
             new_keys = [key for key in keys if not self._is_known(key)]
             if not new_keys:
                 for submit in submits:
-                    self._queue_call(caller, submit.read)
+                    if submit.read.request_key in self._binder.unbound:
+                        # While its read was queued, the first call's disconnect would drop it.
+                        self._start_admitted_read(caller, submit.read)
+                    else:
+                        self._queue_call(caller, submit.read)
                 return
             if (log_time_ms := self._admit_requests(caller, submits[0], len(new_keys))) is None:
                 self._start_lease(tenant_id).update(
@@ -223,10 +230,8 @@ class RequestService:
                 if submit.read.request_key in new_key_set:
                     new_key_set.remove(submit.read.request_key)
                     self._start_request(caller, submit, log_time_ms, new_keys)
-                    continue
-                with suppress(errors.OverloadedError):  # The call is already admitted.
-                    self._rate_limits.take_read_token(tenant_id)
-                self._start_read(caller, submit.read)
+                else:
+                    self._start_admitted_read(caller, submit.read)
             # A 429 for an earlier call's request would come after this call has bound others.
             if any(map(self._binder.unbound.__contains__, keys.keys() - new_keys)):
                 self._binder.bind_requests(keys)
@@ -234,6 +239,11 @@ class RequestService:
             failure = Failure.from_error(0, error)
             for submit in submits:
                 caller.send_result(replace(failure, call_id=submit.read.call_id))
+
+    def _start_admitted_read(self, caller: Caller, read: Read) -> None:
+        with suppress(errors.OverloadedError):
+            self._rate_limits.take_read_token(read.tenant_id)
+        self._start_read(caller, read)
 
     def _update_submit(self, caller: Caller, read: Read) -> bool:
         """Return whether `read` has replaced that of a submission which awaits its admission."""
