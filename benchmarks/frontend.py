@@ -15,7 +15,7 @@ import msgspec
 import uvloop
 from aiohttp import web
 
-from venire.gateway import messages
+from venire.feed import calls as messages
 from venire.gateway.frontend import connections
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.backend import Backend
@@ -23,9 +23,9 @@ from venire.gateway.frontend.inference import InferenceRoutes
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.router import Router
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.tenants import Tenant, hash_api_key
 from venire.model.weights import DEFAULT_MODEL_PATH, load_model
 from venire.runtime import tune_garbage_collector
+from venire.tenancy.tenants import Tenant, hash_api_key
 from venire.transport.messaging import encode_message
 
 BODY = msgspec.json.encode({"request_id": "a" * 32, "text": "The supplier shall pay. " * 12})

@@ -23,10 +23,10 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.commands.history import build_accept, build_settle, write_history
+from venire.archive.follower import Follower
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
-from venire.gateway.store.follower import Follower
 from venire.protocol.entries import Commit
 from venire.replica.replica import VerifierPools
 from venire.runtime import cancel_tasks, tune_garbage_collector

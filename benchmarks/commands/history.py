@@ -28,10 +28,8 @@ from venire.cluster.bench.texts import derive_text, generate_texts
 from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.deploy.operator import OperatorDirectory
+from venire.gateway.admission.inputs import commit_input
 from venire.gateway.config import GatewayConfig
-from venire.gateway.keyring import Keyring
-from venire.gateway.secret_file import read_secrets
-from venire.gateway.store.inputs import commit_input
 from venire.ledger.ledger import Ledger
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
@@ -48,6 +46,8 @@ from venire.protocol.threshold import compute_lagrange_coefficient
 from venire.replica.config import STORE_DIRECTORY_NAME
 from venire.runtime import cancel_tasks, split_chunks
 from venire.signer.config import SignerConfig, load_signer_keys
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.secret_file import read_secrets
 
 DISHONEST_SHARE, PAUSED_SHARE, UNKNOWN_ABSENT_SHARE = 0.2, 0.04, 0.01
 # One join and one leave at this interval make 200 changes a minute.

@@ -12,8 +12,8 @@ from venire.cluster.settings import NetworkSettings, count_light_gateways
 from venire.config import load_config, write_config
 from venire.files import write_json
 from venire.gateway.config import GatewayConfig
-from venire.gateway.tenants import generate_api_key
 from venire.log.config import LogMemberConfig
+from venire.tenancy.tenants import generate_api_key
 from venire.transport.dialing import parse_address
 
 _FIRST_PORT = 7040

@@ -17,13 +17,13 @@ from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.fair_queue import FlowKey
 from venire.gateway.executor.request import UNBOUND_TIME_SHARE, Request
 from venire.gateway.executor.signatures import aggregate_votes
-from venire.gateway.keyring import Keyring
 from venire.protocol.entries import Commit, LoggedEntry
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import RULES_VERSION, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Decline, Vote
 from venire.protocol.requests import build_activation_tree
+from venire.tenancy.keyring import Keyring
 
 MODEL_ID = FAKE_MANIFEST.compute_model_id()
 _NEAR_SITES = [Site(0.05, 0, 0)]

@@ -12,19 +12,18 @@ from itertools import count, islice
 
 import msgspec
 
+from venire.archive.follower import Follower
+from venire.archive.reads.answers import AnswerReader
 from venire.clock import read_clock_ms
 from venire.config import load_config
+from venire.feed.calls import Read
+from venire.gateway.admission.inputs import commit_input
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection, deliver_message
+from venire.gateway.delivery.registrar import LedgerRegistrar
 from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.frontend.replies import build_reply
-from venire.gateway.keyring import Keyring
-from venire.gateway.messages import Read
-from venire.gateway.registrar import LedgerRegistrar
-from venire.gateway.store.answers import AnswerReader
-from venire.gateway.store.follower import Follower
-from venire.gateway.store.inputs import commit_input
 from venire.node.config import Identity
 from venire.protocol import bls, entries, messages, requests
 from venire.protocol.certificate import decode_reply
@@ -39,6 +38,7 @@ from venire.protocol.verifier import Verifier
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.service import run_service
+from venire.tenancy.keyring import Keyring
 from venire.transport.compression import compress_task, decode_claim_outputs
 
 HOSTILE_GATEWAY_NAME = "gateway-1"

@@ -5,7 +5,7 @@ import gc
 import pytest
 
 from benchmarks.frontend import build_proof, measure_cpu_time_us
-from venire.gateway import messages
+from venire.feed import calls as messages
 
 
 @pytest.mark.parametrize("status", [200, 429])

@@ -20,16 +20,16 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from tests.support.waiting import wait_until_async
 from venire.config import ConfigError
+from venire.cpu_budget import CpuBudget
 from venire.gateway.config import HttpsFiles
-from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.frontend import calls, connections, https, memory_budget, router
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.https import HttpsContext
 from venire.gateway.frontend.server import open_api_sockets
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.tenants import ApiKeyRecord, Tenant, generate_api_key, hash_api_key
 from venire.protocol.api import parse_tenant_id
 from venire.runtime import cancel_tasks
+from venire.tenancy.tenants import ApiKeyRecord, Tenant, generate_api_key, hash_api_key
 from venire.transport.authority import create_authority, issue_tls_files
 
 LARGE_BODY = Random(0).randbytes(8 << 20)

@@ -10,9 +10,9 @@ from tests.support.commands import invoke_command, list_operator_options
 from tests.support.waiting import wait_until
 from venire.client.errors import GatewayError
 from venire.client.export import export_public_log
-from venire.gateway.tenants import TenantsError, hash_api_key
 from venire.protocol.api import parse_tenant_id
 from venire.protocol.requests import compute_request_key
+from venire.tenancy.tenants import TenantsError, hash_api_key
 
 KEY_DEPENDENT_PATHS = (
     "/v1/log/rounds",

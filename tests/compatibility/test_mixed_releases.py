@@ -6,8 +6,8 @@ from tests.gateway import test_erasure_confirmation
 from tests.gateway.test_admission import network  # noqa: F401
 from tests.log.test_lifetimes import backend, encode_tenants_change  # noqa: F401
 from tests.node import test_gateway_outages
-from venire.gateway.registrar import LedgerRegistrar
-from venire.gateway.store.binder import RequestBinder
+from venire.gateway.admission.binder import RequestBinder
+from venire.gateway.delivery.registrar import LedgerRegistrar
 from venire.log.etcd.layout import WRITER_KEY_PREFIX
 from venire.log.messages import WriteId
 from venire.protocol.messages import MembershipUpdate

@@ -9,9 +9,9 @@ import pytest
 from venire.deploy.errors import DeploymentError
 from venire.deploy.keyrings import _fetch_fingerprints, load_checked_keyring, load_keyring
 from venire.deploy.tenants import TenantAdministrator
-from venire.gateway.keyring import read_record_generation
-from venire.gateway.secret_file import write_secrets
-from venire.gateway.tenants import ApiKeyRecord, Tenant, decrypt_tenants, encrypt_tenants
+from venire.tenancy.keyring import read_record_generation
+from venire.tenancy.secret_file import write_secrets
+from venire.tenancy.tenants import ApiKeyRecord, Tenant, decrypt_tenants, encrypt_tenants
 
 SECRETS = [bytes([index]) * 32 for index in range(2)]
 CREATION_TIME = datetime(2026, 1, 1, tzinfo=UTC)

@@ -14,7 +14,7 @@ from tests.deploy.test_moves import (
 )
 from tests.deploy.test_start_order import create_client
 from venire.deploy import joining, rollout
-from venire.gateway.light.addresses import SourceAddresses
+from venire.gateway.source.addresses import SourceAddresses
 
 
 def test_join_stores_the_addresses_of_the_ledger_gateways(tmp_path, monkeypatch):

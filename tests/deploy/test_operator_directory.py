@@ -8,7 +8,7 @@ from cryptography import x509
 from venire import files
 from venire.deploy import rotation
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.secret_file import unseal_secrets
+from venire.tenancy.secret_file import unseal_secrets
 from venire.transport.authority import generate_key_and_request
 
 

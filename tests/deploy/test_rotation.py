@@ -6,7 +6,7 @@ import pytest
 from venire.deploy.errors import DeploymentError
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.rotation import rotate_gateway_secret
-from venire.gateway.secret_file import read_secrets
+from venire.tenancy.secret_file import read_secrets
 
 
 def test_rotation_never_activates_a_secret_that_another_directory_delivered(tmp_path):

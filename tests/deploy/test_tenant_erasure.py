@@ -3,10 +3,10 @@ from unittest.mock import MagicMock
 
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.tenants import TenantAdministrator
-from venire.gateway.keyring import Keyring
-from venire.gateway.secret_file import read_secrets
-from venire.gateway.tenants import Tenant, decrypt_tenants, encrypt_tenants
 from venire.protocol.entries import ChangeTenants
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.secret_file import read_secrets
+from venire.tenancy.tenants import Tenant, decrypt_tenants, encrypt_tenants
 
 
 def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_path, monkeypatch):

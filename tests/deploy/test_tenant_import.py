@@ -7,11 +7,11 @@ import pytest
 from venire.deploy.errors import DeploymentError
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.tenants import TenantAdministrator
-from venire.gateway.keyring import Keyring
-from venire.gateway.secret_file import read_secrets
-from venire.gateway.tenancy.migration import FileTenant, TenantsRecord
-from venire.gateway.tenants import Tenant, decrypt_tenants
 from venire.protocol.api import StoredTenants
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.secret_file import read_secrets
+from venire.tenancy.tenants import Tenant, decrypt_tenants
+from venire.tenancy.tenants_file import FileTenant, TenantsRecord
 
 
 def test_import_needs_every_gateway_and_erases_no_future_request(tmp_path):

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.executor.stalls import LoadedCluster, count_certified
-from venire.gateway.errors import OverloadedError, UnavailableError
+from venire.feed.errors import OverloadedError, UnavailableError
 from venire.gateway.executor.effects import AppendEntry
 from venire.protocol.entries import Commit
 

@@ -8,8 +8,8 @@ from tests.system.site import open_site
 from venire.client.config import load_client_config
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.secret_file import read_secrets
 from venire.signer.config import load_signer_keys
+from venire.tenancy.secret_file import read_secrets
 
 ROLES = ("log", "signer", "gateway")
 

@@ -21,13 +21,13 @@ from venire.config import load_config
 from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.gateway.config import GatewayConfig
-from venire.gateway.secret_file import read_secrets
 from venire.log import messages as log_messages
 from venire.protocol import bls, entries, messages
 from venire.protocol.authorization import sign_join, sign_leave
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.policy import decode_genesis
 from venire.replica.messages import FetchRounds, Poll, Status, TakeSnapshot
+from venire.tenancy.secret_file import read_secrets
 from venire.transport import authority, tls
 from venire.transport.dialing import parse_address
 from venire.transport.framing import encode_frame

@@ -10,12 +10,12 @@ from tests.gateway.test_hostile_plaintext import append_accept, encrypt_encoded_
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import publish_file, start_network, store_tenant
 from tests.simulation.clients import TENANT
-from venire.gateway.compression import compress_item
-from venire.gateway.keyring import Keyring
-from venire.gateway.messages import GetUsage
-from venire.gateway.store.records import RateRecord, UsageRecord
-from venire.gateway.tenancy.migration import FileTenant, TenantsRecord
+from venire.feed.calls import GetUsage
+from venire.feed.records import RateRecord, UsageRecord
 from venire.protocol.entries import PutRecord, encode_record
+from venire.tenancy.compression import compress_item
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants_file import FileTenant, TenantsRecord
 
 pytestmark = pytest.mark.parametrize("seed", SEEDS)
 

@@ -9,12 +9,12 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
-from venire.gateway import detached_calls
-from venire.gateway.errors import OverloadedError, PrunedError
+from venire.feed.calls import Submit
+from venire.feed.errors import OverloadedError, PrunedError
+from venire.gateway.admission import detached_calls
+from venire.gateway.admission.service import RequestService
 from venire.gateway.executor import scheduler
-from venire.gateway.light.calls import RemoteCalls
-from venire.gateway.messages import Submit
-from venire.gateway.requests import RequestService
+from venire.gateway.source.calls import RemoteCalls
 from venire.protocol.api import Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.entries import Accept, decode_record

@@ -6,7 +6,7 @@ from contextlib import aclosing
 import pytest
 
 from tests.simulation.clients import TENANT
-from venire.gateway.errors import OverloadedError
+from venire.feed.errors import OverloadedError
 from venire.gateway.executor import scheduler
 from venire.gateway.executor.scheduler import Scheduler
 from venire.protocol.api import Submission

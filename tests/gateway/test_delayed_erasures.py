@@ -8,10 +8,10 @@ from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tombstones import assert_tombstone, delete_requests
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LogConnection
-from venire.gateway.errors import PrunedError, UnavailableError
-from venire.gateway.messages import EraseRequest
+from venire.archive.operations import LedgerOperations
+from venire.feed.calls import EraseRequest
+from venire.feed.errors import PrunedError, UnavailableError
 from venire.gateway.operations import OperationService
-from venire.gateway.store.operations import LedgerOperations
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record
 

@@ -5,6 +5,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from venire.feed.interface import OutcomeCounts
+from venire.feed.peer_errors import SignerMonitor
 from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.monitoring import traffic
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service, remove_symptoms
@@ -12,8 +14,6 @@ from venire.gateway.monitoring.history_file import HistoryFile
 from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.overview import HISTORY_SAMPLE_COUNT, Traffic
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.store.interface import OutcomeCounts
-from venire.gateway.store.peer_errors import SignerMonitor
 from venire.protocol.api import Diagnosis, RoleStatus
 from venire.protocol.policy import GatewaySpec
 

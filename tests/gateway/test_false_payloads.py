@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway.test_takeover import submit_without_tasks
-from venire.gateway.errors import UnavailableError
-from venire.gateway.store.follower import Follower
+from venire.archive.follower import Follower
+from venire.feed.errors import UnavailableError
 from venire.protocol.entries import Accept, Settle, hash_payload
 from venire.protocol.payloads import decode_itemized_payload, hash_items
 

@@ -3,12 +3,12 @@
 import asyncio
 
 from tests.simulation.clients import TENANT
-from venire.gateway.messages import CheckReadiness, GetLogHead, ReadLog
+from venire.archive.reads.public_log import PublicLog
+from venire.feed.calls import CheckReadiness, GetLogHead, ReadLog
+from venire.feed.lease import LEASE_WAIT_S
+from venire.gateway.admission.rate_limits import RateLimits
+from venire.gateway.admission.service import RequestService
 from venire.gateway.operations import OperationService
-from venire.gateway.requests import RequestService
-from venire.gateway.store.lease import LEASE_WAIT_S
-from venire.gateway.store.public_log import PublicLog
-from venire.gateway.tenancy.rate_limits import RateLimits
 from venire.protocol.messages import Task
 
 

@@ -8,13 +8,13 @@ import zstandard
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import put_record, start_network, store_tenant
 from tests.simulation.clients import TENANT
-from venire.gateway import keyring as keyring_module
-from venire.gateway.keyring import Keyring
-from venire.gateway.store.records import RateRecord
+from venire.feed.records import RateRecord
 from venire.protocol.entries import Accept, encode_record, hash_payload
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
 from venire.protocol.requests import compute_input_commitment, compute_request_key
+from venire.tenancy import keyring as keyring_module
+from venire.tenancy.keyring import Keyring
 
 
 def encrypt_encoded_items(keyring, items, tenants=b"\x80"):

@@ -1,7 +1,7 @@
 from datetime import UTC, datetime
 
 from tests.gateway.test_tenant_directory import start_network, store_tenant
-from venire.gateway.tenants import ApiKeyRecord, hash_api_key
+from venire.tenancy.tenants import ApiKeyRecord, hash_api_key
 
 
 def test_key_expires_at_gateways_whose_wall_clocks_are_late():

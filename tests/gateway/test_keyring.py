@@ -4,13 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from venire.config import ConfigError
-from venire.gateway import compression
-from venire.gateway.keyring import Keyring, UnreadablePayloadError
-from venire.gateway.secret_file import read_secrets, write_secrets
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.payloads import decode_itemized_payload, hash_items
 from venire.protocol.requests import build_activation_tree, compute_input_commitment
+from venire.tenancy import compression
+from venire.tenancy.keyring import Keyring, UnreadablePayloadError
+from venire.tenancy.secret_file import read_secrets, write_secrets
 
 TEXTS = [b"", b"short", b"x" * MAX_TEXT_SIZE_BYTES]
 TENANT_IDS = [b"a" * 16, b"b" * 16, b"a" * 16]

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.simulation.cluster import SimulatedCluster
+from venire.feed import messages as feed_messages
 from venire.gateway import children
-from venire.gateway.store import feed_messages
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.messages import Task
 

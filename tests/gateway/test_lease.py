@@ -6,8 +6,8 @@ from tests.gateway.test_light import alter_rounds, call_gateway, cluster  # noqa
 from tests.gateway.test_tenant_directory import retire_second_gateway
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LOG_NAME
-from venire.gateway.store import lease
-from venire.gateway.store.lease import LEASE_DURATION_S, LEASE_WAIT_S
+from venire.feed import lease
+from venire.feed.lease import LEASE_DURATION_S, LEASE_WAIT_S
 
 # ruff: noqa: F811
 

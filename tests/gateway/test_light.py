@@ -6,17 +6,17 @@ from msgspec.structs import replace
 from tests.simulation.clients import TENANT
 from tests.simulation.cluster import SimulatedCluster
 from tests.support.network import TENANT_ID
-from venire.gateway.keyring import Keyring
-from venire.gateway.light.store import RemoteStore
-from venire.gateway.store.feed import _FeedConnection
-from venire.gateway.store.feed_messages import FeedRound
-from venire.gateway.store.takeover import Takeover
-from venire.gateway.tenants import encrypt_tenants
+from venire.archive.feed_server import _FeedConnection
+from venire.archive.takeover import Takeover
+from venire.feed.messages import FeedRound
+from venire.gateway.source.rounds import RemoteStore
 from venire.ledger.schema import Outcome, SharedRecord
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import Accept, Commit, Settle, encode_record
 from venire.protocol.messages import Task
 from venire.protocol.requests import compute_request_key
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import encrypt_tenants
 
 
 @pytest.fixture

@@ -11,11 +11,11 @@ from tests.gateway import test_light
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import change_policy, store_tenant
 from tests.simulation.clients import TENANT
-from venire.gateway import messages
-from venire.gateway.errors import UnavailableError
+from venire.archive.feed_server import _FeedConnection
+from venire.feed import calls as messages
+from venire.feed.errors import UnavailableError
+from venire.feed.messages import BoundKeys, LedgerHeartbeat, LookUpKeys
 from venire.gateway.frontend.operations import OperationRoutes
-from venire.gateway.store.feed import _FeedConnection
-from venire.gateway.store.feed_messages import BoundKeys, LedgerHeartbeat, LookUpKeys
 from venire.protocol.api import GatewayStatus, LogHead
 from venire.protocol.messages import Task
 
@@ -127,7 +127,7 @@ def test_restarted_light_gateway_dials_the_latest_addresses(cluster, clients, li
     change_policy(cluster, gateways=(first, replace(second, peer_address="moved.invalid:1"), own))
     light.process.crash()
     addresses = set()
-    monkeypatch.setattr("venire.gateway.light.sources.dial_peer", record_address)
+    monkeypatch.setattr("venire.gateway.source.connections.dial_peer", record_address)
     cluster.start_machine(light)
     cluster.loop.run_for(1)
     assert addresses == {first.peer_address, "moved.invalid:1"}

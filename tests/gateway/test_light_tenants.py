@@ -18,16 +18,16 @@ from tests.gateway.test_tenant_directory import (
     store_tenant,
 )
 from tests.simulation.clients import TENANT
-from venire.gateway.keyring import Keyring
-from venire.gateway.store.feed import _FeedConnection
-from venire.gateway.store.feed_messages import TenantsProof
-from venire.gateway.tenancy.directory import TenantDirectory
-from venire.gateway.tenants import encrypt_tenants
+from venire.archive.feed_server import _FeedConnection
+from venire.feed.messages import TenantsProof
+from venire.feed.tenant_directory import TenantDirectory
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol import ed25519
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import ChangeTenants, encode_record, redact_round
 from venire.protocol.errors import VerificationError
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import encrypt_tenants
 
 
 @pytest.mark.parametrize("is_rotated", [False, True])

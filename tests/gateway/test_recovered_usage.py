@@ -10,7 +10,7 @@ from tests.gateway.test_usage import erase_request, read_request_count, read_tot
 from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import DiskStore
-from venire.gateway.store.records import UsageRecord
+from venire.feed.records import UsageRecord
 
 network = test_usage.network
 

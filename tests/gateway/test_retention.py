@@ -5,11 +5,11 @@ from unittest.mock import patch
 import pytest
 
 from tests.simulation.storage import LOG_NAME
-from venire.gateway.keyring import Keyring
-from venire.gateway.tenants import Tenant, encrypt_tenants
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import Accept, encode_record, hash_payload
 from venire.protocol.payloads import hash_items
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import Tenant, encrypt_tenants
 
 
 def create_tenants(retentions_ms):

@@ -5,7 +5,7 @@ import pytest
 from cryptography import x509
 
 from venire.config import ConfigError
-from venire.gateway.secret_file import SecretFile, read_secrets, seal_secrets, write_secrets
+from venire.tenancy.secret_file import SecretFile, read_secrets, seal_secrets, write_secrets
 from venire.transport.authority import create_authority, issue_tls_files
 
 SECRETS = [bytes([index]) * 32 for index in range(3)]

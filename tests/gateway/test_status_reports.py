@@ -11,13 +11,13 @@ import pytest
 
 from tests.gateway.test_diagnosis import FakeGateway
 from tests.gateway.test_tenant_directory import start_network
-from venire.gateway.health import Health
+from venire.feed.interface import OutcomeCounts
+from venire.feed.peer_errors import NO_RESPONSE
 from venire.gateway.monitoring import status
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service
+from venire.gateway.monitoring.health import Health
 from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.store.interface import OutcomeCounts
-from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.policy import GatewaySpec
 from venire.replica import processes
 from venire.runtime import cancel_tasks

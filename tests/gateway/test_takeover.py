@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LOG_NAME
-from venire.gateway.store.follower import Follower
-from venire.gateway.store.takeover import Takeover
+from venire.archive.follower import Follower
+from venire.archive.takeover import Takeover
 from venire.protocol.entries import Accept, Settle, decode_record
 from venire.protocol.messages import Task
 

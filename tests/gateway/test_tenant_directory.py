@@ -11,12 +11,9 @@ from msgspec.structs import replace
 from tests.gateway.test_light import alter_rounds, call_gateway
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
-from venire.gateway.keyring import Keyring
-from venire.gateway.store import eraser
-from venire.gateway.store.records import RateRecord, UsageRecord
-from venire.gateway.tenancy.migration import FileTenant, TenantsRecord, convert_tenants
-from venire.gateway.tenancy.usage import compute_shard, derive_usage_key
-from venire.gateway.tenants import ApiKeyRecord, encrypt_tenants, hash_api_key
+from venire.archive.erasure import eraser
+from venire.archive.usage import compute_shard, derive_usage_key
+from venire.feed.records import RateRecord, UsageRecord
 from venire.ledger.schema import SharedRecord
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import (
@@ -27,6 +24,9 @@ from venire.protocol.entries import (
     encode_record,
     hash_payload,
 )
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import ApiKeyRecord, encrypt_tenants, hash_api_key
+from venire.tenancy.tenants_file import FileTenant, TenantsRecord, convert_tenants
 
 KEY_NAMES = ("first", "second", "planted")
 FIRST, SECOND, PLANTED = (

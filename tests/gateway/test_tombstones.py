@@ -11,9 +11,10 @@ from tests.gateway.test_tenant_directory import start_network, store_tenant
 from tests.gateway.test_usage import read_request_count
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LogConnection
-from venire.gateway.errors import OverloadedError, PrunedError, UnknownRequestError
-from venire.gateway.store import answers, unbound_keys
-from venire.gateway.store.feed_messages import LightHeartbeat, LookUpKeys
+from venire.archive.erasure import unbound_keys
+from venire.archive.reads import answers
+from venire.feed.errors import OverloadedError, PrunedError, UnknownRequestError
+from venire.feed.messages import LightHeartbeat, LookUpKeys
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record
 from venire.replica.messages import FindUnboundKeys, Status

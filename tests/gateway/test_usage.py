@@ -13,14 +13,14 @@ from tests.gateway.test_tenant_directory import change_policy, start_network, st
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import LOG_NAME, DiskStore, LogConnection
-from venire.gateway.keyring import Keyring
-from venire.gateway.messages import GetUsage
-from venire.gateway.store.records import UsageRecord
-from venire.gateway.tenancy.bindings import UnpublishedUsage
-from venire.gateway.tenancy.usage import UsageMeter, compute_shard
+from venire.archive.usage import UsageMeter, compute_shard
+from venire.archive.usage_counter import UnpublishedUsage
+from venire.feed.calls import GetUsage
+from venire.feed.records import UsageRecord
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record, encode_record
 from venire.replica.messages import ErasedUsage
+from venire.tenancy.keyring import Keyring
 
 
 @pytest.fixture

@@ -10,9 +10,8 @@ from tests.support.network import TENANT_ID, InMemoryNetwork
 from tests.support.signed_log import create_log
 from tests.support.store import MemoryStore
 from tests.support.waiting import wait_until_async
-from venire.gateway.errors import PrunedError
-from venire.gateway.keyring import UnreadablePayloadError
-from venire.gateway.store.eraser import build_reseal
+from venire.archive.erasure.eraser import build_reseal
+from venire.feed.errors import PrunedError
 from venire.ledger.erasure import is_authentic_payload
 from venire.ledger.history import read_stored_rounds
 from venire.ledger.ledger import Ledger
@@ -21,6 +20,7 @@ from venire.ledger.sweeps import drop_pruned_outputs, drop_version_1_copies
 from venire.protocol.entries import Accept, Erase, ErasureTarget, Sync
 from venire.protocol.payloads import encode_mask
 from venire.protocol.requests import compute_request_key
+from venire.tenancy.keyring import UnreadablePayloadError
 
 
 @pytest.fixture(params=[1, 2])

@@ -13,7 +13,7 @@ from tests.simulation.sockets import read_message_type
 from tests.support.network import TENANT_ID
 from tests.support.signed_log import is_valid_entry
 from tests.support.store import MemoryStore
-from venire.gateway.errors import ConflictError, UnknownRequestError
+from venire.feed.errors import ConflictError, UnknownRequestError
 from venire.gateway.executor.failure_detector import NodeState
 from venire.gateway.executor.request import Request
 from venire.ledger.ledger import Ledger

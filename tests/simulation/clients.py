@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import msgspec
 
 from tests.support.network import TENANT_ID
-from venire.gateway.errors import RequestError
-from venire.gateway.tenants import Tenant
+from venire.feed.errors import RequestError
 from venire.protocol.api import Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
+from venire.tenancy.tenants import Tenant
 
 TENANT = Tenant("simulated", TENANT_ID, [])
 # The last one is bulk work.

@@ -15,11 +15,11 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.storage import LogConnection
 from tests.support.fakes import FakeEngine, use_fake_curve
 from tests.support.substitution import substitute
-from venire.gateway import messages
+from venire.feed import calls as messages
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.server import open_api_sockets, serve_api
 from venire.gateway.gateway import LedgerGateway
-from venire.gateway.light.gateway import LightGateway
+from venire.gateway.light_gateway import LightGateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
 from venire.model.weights import read_shipped_model_id

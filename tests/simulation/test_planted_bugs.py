@@ -8,12 +8,12 @@ import pytest
 from tests.simulation import scenario
 from tests.simulation.scenario import Scenario, run_scenario
 from tests.simulation.storage import DiskStore
+from venire.archive.follower import Follower
+from venire.archive.reads.answers import AnswerReader
+from venire.feed.calls import Answer
+from venire.gateway.admission.service import RequestService
 from venire.gateway.executor.executor import Executor
 from venire.gateway.executor.failure_detector import FailureDetector, NodeState
-from venire.gateway.messages import Answer
-from venire.gateway.requests import RequestService
-from venire.gateway.store.answers import AnswerReader
-from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import Ledger
 from venire.ledger.requests import RequestRegistry
 from venire.ledger.store import Table

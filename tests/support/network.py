@@ -14,17 +14,16 @@ import msgspec
 
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
+from venire.archive.reads.answers import AnswerReader
 from venire.cluster.dishonest.forgeries import forge_result
+from venire.feed.calls import Read
+from venire.gateway.admission import binder
 from venire.gateway.executor import effects
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.request import Request
 from venire.gateway.frontend.replies import build_reply
-from venire.gateway.keyring import Keyring
-from venire.gateway.messages import Read
-from venire.gateway.store import binder
-from venire.gateway.store.answers import AnswerReader
 from venire.node.engines import load_shipped_engine
 from venire.node.execution import run_task, sign_result
 from venire.protocol.certificate import Reply
@@ -32,6 +31,7 @@ from venire.protocol.header import SignedHeader
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.requests import compute_input_commitment, compute_request_key
 from venire.protocol.verifier import Verifier
+from venire.tenancy.keyring import Keyring
 
 TENANT_ID = bytes(range(16))
 _TIMER_INTERVAL_MS = 5

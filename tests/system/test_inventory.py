@@ -24,10 +24,10 @@ from venire.deploy.enrollment import create_unverified_context
 from venire.deploy.operator import OperatorDirectory
 from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json
-from venire.gateway.secret_file import read_secrets
 from venire.node.config import Identity
 from venire.protocol.invitation import decode_invitation
 from venire.signer.config import load_signer_keys
+from venire.tenancy.secret_file import read_secrets
 from venire.transport.authority import issue_tls_files
 from venire.transport.dialing import parse_address
 

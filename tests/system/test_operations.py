@@ -19,11 +19,11 @@ from tests.system.helpers import (
 from venire.client.errors import AuthenticationError, GatewayError, PrunedError
 from venire.cluster.layout import ClusterError
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.keyring import Keyring
 from venire.model.weights import build_model, load_model, save_model
 from venire.node.signals import STATUS_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.requests import compute_request_key
+from venire.tenancy.keyring import Keyring
 from venire.transport.dialing import parse_address
 from venire.transport.revocation import RevocationSet
 

@@ -17,10 +17,10 @@ from tests.system.helpers import (
 from venire.deploy.errors import DeploymentError
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
-from venire.gateway.keyring import Keyring
-from venire.gateway.secret_file import read_secrets
-from venire.gateway.tenants import TenantsError, encrypt_tenants
 from venire.protocol.authorization import sign_tenants
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.secret_file import read_secrets
+from venire.tenancy.tenants import TenantsError, encrypt_tenants
 
 
 def flip_last_bit(path):

@@ -101,8 +101,8 @@ class ClusterDirectory:
         have the form of `--set`. A stopped cluster with the same options is kept as it is.
         """
         from venire.cluster.provisioning import Provisioner, load_named_models
-        from venire.gateway.tenants import generate_api_key
         from venire.log.etcd.install import find_or_install_etcd
+        from venire.tenancy.tenants import generate_api_key
 
         strategies = assign_strategies(node_count, dishonest_share, strategy)
         if cache_count > node_count:

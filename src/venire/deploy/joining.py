@@ -20,8 +20,7 @@ from venire.deploy.network import RemoteNetwork
 from venire.deploy.services import is_process_ready, is_share_missing, restart_unit
 from venire.files import create_directory, write_file_atomically
 from venire.gateway.config import GatewayConfig
-from venire.gateway.light.addresses import SourceAddresses
-from venire.gateway.secret_file import unseal_secrets, write_secrets
+from venire.gateway.source.addresses import SourceAddresses
 from venire.log.config import LogMemberConfig
 from venire.protocol.policy import Genesis, decode_genesis
 from venire.restart_approval import (
@@ -30,6 +29,7 @@ from venire.restart_approval import (
     write_restart_approval,
 )
 from venire.signer.config import SignerConfig, load_signer_keys
+from venire.tenancy.secret_file import unseal_secrets, write_secrets
 
 _PROBE_INTERVAL_S: Final = 0.1
 

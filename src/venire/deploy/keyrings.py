@@ -8,9 +8,9 @@ from typing import Final
 
 from venire.deploy.errors import DeploymentError
 from venire.deploy.network import RemoteNetwork
-from venire.gateway.keyring import Keyring, UnreadablePayloadError, read_record_generation
-from venire.gateway.secret_file import check_fingerprints, read_fingerprints, read_secrets
 from venire.protocol.policy import Policy
+from venire.tenancy.keyring import Keyring, UnreadablePayloadError, read_record_generation
+from venire.tenancy.secret_file import check_fingerprints, read_fingerprints, read_secrets
 
 UNCHECKED_SECRET_ERROR: Final = (
     "cannot check gateway.secret: no majority of the gateways that respond reports the same "

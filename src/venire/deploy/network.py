@@ -20,7 +20,7 @@ from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.status import fetch_statuses
 from venire.deploy.errors import DeploymentError
-from venire.gateway.store.lease import LEASE_WAIT_S
+from venire.feed.lease import LEASE_WAIT_S
 from venire.protocol.api import (
     AppliedEntry,
     GatewayProgress,

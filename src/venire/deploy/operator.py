@@ -13,12 +13,12 @@ from cryptography import x509
 
 from venire.deploy.errors import DeploymentError
 from venire.files import create_directory, read_json, write_file_atomically, write_json
-from venire.gateway.keyring import SECRET_SIZE_BYTES
-from venire.gateway.secret_file import write_secrets
 from venire.protocol import ed25519
 from venire.protocol.encoding import Record
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import Genesis, Policy
+from venire.tenancy.keyring import SECRET_SIZE_BYTES
+from venire.tenancy.secret_file import write_secrets
 from venire.transport.authority import (
     Authority,
     create_authority,

@@ -38,10 +38,10 @@ from venire.deploy.operator import OperatorDirectory
 from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.services import CONFIG_TYPES
 from venire.files import read_json, write_file_atomically, write_json
-from venire.gateway.secret_file import read_secrets, seal_secrets
 from venire.protocol.api import GatewayStatus
 from venire.protocol.policy import Policy
 from venire.protocol.threshold import compute_threshold
+from venire.tenancy.secret_file import read_secrets, seal_secrets
 
 _INVITE_VALIDITY_S: Final = 7 * 86_400
 _REPORT_INTERVAL_S: Final = 15.0

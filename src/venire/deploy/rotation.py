@@ -6,10 +6,10 @@ from typing import TYPE_CHECKING, Final
 from venire.deploy.errors import DeploymentError
 from venire.deploy.keyrings import load_checked_keyring
 from venire.files import write_file_atomically
-from venire.gateway.keyring import SECRET_SIZE_BYTES
-from venire.gateway.secret_file import read_secrets, seal_secrets, write_secrets
 from venire.protocol import ed25519
 from venire.protocol.policy import Policy
+from venire.tenancy.keyring import SECRET_SIZE_BYTES
+from venire.tenancy.secret_file import read_secrets, seal_secrets, write_secrets
 
 if TYPE_CHECKING:
     from venire.deploy.changes import Administrator

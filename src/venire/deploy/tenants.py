@@ -20,9 +20,11 @@ from venire.deploy.keyrings import (
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.errors import VenireError
-from venire.gateway.keyring import Keyring, UnreadablePayloadError
-from venire.gateway.tenancy.migration import TenantsRecord, convert_tenants
-from venire.gateway.tenants import (
+from venire.protocol.api import parse_tenant_id
+from venire.protocol.authorization import sign_tenants
+from venire.protocol.entries import ChangeTenants
+from venire.tenancy.keyring import Keyring, UnreadablePayloadError
+from venire.tenancy.tenants import (
     ApiKeyRecord,
     Tenant,
     TenantsError,
@@ -31,9 +33,7 @@ from venire.gateway.tenants import (
     generate_api_key,
     hash_api_key,
 )
-from venire.protocol.api import parse_tenant_id
-from venire.protocol.authorization import sign_tenants
-from venire.protocol.entries import ChangeTenants
+from venire.tenancy.tenants_file import TenantsRecord, convert_tenants
 
 Result = TypeVar("Result")
 

@@ -2,9 +2,9 @@
 
 from functools import partial
 
-from venire.gateway.messages import Call, Caller, EraseRequest, Perform
+from venire.feed.calls import Call, Caller, EraseRequest, Perform
+from venire.gateway.admission.service import RequestService
 from venire.gateway.operations import OperationService
-from venire.gateway.requests import RequestService
 
 
 class CallRouter:

@@ -7,6 +7,7 @@ from typing import Final, Protocol
 
 from venire.clock import read_clock_ms
 from venire.gateway.delivery.links import Link, deliver_message
+from venire.gateway.delivery.registrar import Registrar
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.executor import effects
 from venire.gateway.executor.announcements import BatchAnnouncement
@@ -15,7 +16,6 @@ from venire.gateway.executor.executor import MAINTENANCE_INTERVAL_MS, Executor, 
 from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.request import Request
 from venire.gateway.executor.statistics import BatchStatistics
-from venire.gateway.registrar import Registrar
 from venire.protocol import messages
 from venire.protocol.entries import Entry, Settle
 from venire.protocol.epochs import Epoch

@@ -15,10 +15,10 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
+from venire.feed.interface import Store
 from venire.gateway.config import GatewayConfig
 from venire.gateway.driver import Driver
 from venire.gateway.executor.announcements import MAX_PREFIXES_SIZE_BYTES, BatchAnnouncement
-from venire.gateway.store.interface import Store
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_REFERENCE_SIZE
 from venire.protocol.messages import Message
 from venire.replica.messages import SubscribeFailures

@@ -5,7 +5,7 @@ from typing import Final
 
 import msgspec
 
-from venire.gateway import messages
+from venire.feed import calls as messages
 from venire.gateway.children import ChildConnection
 from venire.transport.batching import BatchSender
 

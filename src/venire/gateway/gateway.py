@@ -14,38 +14,37 @@ from typing import Any, Final, NamedTuple
 
 from prometheus_client import CollectorRegistry
 
+from venire.archive.erasure.eraser import Eraser
+from venire.archive.erasure.unbound_keys import UnboundKeyFinder
+from venire.archive.feed_server import FeedServer
+from venire.archive.follower import Follower
+from venire.archive.operations import LedgerOperations
+from venire.archive.reads.answers import AnswerReader
+from venire.archive.reads.barriers import LedgerReads
+from venire.archive.takeover import Takeover
+from venire.archive.usage import UsageMeter, UsagePublisher
+from venire.feed.calls import CallHandler, Settings
+from venire.feed.interface import Operations, Reads, RoundUpdate, Store
+from venire.feed.lease import read_boot_time_ms
+from venire.feed.records import SharedRecords
+from venire.feed.tenant_directory import TenantDirectory
+from venire.gateway.admission.binder import RequestBinder
+from venire.gateway.admission.rate_limits import RateLimits
+from venire.gateway.admission.service import RequestService
 from venire.gateway.call_router import CallRouter
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.links import RelayConnection
+from venire.gateway.delivery.registrar import LedgerRegistrar, Registrar
 from venire.gateway.delivery.sender import TaskSender
 from venire.gateway.driver import Driver
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.failure_reports import ReportExchange
 from venire.gateway.frontend_connection import FrontendConnection
-from venire.gateway.health import Health
-from venire.gateway.messages import CallHandler, Settings
+from venire.gateway.monitoring.health import Health
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
-from venire.gateway.registrar import LedgerRegistrar, Registrar
-from venire.gateway.requests import RequestService
-from venire.gateway.secret_file import SecretFile
-from venire.gateway.store.answers import AnswerReader
-from venire.gateway.store.binder import RequestBinder
-from venire.gateway.store.eraser import Eraser
-from venire.gateway.store.feed import FeedServer
-from venire.gateway.store.follower import Follower
-from venire.gateway.store.interface import Operations, Reads, RoundUpdate, Store
-from venire.gateway.store.lease import read_boot_time_ms
-from venire.gateway.store.operations import LedgerOperations
-from venire.gateway.store.reads import LedgerReads
-from venire.gateway.store.records import SharedRecords
-from venire.gateway.store.takeover import Takeover
-from venire.gateway.store.unbound_keys import UnboundKeyFinder
-from venire.gateway.tenancy.directory import TenantDirectory
-from venire.gateway.tenancy.rate_limits import RateLimits
-from venire.gateway.tenancy.usage import UsageMeter, UsagePublisher
 from venire.protocol.api import GatewayProgress
 from venire.protocol.header import SignedHeader
 from venire.protocol.policy import decode_genesis
@@ -53,6 +52,7 @@ from venire.replica.metrics import register_replica_metrics
 from venire.replica.peers import PeerMesh
 from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
+from venire.tenancy.secret_file import SecretFile
 
 _HEALTH_INTERVAL_S: Final = 0.05
 # Other gateways take over whatever is still pending this long after a shutdown began.

@@ -4,7 +4,7 @@ from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.relay import fork_relays
 from venire.gateway.frontend.server import fork_frontends
 from venire.gateway.gateway import ChildProcesses, LedgerGateway
-from venire.gateway.light.gateway import LightGateway
+from venire.gateway.light_gateway import LightGateway
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.model.weights import read_shipped_model_id
 from venire.protocol.policy import decode_genesis

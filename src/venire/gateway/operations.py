@@ -7,14 +7,14 @@ import msgspec
 from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.registry import Collector
 
-from venire.gateway import messages
-from venire.gateway.cpu_budget import CpuBudget
-from venire.gateway.errors import UnavailableError
-from venire.gateway.health import Health
+from venire.cpu_budget import CpuBudget
+from venire.feed import calls as messages
+from venire.feed.errors import UnavailableError
+from venire.feed.interface import Operations
+from venire.feed.tenant_directory import TenantDirectory
+from venire.gateway.monitoring.health import Health
 from venire.gateway.monitoring.metrics import OverviewCollector, StatusCollector
 from venire.gateway.monitoring.status import StatusReporter
-from venire.gateway.store.interface import Operations
-from venire.gateway.tenancy.directory import TenantDirectory
 from venire.protocol.api import GatewayProgress, NetworkStatus
 from venire.runtime import BackgroundTasks
 

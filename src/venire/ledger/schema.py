@@ -148,7 +148,7 @@ class Tables:
         self.outcomes = Table(buffer, OUTCOME_PREFIX, cast("type[Outcome | int]", Outcome | int))
         # By name: how far one of this replica's background scans has come.
         self.cursors = Table(buffer, b"X", int)
-        # By log position, at gateways only, and encrypted. See `venire.gateway.tenancy.bindings`.
+        # By log position, at gateways only, and encrypted. See `venire.archive.usage_counter`.
         self.unpublished_usage = Table(buffer, b"B", bytes)
         # By commitment.
         self.open_commits = ResidentTable(Table(buffer, b"k", CommitLocation))

@@ -12,7 +12,7 @@ from venire.cli.admin import _options
 
 if TYPE_CHECKING:
     from venire.deploy.changes import Administrator
-    from venire.gateway.tenants import Tenant
+    from venire.tenancy.tenants import Tenant
 
 _add_rate_limit = click.option(
     "--requests-per-minute", type=click.IntRange(1), help="The limit at all gateways together."

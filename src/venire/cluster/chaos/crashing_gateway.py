@@ -11,10 +11,10 @@ from pathlib import Path
 from typing import Final
 from unittest.mock import patch
 
+from venire.archive.follower import Follower
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.gateway.main import run_gateway
-from venire.gateway.store.follower import Follower
 from venire.ledger.ledger import CompletedRound
 from venire.protocol.entries import Accept, Commit, Entry, Settle
 

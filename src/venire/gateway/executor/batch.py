@@ -21,7 +21,6 @@ from venire.gateway.executor.request import TASK_OVERHEAD_MS
 from venire.gateway.executor.scheduler import BatchPlan, Scheduler
 from venire.gateway.executor.window import Stage
 from venire.gateway.executor.workers import WorkerPool
-from venire.gateway.keyring import Keyring
 from venire.protocol.bls import find_invalid_statements
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
@@ -35,6 +34,7 @@ from venire.protocol.messages import Task, TaskReply
 from venire.protocol.payloads import hash_items
 from venire.protocol.quorum import compute_dishonest_count, get_quorum_rule
 from venire.protocol.requests import build_input_tree
+from venire.tenancy.keyring import Keyring
 
 # The wait for a round or a signature job, which exceeds a failover of the log.
 _LOG_TIMEOUT_MS: Final = 5_000

@@ -7,9 +7,9 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Final, NamedTuple
 
+from venire.feed.lease import NO_LEASE_DETAIL, read_boot_time_ms
 from venire.gateway.frontend.problems import HttpError
-from venire.gateway.store.lease import NO_LEASE_DETAIL, read_boot_time_ms
-from venire.gateway.tenants import Tenant, hash_api_key
+from venire.tenancy.tenants import Tenant, hash_api_key
 
 
 class Identity(NamedTuple):

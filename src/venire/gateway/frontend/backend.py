@@ -8,9 +8,9 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from venire.gateway import messages
+from venire.feed import calls as messages
+from venire.feed.errors import UnavailableError
 from venire.gateway.children import Ping, ProcessConnection
-from venire.gateway.errors import UnavailableError
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.models import ModelCatalog
 from venire.transport.batching import BatchSender

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from venire.errors import VenireError
-from venire.gateway.errors import UnavailableError
+from venire.feed.errors import UnavailableError
 from venire.gateway.frontend.calls import Call
 from venire.gateway.frontend.models import ModelCatalog, UnknownModelError
 from venire.gateway.frontend.problems import HttpError

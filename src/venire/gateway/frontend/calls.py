@@ -8,10 +8,10 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 
-from venire.gateway.cpu_budget import CpuBudget
+from venire.cpu_budget import CpuBudget
 from venire.gateway.frontend.memory_budget import Reservation
-from venire.gateway.tenants import Tenant
 from venire.protocol.api import InvalidRequestError
+from venire.tenancy.tenants import Tenant
 
 Body = TypeVar("Body")
 

@@ -9,7 +9,7 @@ from typing import Final
 
 from aiohttp import web
 
-from venire.gateway import messages
+from venire.feed import calls as messages
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import JSON_TYPE, Call, Route, create_probe_route, send_body
 from venire.gateway.monitoring.overview import Overview, Traffic

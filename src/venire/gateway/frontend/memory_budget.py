@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Final, Self
 
-from venire.gateway.errors import OverloadedError
+from venire.feed.errors import OverloadedError
 
 # A call that has waited this long in all for its client gives way to a new call of its tenant.
 _STALL_TIMEOUT_S: Final = 1.0

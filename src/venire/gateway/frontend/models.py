@@ -2,10 +2,10 @@
 
 import re
 
-from venire.gateway.errors import UnavailableError
-from venire.gateway.tenants import Tenant
+from venire.feed.errors import UnavailableError
 from venire.protocol.api import InvalidRequestError, ModelDescription
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Policy
+from venire.tenancy.tenants import Tenant
 
 
 class UnknownModelError(InvalidRequestError):

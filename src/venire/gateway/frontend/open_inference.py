@@ -7,12 +7,12 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
+from venire.feed.calls import CheckReadiness
 from venire.gateway.frontend import batches, calls, tensors
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import Call, Route, build_json_response
 from venire.gateway.frontend.requests import RequestClient
 from venire.gateway.frontend.tensors import InferenceRequest, InferenceResponse, Tensor
-from venire.gateway.messages import CheckReadiness
 from venire.protocol import api
 from venire.protocol.manifest import ModelManifest
 

@@ -7,8 +7,8 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
-from venire.gateway import messages
-from venire.gateway.errors import ForbiddenError
+from venire.feed import calls as messages
+from venire.feed.errors import ForbiddenError
 from venire.gateway.frontend import calls
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import Call, Route

@@ -8,7 +8,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from venire.errors import VenireError
-from venire.gateway import errors
+from venire.feed import errors
 from venire.protocol.api import InvalidRequestError, Problem
 
 _PROBLEM_TYPE: Final = "application/problem+json"

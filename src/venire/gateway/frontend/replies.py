@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from venire.gateway.messages import Answer
+from venire.feed.calls import Answer
 from venire.protocol.certificate import (
     REFUSAL_REASON,
     Certificate,

@@ -9,12 +9,11 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.errors import VenireError
-from venire.gateway.errors import UnavailableError, UnknownRequestError
+from venire.feed.calls import Answer, EraseRequest, Failure, Read, Submit
+from venire.feed.errors import UnavailableError, UnknownRequestError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
 from venire.gateway.frontend.models import UnknownModelError
 from venire.gateway.frontend.replies import build_reply
-from venire.gateway.messages import Answer, EraseRequest, Failure, Read, Submit
-from venire.gateway.tenants import Tenant
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.encoding import ZERO_HASH
@@ -22,6 +21,7 @@ from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS
 from venire.protocol.requests import compute_request_key
 from venire.runtime import split_chunks
+from venire.tenancy.tenants import Tenant
 
 # A refusal is signed well within this time of the deadline, unless the beacon is down.
 _REFUSAL_GRACE_MS: Final = 3_000

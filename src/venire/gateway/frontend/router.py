@@ -9,8 +9,8 @@ from typing import Final, TypeAlias
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from venire.cpu_budget import CpuBudget
 from venire.errors import VenireError
-from venire.gateway.cpu_budget import CpuBudget
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import NDJSON_TYPE, Call, Route
 from venire.gateway.frontend.memory_budget import MemoryBudget, Reservation

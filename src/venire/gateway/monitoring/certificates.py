@@ -8,7 +8,7 @@ from typing import Final
 
 from cryptography import x509
 
-from venire.gateway.store.interface import Store
+from venire.feed.interface import Store
 from venire.transport.authority import is_issued_by
 from venire.transport.tls import TlsFiles, get_peer_expiry_time_s
 

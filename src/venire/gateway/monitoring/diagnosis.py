@@ -3,9 +3,9 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
 
-from venire.gateway.health import HUNG_CHILD_ERROR
+from venire.feed.peer_errors import NO_RESPONSE
+from venire.gateway.monitoring.health import HUNG_CHILD_ERROR
 from venire.gateway.monitoring.overview import Traffic
-from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.api import Diagnosis, RoleName, RoleStatus
 
 UNKNOWN_STATE: Final = "state unknown"

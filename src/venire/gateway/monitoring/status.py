@@ -6,9 +6,11 @@ from typing import Final
 
 from msgspec.structs import asdict
 
+from venire.feed.interface import Store
+from venire.feed.peer_errors import NO_RESPONSE
 from venire.gateway.config import GatewayConfig
+from venire.gateway.delivery.registrar import Registrar
 from venire.gateway.driver import Driver
-from venire.gateway.health import HUNG_CHILD_ERROR, Health
 from venire.gateway.monitoring.certificates import (
     collect_expiry_times,
     describe_expiring_certificates,
@@ -20,17 +22,15 @@ from venire.gateway.monitoring.diagnosis import (
     list_low_margin_roles,
     remove_symptoms,
 )
+from venire.gateway.monitoring.health import HUNG_CHILD_ERROR, Health
 from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.overview import Overview
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.traffic import MAX_WINDOW_S, TrafficHistory
-from venire.gateway.registrar import Registrar
-from venire.gateway.secret_file import SecretFile
-from venire.gateway.store.interface import Store
-from venire.gateway.store.peer_errors import NO_RESPONSE
 from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.threshold import compute_threshold
+from venire.tenancy.secret_file import SecretFile
 
 # A failed request affects the diagnosis for this long.
 _FAILURE_WINDOW_S: Final = 10

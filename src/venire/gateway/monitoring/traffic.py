@@ -14,6 +14,7 @@ from typing import Final, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from venire.feed.interface import Store
 from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.monitoring.history_file import HistoryFile
 from venire.gateway.monitoring.overview import (
@@ -23,7 +24,6 @@ from venire.gateway.monitoring.overview import (
     Traffic,
 )
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.gateway.store.interface import Store
 from venire.protocol.api import DurationHistogram
 
 MAX_WINDOW_S: Final = 60

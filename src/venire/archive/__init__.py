@@ -1,0 +1,1 @@
+"""Follows the ledger, and stores, serves and erases requests and answers."""

@@ -1,0 +1,1 @@
+"""Erases requests on demand and when their tenant's retention ends."""

@@ -1,0 +1,289 @@
+"""A gateway's replica. It applies only signed rounds, so all that it holds may be served."""
+
+import asyncio
+import logging
+import math
+import secrets
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from contextlib import suppress
+from typing import Final
+
+from msgspec.structs import replace
+
+from venire.archive.erasure.round_ages import RoundAges
+from venire.clock import RemoteClock
+from venire.feed.errors import UnavailableError
+from venire.feed.interface import OutcomeCounts, RoundUpdate
+from venire.feed.lease import LEASE_WAIT_S, Lease
+from venire.feed.messages import LightHeartbeat
+from venire.feed.peer_errors import SignerMonitor, find_gateway_errors
+from venire.gateway.config import GatewayConfig
+from venire.ledger.freshness import ReadingBaseline
+from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
+from venire.ledger.ledger import CompletedRound
+from venire.ledger.schema import SharedRecord
+from venire.log.interface import LogRecord
+from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
+from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
+from venire.protocol.epochs import Epoch
+from venire.protocol.limits import MAX_GATEWAY_COUNT
+from venire.replica.messages import (
+    ErasedUsage,
+    FindUnboundKeys,
+    ListErasedUsage,
+    OpenFeed,
+    Proposal,
+    Query,
+    Share,
+    Status,
+    UnboundKeys,
+)
+from venire.replica.peers import InboundPeer
+from venire.replica.replica import Replica, VerifierPools
+from venire.transport.dialing import parse_address
+
+logger = logging.getLogger(__name__)
+
+_MAX_BUFFERED_RECORD_COUNT: Final = 4 * MAX_ROUND_ENTRY_COUNT
+_BARRIER_TIMEOUT_S: Final = 3.0
+# Each barrier costs the network a round, so concurrent readers share one. The gap after a
+# barrier equals its duration, up to this limit, so barriers become rarer under load.
+_MAX_BARRIER_GAP_S: Final = 0.1
+# Rounds can continue while log time stands still. It is stale once no second of it has passed for
+# this long, and a request that was bound then would look older than it is.
+_LOG_TIME_TIMEOUT_S: Final = 5.0
+
+
+class Follower(Replica):
+    def __init__(self, config: GatewayConfig, pools: VerifierPools) -> None:
+        super().__init__(config, pools)
+        self.is_serving = False
+        self._api_port = parse_address(config.api_listen_address)[1]
+        self.lease = Lease(self.log)
+        # The light gateways that have just connected, and the latest heartbeat of the live ones.
+        self.feed_peers: asyncio.Queue[InboundPeer] = asyncio.Queue(MAX_GATEWAY_COUNT)
+        self.light_statuses: dict[str, LightHeartbeat] = {}
+        # Returns those of the keys that this gateway may still bind.
+        self.find_unbound_keys: Callable[[Collection[bytes]], set[bytes]] = set
+        self.list_erased_usage: Callable[[], list[bytes]] = list
+        # Its consumer never waits for anything else, so it is emptied in each loop iteration.
+        self._updates: asyncio.Queue[RoundUpdate] = asyncio.Queue()
+        self._updated_round = self.signed_header.round
+        self._records: deque[LogRecord] = deque()
+        self._barrier_event = asyncio.Event()
+        self._barrier_waiters: list[asyncio.Future[None]] = []
+        self._waiters_by_nonce: dict[bytes, list[asyncio.Future[None]]] = {}
+        self._log_clock = RemoteClock()
+        # The latest whole second of log time, and when it arrived.
+        self._log_second, self._log_second_time_s = 0, -math.inf
+        self.round_ages = RoundAges()
+        self._signer_monitor = SignerMonitor(self.ledger)
+
+    def get_status(self) -> Status:
+        return replace(
+            super().get_status(),
+            is_serving=self.is_serving,
+            api_port=self._api_port,
+            supports_queries=True,
+        )
+
+    def is_current(self) -> bool:
+        is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
+        return super().is_current() and is_time_advancing
+
+    def get_epoch(self) -> Epoch:
+        return self.ledger.membership.epoch
+
+    def get_records(self) -> Mapping[bytes, SharedRecord]:
+        return self.ledger.tables.records.rows
+
+    async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
+        """Yield each signed round to one consumer. The ledger may already hold later rounds."""
+        while True:
+            yield await self._updates.get()
+
+    def get_gateway_statuses(self) -> dict[str, Status]:
+        """Return the status of each other gateway that answers polls."""
+        peers, policy = self.peers.get_live_peers(), self.ledger.membership.epoch.policy
+        return {spec.name: peers[spec.name][1] for spec in policy.gateways if spec.name in peers}
+
+    def get_serving_reports(self) -> dict[str, bool]:
+        """Return whether each other live gateway reports that it is serving."""
+        return {name: report.is_serving for name, report in self._get_gateway_reports().items()}
+
+    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
+        return {name: peer.transport for name, (peer, _) in self.peers.get_live_peers().items()}
+
+    def get_api_ports(self) -> dict[str, int]:
+        reports = self._get_gateway_reports().items()
+        return {name: report.api_port for name, report in reports} | {self.name: self._api_port}
+
+    def _get_gateway_reports(self) -> dict[str, Status | LightHeartbeat]:
+        return {**self.get_gateway_statuses(), **self.light_statuses}
+
+    def list_serving_peers(self) -> list[str]:
+        return [name for name, is_serving in self.get_serving_reports().items() if is_serving]
+
+    def find_peer_errors(self) -> dict[str, str | None]:
+        signer_errors = self._signer_monitor.find_errors(
+            live_names=self.peers.get_live_peers(),
+            excluded_names=self._shares.list_excluded_signers(now_s=self._loop.time()),
+            is_current=self.is_current(),
+        )
+        serving_reports = self.get_serving_reports() | {self.name: self.is_serving}
+        return signer_errors | find_gateway_errors(self.get_epoch().policy, serving_reports)
+
+    def get_outcome_counts(self) -> OutcomeCounts | None:
+        counters = self.ledger.counters
+        counts = OutcomeCounts(counters.certified_count, counters.refused_count)
+        return counts if self.is_current() else None
+
+    def estimate_log_time_ms(self) -> int:
+        """Extrapolate from the freshest header seen. Meaningful only if `is_current`."""
+        return int(self._log_clock.estimate_time_ms())
+
+    async def wait_for_barrier(self) -> None:
+        """Return once the ledger holds every entry that was durable when this call began."""
+        waiter: asyncio.Future[None] = self._loop.create_future()
+        self._barrier_waiters.append(waiter)
+        self._barrier_event.set()
+        try:
+            async with asyncio.timeout(_BARRIER_TIMEOUT_S):
+                await waiter
+        except TimeoutError:
+            raise UnavailableError("the log or the beacon did not answer in time") from None
+
+    async def wait_out_leases(self) -> None:
+        """Return once no gateway serves stored data from before the present signed round.
+
+        A light gateway stores none, so the confirmations of the others end the wait early.
+        """
+        round_number = self.signed_header.round
+        names = {spec.name for spec in self.get_epoch().policy.list_ledger_gateways()} - {self.name}
+
+        def has_all_confirmations() -> bool:
+            if self.lease.may_have_retired_holder():
+                return False
+            statuses = self.get_gateway_statuses().items()
+            return names <= {name for name, item in statuses if item.signed_round >= round_number}
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LEASE_WAIT_S):
+                await self.wait_until(has_all_confirmations)
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
+        is_durable = await super().append_entry(entry, payload)
+        # Rounds can still arrive from peers while this gateway is cut off from the log.
+        self._has_caught_up &= is_durable
+        return is_durable
+
+    async def append_barriers(self) -> None:
+        while True:
+            await self._barrier_event.wait()
+            self._barrier_event.clear()
+            self._waiters_by_nonce = {
+                nonce: waiters
+                for nonce, waiters in self._waiters_by_nonce.items()
+                if not all(waiter.done() for waiter in waiters)
+            }
+            nonce = secrets.token_bytes(HASH_SIZE_BYTES)
+            waiters, self._barrier_waiters = self._barrier_waiters, []
+            self._waiters_by_nonce[nonce] = waiters
+            start_s = self._loop.time()
+            await self.append_entry(Sync(nonce))
+            await asyncio.wait(waiters[-1:], timeout=_MAX_BARRIER_GAP_S)
+            await asyncio.sleep(min(self._loop.time() - start_s, _MAX_BARRIER_GAP_S))
+
+    async def monitor_catch_up(self) -> None:
+        while True:
+            with suppress(UnavailableError):
+                await self.wait_for_barrier()
+                await self._wait_for_fresh_log_time()
+                await self.wait_for_barrier()
+                await self._finish_catch_up()
+                logger.info("caught up", extra={"round": self.signed_header.round})
+                await self._wait_while_current()
+                logger.warning("lost the log, the beacon or the signers' clock readings")
+
+    async def _wait_for_fresh_log_time(self) -> None:
+        """The ledger has just reached the end of the log."""
+        try:
+            async with asyncio.timeout(_LOG_TIME_TIMEOUT_S):
+                await self.wait_until(ReadingBaseline(self.ledger).is_log_time_fresh)
+        except TimeoutError:
+            logger.warning("too few signers append clock readings")
+            raise UnavailableError("log time is stale") from None
+        self._log_second_time_s = self._loop.time()
+
+    def _handle_share(self, signer_name: str, share: Share) -> None:
+        self._signer_monitor.record_share(signer_name, self._loop.time())
+        super()._handle_share(signer_name, share)
+
+    def _handle_query(self, peer: InboundPeer, query: Query) -> None:
+        if isinstance(query, OpenFeed) and self.feed_peers.full():
+            peer.abort()
+        elif isinstance(query, OpenFeed):
+            self.feed_peers.put_nowait(peer)
+        elif isinstance(query, FindUnboundKeys) and peer.role == "gateway":
+            held_keys = self.find_unbound_keys(query.request_keys)
+            peer.send_message(UnboundKeys(tuple(sorted(held_keys))))
+        elif isinstance(query, ListErasedUsage) and peer.role == "gateway":
+            peer.send_message(ErasedUsage(self.list_erased_usage()))
+        else:
+            super()._handle_query(peer, query)
+
+    def _get_subscription_position(self) -> int:
+        self._records.clear()
+        return self.ledger.position
+
+    async def _handle_records(self, records: list[LogRecord]) -> None:
+        self._records += (record for record in records if record.position > self.ledger.position)
+        self._progress_event.set()
+        await self.wait_until(lambda: len(self._records) < _MAX_BUFFERED_RECORD_COUNT)
+
+    def _get_round_entries(
+        self, proposal: Proposal, after_position: int
+    ) -> list[tuple[LoggedEntry, bytes]] | None:
+        if not self._records or self._records[-1].position < proposal.header.log_position:
+            return None
+        entries = []
+        for record in self._records:
+            if record.position > proposal.header.log_position:
+                break
+            if record.position <= after_position:
+                continue
+            entry, payload = decode_record(record.data)
+            is_valid = record.position not in proposal.invalid_positions
+            entries.append((LoggedEntry(record.position, entry, is_valid), payload))
+        return entries
+
+    def _handle_new_round(self, completed: CompletedRound) -> None:
+        while self._records and self._records[0].position <= self.ledger.position:
+            self._records.popleft()
+        self._log_clock.add_reading(self.ledger.time_ms)
+        if (log_second := self.ledger.time_ms // 1000) > self._log_second:
+            self._log_second, self._log_second_time_s = log_second, self._loop.time()
+            self.round_ages.add_reading(self.ledger.time_ms)
+        policy = self.get_epoch().policy
+        self.lease.handle_round(
+            completed.header, policy=policy, is_listed=policy.has_gateway(self.name)
+        )
+        signature = self.ledger.tables.signatures[completed.header.round]
+        is_single_round = completed.header.round == self._updated_round + 1
+        self._updated_round = completed.header.round
+        self._updates.put_nowait(
+            RoundUpdate(completed, signature, self.get_epoch(), is_single_round)
+        )
+        for logged in completed.entries:
+            if isinstance(logged.entry, Sync):
+                for waiter in self._waiters_by_nonce.pop(logged.entry.nonce, ()):
+                    if not waiter.done():
+                        waiter.set_result(None)
+            elif isinstance(logged.entry, Evict) and logged.is_valid:
+                self._log_eviction(logged.entry.public_key)
+
+    def _log_eviction(self, public_key: bytes) -> None:
+        invite_key = self.ledger.membership.get_invite_key(public_key) or b""
+        keys = {"node_key": format_key(public_key), "invite_key": format_key(invite_key)}
+        logger.info("node evicted", extra=keys)

@@ -1,0 +1,161 @@
+"""Performs the operations that need the ledger, within a share of the loop."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Final
+
+import msgspec
+
+from venire.archive.erasure.eraser import Eraser
+from venire.archive.erasure.tombstones import is_tombstone
+from venire.archive.follower import Follower
+from venire.archive.operator_entries import apply_operator_entry, check_operator_signature
+from venire.archive.reads.public_log import PublicLog
+from venire.archive.usage import UsageMeter
+from venire.cpu_budget import CpuBudget
+from venire.feed import calls as messages
+from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
+from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
+from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
+from venire.tenancy.tenants import Tenant
+from venire.transport.tls import TlsError
+
+_YEARLY_RISK_BUDGET: Final = 1e-6
+
+
+class LedgerOperations:
+    def __init__(
+        self,
+        follower: Follower,
+        eraser: Eraser,
+        usage: UsageMeter,
+        get_tenants: Callable[[], Sequence[Tenant]],
+        *,
+        may_be_held: Callable[[bytes], Awaitable[bool]],
+        take_read_token: Callable[[bytes], None],
+    ) -> None:
+        self._follower = follower
+        self._eraser = eraser
+        self._usage = usage
+        self._get_tenants = get_tenants
+        self._may_be_held = may_be_held
+        self._take_read_token = take_read_token
+        self._usage_budget = CpuBudget()
+        self._public_log = PublicLog(follower)
+        # Separate, so that anonymous callers cannot delay the epoch records that clients need.
+        self._budgets = {is_authenticated: CpuBudget() for is_authenticated in (False, True)}
+
+    async def perform_operation(
+        self, operation: messages.StoreOperation, *, is_authenticated: bool
+    ) -> bytes:
+        value = await self._compute_value(operation, self._budgets[is_authenticated])
+        return value if isinstance(value, bytes) else msgspec.json.encode(value) + b"\n"
+
+    async def _compute_value(self, operation: messages.StoreOperation, budget: CpuBudget) -> object:
+        cpu_slice = budget.acquire_slice(is_busy=bool(self._follower.ledger.requests.pending))
+        match operation:
+            case messages.GetNetworkStatus():
+                async with cpu_slice:
+                    return self._describe_network()
+            case messages.GetRevocations():
+                async with cpu_slice:
+                    return RevocationLists(self._follower.peers.revocations.encode_pem())
+            case messages.MergeRevocations():
+                async with cpu_slice:
+                    return self._merge_revocations(operation.pem)
+            case messages.GetUsage():
+                await self._usage.wait_for_scan()
+                await self._usage.recover_erased_rows()
+                async with self._usage_budget.acquire_slice(is_busy=True):
+                    tenants = self._get_tenants()
+                    return self._usage.build_report(
+                        [item for item in tenants if operation.tenant_id in (None, item.tenant_id)]
+                    )
+            case messages.ListUsageWrites():
+                await self._usage.recover_erased_rows()
+                async with cpu_slice:
+                    return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
+            case messages.EraseRequest():
+                return await self._erase_request(operation)
+            case messages.GetLogHead():
+                return await self._public_log.fetch_head()
+            case messages.GetPolicies():
+                async with cpu_slice:
+                    return self._public_log.get_policies()
+            case messages.ReadLog():
+                async with cpu_slice as end_time_s:
+                    return self._public_log.read_lines(operation, end_time_s=end_time_s)
+            case messages.ApplyEntry():
+                async with cpu_slice:
+                    check_operator_signature(self._follower.ledger, operation.entry)
+                return await apply_operator_entry(self._follower, operation.entry)
+
+    async def _erase_request(self, operation: messages.EraseRequest) -> bytes:
+        await self._follower.wait_for_barrier()
+        get_state = self._follower.ledger.requests.get_state
+        if any(map(get_state, operation.ambiguous_keys)):
+            raise ConflictError(
+                "a proxy may have normalized the path of another bound ID into this one: "
+                "use DELETE /v1/requests/?request_id=ID"
+            )
+        if get_state(operation.request_key) is None:
+            if await self._may_be_held(operation.request_key):
+                self._take_read_token(operation.tenant_id)  # Each tombstone enlarges the ledger.
+                await self._eraser.append_tombstone(operation.request_key)
+            else:  # A gateway may have bound it just before the query.
+                await self._follower.wait_for_barrier()
+        state = get_state(operation.request_key)
+        if operation.keeps_bound_request and state is not None and not is_tombstone(state):
+            return b"bound"
+        await self._eraser.erase_request(operation.request_key)
+        return b""
+
+    def _describe_network(self) -> NetworkStatus:
+        follower = self._follower
+        ledger, header = follower.ledger, follower.signed_header
+        membership, counters = ledger.membership, ledger.counters
+        versions = {
+            name: status.rules_version
+            for name, (_, status) in follower.peers.get_live_peers().items()
+        }
+        versions |= {name: status.rules_version for name, status in follower.light_statuses.items()}
+        capture_probability = counters.commit_count * SEGMENT_COUNT / 2**SECURITY_BITS
+        pending_counts = ledger.requests.count_pending_by_model()
+        return NetworkStatus(
+            network_id=header.network_id,
+            round=header.round,
+            time_ms=header.time_ms,
+            epoch=header.epoch,
+            roster_size=header.roster_size,
+            member_count=len(membership.members),
+            dishonest_count=header.dishonest_count,
+            quorum_size=(
+                header.get_quorum_rule().compute_quorum_size(0) if membership.can_draw() else None
+            ),
+            eviction_count=counters.eviction_count,
+            pending_count=pending_counts.total(),
+            model_pending_counts={key.hex(): count for key, count in pending_counts.items()},
+            prunable_round=self._find_prunable_round(),
+            certified_count=counters.certified_count,
+            refused_count=counters.refused_count,
+            commit_count=counters.commit_count,
+            risk_budget_share=capture_probability / _YEARLY_RISK_BUDGET,
+            replica_rules_versions=versions | {follower.name: RULES_VERSION},
+        )
+
+    def _find_prunable_round(self) -> int:
+        ledger, header = self._follower.ledger, self._follower.signed_header
+        pending_position = ledger.requests.get_oldest_pending_position()
+        if pending_position is None:
+            return header.round
+        return self._public_log.find_round(pending_position) - 1
+
+    def _merge_revocations(self, pem: str) -> StoredRevocations:
+        revocations = self._follower.peers.revocations
+        try:
+            revocations.merge_pem(pem)
+            revocations.synchronize_file()
+        except TlsError as error:
+            raise ForbiddenError(str(error)) from error
+        except OSError as error:
+            raise UnavailableError(f"cannot store the revocations: {error.strerror}") from error
+        return StoredRevocations(self._follower.name)

@@ -1,0 +1,1 @@
+"""Reads requests, answers and the public log from the ledger."""

@@ -1,0 +1,165 @@
+"""Reads texts, outputs and the parts of their certificates from the ledger."""
+
+from bisect import bisect_left
+from functools import lru_cache
+from typing import Final, NamedTuple
+
+import msgspec
+
+from venire.archive.erasure.tombstones import is_tombstone
+from venire.archive.reads.payloads import PayloadReader
+from venire.feed.calls import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
+from venire.feed.errors import ConflictError, PrunedError, UnknownRequestError
+from venire.gateway.admission.inputs import Input
+from venire.ledger.ledger import Ledger, build_commitment_tree
+from venire.ledger.schema import Outcome, PendingRequest
+from venire.protocol.certificate import Inclusion
+from venire.protocol.entries import Accept, Settle
+from venire.protocol.epochs import list_required_epochs
+from venire.protocol.header import Header
+from venire.protocol.manifest import ModelManifest
+from venire.protocol.merkle import MerkleTree
+from venire.protocol.policy import Policy
+from venire.protocol.requests import build_input_tree
+from venire.tenancy.keyring import Keyring, UnreadablePayloadError
+
+# About 30 KiB each.
+_CACHED_BATCH_COUNT: Final = 512
+_CACHED_POLICY_COUNT: Final = 16
+
+
+class _SettledBatch(NamedTuple):
+    proof: BatchProof
+    input_tree: MerkleTree
+
+
+class _OutcomeRound(NamedTuple):
+    header: Header
+    header_json: bytes
+    signature: bytes
+    tree: MerkleTree
+
+
+class AnswerReader:
+    def __init__(self, ledger: Ledger, keyring: Keyring) -> None:
+        self._ledger = ledger
+        self._keyring = keyring
+        self._manifests: dict[bytes, ModelManifest] = {}
+        self._payloads = PayloadReader(ledger, keyring)
+        self._get_model = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_id)
+        self._get_model_name = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_name)
+        self._get_policy = lru_cache(_CACHED_POLICY_COUNT)(self._load_policy)
+        self._get_batch = lru_cache(_CACHED_BATCH_COUNT)(self._load_batch)
+        self._get_outcome_round = lru_cache(_CACHED_BATCH_COUNT)(self._load_outcome_round)
+
+    def read_input(self, request_key: bytes, state: PendingRequest | Outcome) -> Input:
+        if stored := self._open_commitment(request_key, self._payloads.read_text(state), state):
+            return stored
+        raise UnreadablePayloadError("the stored text does not match the request's commitment")
+
+    def check_submission(self, read: Read, state: PendingRequest | Outcome) -> Input | None:
+        """Raise an error unless `read` can be answered. Return its input, if it has a text."""
+        if read.model_name is not None and read.model_name != self._get_model_name(
+            state.accept_position
+        ):
+            raise UnknownRequestError("the request ID is not bound to a model of this name")
+        if is_tombstone(state):
+            raise PrunedError("the request was erased before it was bound")
+        self._payloads.require_unerased(state)
+        if read.text is None:
+            return None
+        submitted = self._open_commitment(read.request_key, read.text, state)
+        if submitted is None:
+            raise ConflictError("the request ID is already bound to another text")
+        if (
+            read.model_id
+            and read.model_name is None
+            and read.model_id != (model_id := self._get_model(state.accept_position))
+        ):
+            raise ConflictError(f"the request ID is already bound to the model {model_id.hex()}")
+        return submitted
+
+    def build_answer(self, read: Read, state: PendingRequest | Outcome) -> Answer:
+        stored = self.check_submission(read, state) or self.read_input(read.request_key, state)
+        text = stored.text if read.text is None else None
+        if isinstance(state, PendingRequest):
+            return Answer(read.call_id, text, None, state.deadline_ms - self._ledger.time_ms)
+        header, header_json, signature, tree = self._get_outcome_round(state.round)
+        proof = OutcomeProof(
+            version=header.rules_version,
+            salt=stored.salt,
+            header_json=header_json,
+            signature=signature,
+            index=state.outcome_index,
+            path=tree.get_path(state.outcome_index),
+            output=self._read_output(state),
+        )
+        return Answer(read.call_id, text, proof)
+
+    def _open_commitment(
+        self, request_key: bytes, text: bytes, state: PendingRequest | Outcome
+    ) -> Input | None:
+        commitment = state.input_commitment
+        salt = self._keyring.find_salt(
+            request_key=request_key, text=text, input_commitment=commitment
+        )
+        return None if salt is None else Input(text, salt, commitment)
+
+    def _read_output(self, state: Outcome) -> CertifiedOutput | None:
+        if state.settle_position is None:
+            return None
+        batch = self._get_batch(state.settle_position)
+        data, output_path = self._payloads.read_output(state)
+        input_path = batch.input_tree.get_path(state.leaf_index)
+        return CertifiedOutput(data, batch.proof, state.leaf_index, input_path, output_path)
+
+    def _load_model_id(self, accept_position: int) -> bytes:
+        entry = self._ledger.tables.entries[accept_position].entry
+        assert isinstance(entry, Accept)
+        return entry.model_id
+
+    def _load_model_name(self, accept_position: int) -> str | None:
+        """Return the name that the entry's model had in the entry's round."""
+        rounds, numbers = self._ledger.tables.rounds, range(self._ledger.header.round + 1)
+        number = bisect_left(
+            numbers, accept_position, key=lambda item: rounds[item].header.log_position
+        )
+        policy = self._get_policy(rounds[number].header.epoch)
+        return policy.get_model_name(self._get_model(accept_position))
+
+    def _load_policy(self, epoch: int) -> Policy:
+        """Unlike `EpochHistory`, it rebuilds no roster."""
+        records = map(self._ledger.tables.epochs.__getitem__, reversed(list_required_epochs(epoch)))
+        return next(record.policy for record in records if record.policy)
+
+    def _load_outcome_round(self, round_number: int) -> _OutcomeRound:
+        tables = self._ledger.tables
+        header, tree = (
+            tables.rounds[round_number].header,
+            self._ledger.get_outcome_tree(round_number),
+        )
+        return _OutcomeRound(
+            header, msgspec.json.encode(header), tables.signatures[round_number], tree
+        )
+
+    def _load_batch(self, position: int) -> _SettledBatch:
+        tables = self._ledger.tables
+        entry, location = tables.entries[position].entry, tables.settled_commits[position]
+        assert isinstance(entry, Settle)
+        draw_round = tables.rounds[location.round]
+        # A model ID is the hash of its manifest, so one old roster at most is rebuilt per model.
+        if entry.evidence.model_id not in self._manifests:
+            self._manifests |= self._ledger.epochs.get_epoch(draw_round.header.epoch).manifests
+        manifest = self._manifests[entry.evidence.model_id]
+        draw = Inclusion(
+            draw_round.header,
+            tables.signatures[location.round],
+            location.commitment_index,
+            build_commitment_tree(draw_round.commitments).get_path(location.commitment_index),
+        )
+        return _SettledBatch(
+            BatchProof(*map(msgspec.json.encode, (manifest, draw, entry.evidence))),
+            build_input_tree(
+                request_keys=entry.request_keys, input_commitments=entry.input_commitments
+            ),
+        )

@@ -1,0 +1,68 @@
+"""Reads the texts and outputs of bound requests, unless they are erased."""
+
+from functools import lru_cache
+from typing import Final
+
+from venire.feed.errors import PrunedError, UnavailableError
+from venire.ledger.ledger import Ledger
+from venire.ledger.schema import Outcome, PendingRequest
+from venire.protocol.entries import Settle
+from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.merkle import MerkleTree
+from venire.tenancy.keyring import Keyring, OpenedInputs, OpenedOutputs, UnreadablePayloadError
+
+# A payload reaches 1 MiB.
+_CACHED_PAYLOAD_COUNT: Final = 64
+
+
+class PayloadReader:
+    def __init__(self, ledger: Ledger, keyring: Keyring) -> None:
+        self._ledger = ledger
+        self._keyring = keyring
+        self._get_inputs = lru_cache(_CACHED_PAYLOAD_COUNT)(self._load_inputs)
+        self._get_outputs = lru_cache(_CACHED_PAYLOAD_COUNT)(self._load_outputs)
+
+    def is_erased(self, state: PendingRequest | Outcome) -> bool:
+        return bool(self._ledger.get_erased_mask(state.accept_position) >> state.accept_index & 1)
+
+    def read_text(self, state: PendingRequest | Outcome) -> bytes:
+        """The caller checks the text against the input commitment, with `Keyring.find_salt`."""
+        self.require_unerased(state)
+        text = self._get_inputs(state.accept_position).read_text(state.accept_index)
+        # Any gateway can bind a text that no frontend admits, and on which workers fail.
+        if len(text) > MAX_TEXT_SIZE_BYTES:
+            raise UnreadablePayloadError(f"the stored text exceeds {MAX_TEXT_SIZE_BYTES=}")
+        try:
+            text.decode()
+        except UnicodeError:
+            raise UnreadablePayloadError("the stored text is not UTF-8") from None
+        return text
+
+    def read_output(self, outcome: Outcome) -> tuple[bytes, tuple[bytes, ...]]:
+        """Return the output of a certified request, and its path to the last root."""
+        assert outcome.settle_position is not None
+        self.require_unerased(outcome)
+        outputs, tree = self._get_outputs(outcome.settle_position)
+        return outputs.read_output(outcome.leaf_index), tree.get_path(outcome.leaf_index)
+
+    def require_unerased(self, state: PendingRequest | Outcome) -> None:
+        if self.is_erased(state):
+            raise PrunedError("this request's text and output have been erased")
+
+    def _read_payload(self, position: int) -> bytes:
+        payload = self._ledger.tables.payloads.get(position)
+        if payload is None or self._ledger.tables.payload_gaps.get(position):
+            raise UnavailableError(f"this gateway lacks the payload at log {position=}")
+        return payload
+
+    def _load_inputs(self, position: int) -> OpenedInputs:
+        return self._keyring.open_inputs(self._read_payload(position))
+
+    def _load_outputs(self, position: int) -> tuple[OpenedOutputs, MerkleTree]:
+        entry = self._ledger.tables.entries[position].entry
+        assert isinstance(entry, Settle)
+        outputs = self._keyring.open_outputs(self._read_payload(position), entry.request_keys)
+        tree = MerkleTree(outputs.leaves)
+        if tree.root != entry.evidence.roots[-1]:
+            raise UnreadablePayloadError("the stored outputs do not match the certified root")
+        return outputs, tree

@@ -1,0 +1,101 @@
+"""Reads the public log from the ledger."""
+
+import asyncio
+import time
+from bisect import bisect_left
+from typing import Final
+
+import msgspec
+
+from venire.archive.follower import Follower
+from venire.feed.calls import LogKind, ReadLog
+from venire.feed.errors import UnavailableError
+from venire.protocol.api import EvictionProof, LogHead, Policies
+from venire.protocol.entries import Evict, redact_entry, redact_round
+
+# A barrier costs the network a round, so anonymous callers share a few per second.
+_BARRIER_INTERVAL_S: Final = 0.2
+
+
+class PublicLog:
+    def __init__(self, follower: Follower) -> None:
+        self._follower = follower
+        self._ledger = follower.ledger
+        self._barrier_time_s = 0.0
+        # By public key, as of the log position `_scanned_position`.
+        self._version_1_invites: dict[bytes, bytes] = {}
+        self._scanned_position = 0
+
+    async def fetch_head(self) -> LogHead:
+        if self._barrier_time_s <= (now_s := time.monotonic()):
+            self._barrier_time_s = max(now_s, self._barrier_time_s + _BARRIER_INTERVAL_S)
+        await asyncio.sleep(self._barrier_time_s - now_s)
+        is_current = True
+        try:
+            await self._follower.wait_for_barrier()
+        except UnavailableError:
+            is_current = False
+        header = self._follower.signed_header
+        return LogHead(
+            network_id=header.network_id,
+            round=header.round,
+            epoch=header.epoch,
+            is_current=is_current,
+        )
+
+    def get_policies(self) -> Policies:
+        membership = self._ledger.membership
+        return Policies(latest=membership.get_latest_policy(), in_force=membership.epoch.policy)
+
+    def read_lines(self, query: ReadLog, *, end_time_s: float) -> bytes:
+        lines = []
+        for number in range(
+            max(query.first, query.kind == "rounds"), min(query.stop, self._get_end(query.kind))
+        ):
+            lines.append(msgspec.json.encode(self._read_record(query, number)) + b"\n")
+            if time.monotonic() >= end_time_s:
+                break
+        return b"".join(lines)
+
+    def _get_end(self, kind: LogKind) -> int:
+        header = self._follower.signed_header
+        if kind == "evictions":
+            return self._ledger.counters.eviction_count
+        return 1 + (header.round if kind == "rounds" else header.epoch)
+
+    def _read_record(self, query: ReadLog, number: int) -> object:
+        tables = self._ledger.tables
+        if query.kind == "rounds":
+            public_round = tables.read_public_round(number)
+            return redact_round(public_round) if query.is_redacted else public_round
+        if query.kind == "epochs":
+            return tables.epochs[number]
+        eviction = tables.entries[tables.evictions[number]]
+        assert isinstance(eviction.entry, Evict)
+        settlement = redact_entry(tables.entries[eviction.entry.settle_position])
+        round_number = self.find_round(eviction.position)
+        return EvictionProof(
+            index=number,
+            eviction=eviction,
+            settlement=settlement,
+            time_ms=tables.rounds[round_number].header.time_ms,
+            invite_key=self._find_invite_key(eviction.entry.public_key, eviction.position),
+        )
+
+    def find_round(self, position: int) -> int:
+        """Return the number of the signed round that holds the entry at `position`."""
+        return 1 + bisect_left(
+            range(1, self._follower.signed_header.round + 1),
+            position,
+            key=lambda number: self._ledger.tables.rounds[number].header.log_position,
+        )
+
+    def _find_invite_key(self, public_key: bytes, position: int) -> bytes | None:
+        if invite_key := self._ledger.membership.get_invite_key(public_key):
+            return invite_key
+        # Version 1 stores only the holder of each invite, and forgets it on revocation.
+        if position > self._scanned_position:
+            self._scanned_position = self._ledger.position
+            rows = self._ledger.tables.spent_invites.scan()
+            self._version_1_invites = {holder: invite_key for invite_key, holder in rows}
+        return self._version_1_invites.get(public_key)

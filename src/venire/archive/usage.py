@@ -1,0 +1,182 @@
+"""Reports each tenant's requests and text by month. Every gateway publishes what it has bound."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from copy import deepcopy
+from typing import Final, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from venire.archive.follower import Follower
+from venire.archive.usage_counter import EntryUsage, Totals, UnpublishedUsage, add_totals
+from venire.feed.calls import ListUsageWrites
+from venire.feed.errors import RequestError
+from venire.feed.interface import Operations, RoundUpdate
+from venire.feed.records import WITNESS_SEPARATOR, SharedRecords, UsageRecord
+from venire.log.interface import RecordTooLargeError
+from venire.protocol.api import MonthlyUsage, UsageReport
+from venire.protocol.encoding import Uint
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import Tenant
+
+_PUBLISH_INTERVAL_S: Final = 10.0
+# The scan of a whole history can take hours, and most of its entries are already published.
+_SCAN_TIMEOUT_S: Final = 5.0
+# The log keeps every version of a record, so each holds only a part of the tenants.
+_SHARD_COUNT: Final = 16
+
+
+class UsageWrite(NamedTuple):
+    shard: Uint
+    previous_version: Uint
+    record: UsageRecord
+
+
+def derive_usage_key(records: SharedRecords, gateway: str, month: str, shard: int) -> bytes:
+    """Releases up to 0.3.0 use the label `usage/`, and would drop the record's position."""
+    return records.derive_key(f"usage-2/{gateway}/{month}/{shard}".encode(), owner=gateway)
+
+
+def compute_shard(tenant_id: bytes) -> int:
+    return tenant_id[0] % _SHARD_COUNT
+
+
+class UsageMeter:
+    """Usage is the sum of the shared records, and of the bindings after each record's position."""
+
+    def __init__(self, follower: Follower, keyring: Keyring) -> None:
+        self._follower = follower
+        self._records = SharedRecords(follower, keyring)
+        self._keys: dict[tuple[str, str, int], bytes] = {}
+        self._unpublished = UnpublishedUsage(follower, keyring, self._is_published)
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        self._unpublished.handle_round(update)
+
+    async def run(self) -> None:
+        await self._unpublished.run()
+
+    async def wait_for_scan(self) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SCAN_TIMEOUT_S):
+                await self._follower.wait_until(lambda: not self._unpublished.is_scan_pending())
+
+    async def recover_erased_rows(self) -> None:
+        await self._unpublished.recover_erased_rows()
+
+    def build_report(self, tenants: Sequence[Tenant]) -> UsageReport:
+        self._unpublished.scan_entries()
+        rows = [
+            EntryUsage(stored.gateway, stored.value.month, totals, witness)
+            for stored in self._records.iterate_values()
+            if isinstance(stored.value, UsageRecord)
+            for witness, totals in [
+                ("", stored.value.totals),
+                *stored.value.witnessed_totals.items(),
+            ]
+        ]
+        # By tenant ID, month and gateway.
+        totals: dict[bytes, defaultdict[str, Totals[str]]] = {
+            tenant.tenant_id: defaultdict(dict) for tenant in tenants
+        }
+
+        def add_row(row: EntryUsage, tenant_ids: Iterable[bytes]) -> None:
+            name = row.gateway + WITNESS_SEPARATOR + row.witness if row.witness else row.gateway
+            for tenant_id in filter(totals.__contains__, tenant_ids):
+                add_totals(totals[tenant_id][row.month], {name: row.totals[tenant_id]})
+
+        for row in rows:
+            add_row(row, row.totals)
+        for position, row in self._unpublished.rows.items():
+            add_row(row, self._iterate_unpublished_tenants(position, row))
+        return UsageReport(
+            [
+                MonthlyUsage(
+                    tenant.name,
+                    tenant.tenant_id.hex(),
+                    month,
+                    request_count=sum(count for count, _ in by_gateway.values()),
+                    text_size_bytes=sum(size_bytes for _, size_bytes in by_gateway.values()),
+                    by_gateway=by_gateway,
+                )
+                for tenant in tenants
+                for month, by_gateway in sorted(totals[tenant.tenant_id].items())
+            ]
+        )
+
+    def list_writes(self, gateway: str) -> list[UsageWrite]:
+        """Return the new values of the records of `gateway`."""
+        if not (self._unpublished.scan_entries() and self._unpublished.is_recovered()):
+            return []
+        writes: dict[tuple[str, int], UsageWrite] = {}
+        for position, row in self._unpublished.rows.items():
+            if row.gateway != gateway:
+                continue
+            for tenant_id in self._iterate_unpublished_tenants(position, row):
+                month, shard = key = row.month, compute_shard(tenant_id)
+                if key not in writes:
+                    version, stored = self._get_record(gateway, month, shard)
+                    record = replace(
+                        deepcopy(stored or UsageRecord(month, {})),
+                        position=self._unpublished.position,
+                    )
+                    writes[key] = UsageWrite(shard, version, record)
+                record = writes[key].record
+                add_totals(
+                    record.witnessed_totals.setdefault(row.witness, {})
+                    if row.witness
+                    else record.totals,
+                    {tenant_id: row.totals[tenant_id]},
+                )
+        return list(writes.values())
+
+    def _get_record(self, gateway: str, month: str, shard: int) -> tuple[int, UsageRecord | None]:
+        """Return the version, and no record if another gateway has written it before its owner."""
+        if (key := self._keys.get((gateway, month, shard))) is None:
+            key = derive_usage_key(self._records, gateway, month, shard)
+            self._keys[gateway, month, shard] = key
+        version, value, writer = self._records.get_value(key)
+        return version, value if writer == gateway and isinstance(value, UsageRecord) else None
+
+    def _iterate_unpublished_tenants(self, position: int, row: EntryUsage) -> Iterator[bytes]:
+        for tenant_id in row.totals:
+            _, record = self._get_record(row.gateway, row.month, compute_shard(tenant_id))
+            if record is None or record.position < position:
+                yield tenant_id
+
+    def _is_published(self, position: int, row: EntryUsage) -> bool:
+        return not any(self._iterate_unpublished_tenants(position, row))
+
+
+class UsagePublisher:
+    """Keeps no state. Each write is a compare-and-set, so a stale or repeated one has no effect."""
+
+    def __init__(self, gateway_name: str, records: SharedRecords, operations: Operations) -> None:
+        self._gateway_name = gateway_name
+        self._records = records
+        self._operations = operations
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_PUBLISH_INTERVAL_S)
+            await self.publish_usage()
+
+    async def publish_usage(self) -> None:
+        if not self._records.is_shared():
+            return
+        with suppress(RequestError, msgspec.DecodeError, UnicodeError):
+            body = await self._operations.perform_operation(
+                ListUsageWrites(self._gateway_name), is_authenticated=True
+            )
+            writes = msgspec.msgpack.decode(body, type=list[UsageWrite])
+            await asyncio.gather(*map(self._write_record, writes))
+
+    async def _write_record(self, write: UsageWrite) -> None:
+        key = derive_usage_key(self._records, self._gateway_name, write.record.month, write.shard)
+        with suppress(RequestError, RecordTooLargeError):
+            await self._records.put_value(
+                key, write.record, previous_version=write.previous_version
+            )

@@ -1,0 +1,113 @@
+"""Messages between a light gateway and a ledger gateway, after `OpenFeed` on the peer port."""
+
+from typing import Annotated, Final, TypeAlias
+
+from msgspec import Meta, field
+
+from venire.feed.calls import Cancel, Perform, Read, Results
+from venire.feed.interface import OutcomeCounts
+from venire.ledger.schema import SharedRecord
+from venire.protocol.encoding import Hash, Uint
+from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicRound
+from venire.protocol.epochs import EpochRecord
+from venire.protocol.header import Header, SignedHeader
+from venire.protocol.messages import Message
+from venire.replica.messages import FindUnboundKeys, UnboundKeys
+
+HEARTBEAT_INTERVAL_S: Final = 0.1
+# A peer is down after this many intervals of the local loop without a message, and is then
+# redialed, because a new connection recovers from a partition sooner than TCP's back-off.
+MAX_SILENT_INTERVAL_COUNT: Final = 5
+RECONNECT_INTERVAL_COUNT: Final = 30
+# A subscriber that changes its ledger gateway misses none of this many rounds: 2 s at the most
+# that the ledger cuts.
+REPLAYED_ROUND_COUNT: Final = 1024
+MAX_FEED_BUFFER_SIZE_BYTES: Final = 128 * 1024 * 1024
+# The source's loop looks up this many keys within a few milliseconds.
+MAX_LOOKUP_KEY_COUNT: Final = 1024
+
+_LookupKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_LOOKUP_KEY_COUNT)]
+
+
+class LightHeartbeat(Message, frozen=True):
+    is_serving: bool
+    rules_version: Uint
+    # The sender's `Accept` entries that have pending requests which it does not execute.
+    abandoned_positions: Annotated[list[Uint], Meta(max_length=1024)]
+    api_port: Uint = 0  # As in `Status`.
+    # Releases up to 0.3.0 close the connection on `TenantsProof`.
+    supports_proofs: bool = False
+    supports_queries: bool = False  # As in `Status`.
+
+
+class Subscribe(Message, frozen=True):
+    """Asks for the rounds after `after_round`, or with None ends the subscription."""
+
+    after_round: Uint | None
+
+
+class Calls(Message, frozen=True):
+    calls: list[Read | Cancel | Perform]
+    # The reads whose `Accept` the sender has appended.
+    appended_reads: list[Read]
+
+
+class LookUpKeys(Message, frozen=True):
+    """Asks for `BoundKeys`."""
+
+    lookup_id: Uint
+    request_keys: _LookupKeys
+
+
+class BoundKeys(Message, frozen=True):
+    """Those of the keys that have an outcome, or that another gateway has bound."""
+
+    lookup_id: Uint
+    request_keys: _LookupKeys
+
+
+class LedgerHeartbeat(Message, frozen=True):
+    is_current: bool
+    serving_names: list[str]
+    # For monitoring only.
+    peer_errors: dict[str, Annotated[str, Meta(max_length=200)] | None] = field(
+        default_factory=dict
+    )
+    outcome_counts: OutcomeCounts | None = None
+    # Releases up to 0.3.0 close the connection on `LookUpKeys`.
+    supports_lookups: bool = False
+    erased_round: Uint | None = None  # As in `GatewayProgress`.
+    api_ports: dict[str, Uint] = field(default_factory=dict)
+
+
+class FeedRound(Message, frozen=True, kw_only=True):
+    """The part of a round that concerns the subscriber. Most other rounds are omitted."""
+
+    signed_header: SignedHeader
+    # The subscriber's own entries, and evictions.
+    entries: list[LoggedEntry]
+    commitments: tuple[bytes, ...]
+    # The keys of its `Accept` entries that those entries did not bind.
+    unbound_keys: list[bytes]
+    # Its requests that have an outcome. A source that has just started may omit those that are in
+    # none of `entries`.
+    finished_keys: list[bytes]
+    # The changes since the previous message, or everything in the first one.
+    epoch_records: list[EpochRecord]
+    invite_keys: dict[bytes, bytes]
+    records: dict[bytes, SharedRecord]
+
+
+class TenantsProof(Message, frozen=True):
+    """The latest change of the tenants. Every ledger gateway sends it, so that none can hide it."""
+
+    entry: ChangeTenants
+    # The redacted round that holds `entry`, and the header before it.
+    signed: PublicRound
+    previous: Header
+
+
+LightMessage: TypeAlias = LightHeartbeat | Subscribe | Calls | LookUpKeys | UnboundKeys
+LedgerMessage: TypeAlias = (
+    LedgerHeartbeat | FeedRound | Results | BoundKeys | TenantsProof | FindUnboundKeys
+)

@@ -1,0 +1,118 @@
+"""Encrypted values that all gateways share through the log, with compare-and-set writes."""
+
+import asyncio
+from collections.abc import Iterator
+from typing import Annotated, Final, NamedTuple, TypeAlias
+
+import msgspec
+
+from venire.feed.errors import UnavailableError
+from venire.feed.interface import RoundUpdate, Store
+from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
+from venire.protocol.encoding import Uint
+from venire.protocol.entries import PutRecord, derive_owner_prefix
+from venire.protocol.messages import Message
+from venire.tenancy.keyring import Keyring, Month, UnreadablePayloadError
+from venire.tenancy.tenants_file import TenantsRecord
+
+_WRITE_TIMEOUT_S: Final = 3.0
+# The gateway that counted a payload, and then each gateway that passed the count on.
+WITNESS_SEPARATOR: Final = " via "
+_Witnesses: TypeAlias = Annotated[
+    str, msgspec.Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}( via [a-z0-9][a-z0-9-]{0,62}){0,63}\Z")
+]
+
+
+class RateRecord(Message, frozen=True, tag="rate/1"):
+    """A tenant's token bucket, as the log time at which it is full again."""
+
+    full_time_ms: Annotated[float, msgspec.Meta(ge=0, lt=2**53)]
+
+
+class UsageRecord(Message, frozen=True, tag="usage/1"):
+    """By tenant ID: the requests and the bytes of text that one gateway bound in `month`."""
+
+    month: Month
+    totals: dict[bytes, tuple[Uint, Uint]]
+    position: Uint = 0  # The log position through which `totals` counts. Up to 0.3.0 it is absent.
+    # By their witnesses: further totals that only other gateways could count, before their erasure.
+    witnessed_totals: dict[_Witnesses, dict[bytes, tuple[Uint, Uint]]] = msgspec.field(
+        default_factory=dict
+    )
+
+
+RecordValue: TypeAlias = TenantsRecord | RateRecord | UsageRecord
+
+_DECODER: Final[msgspec.msgpack.Decoder[RecordValue]] = msgspec.msgpack.Decoder(RecordValue)
+
+
+class VersionedValue(NamedTuple):
+    version: int
+    value: RecordValue | None  # None if the record is absent or unreadable.
+    gateway: str = ""  # Its writer, as the log authenticated it.
+
+
+class SharedRecords:
+    """Rules version 1 has no records, so under it the values are local to this process."""
+
+    def __init__(self, store: Store, keyring: Keyring) -> None:
+        self._store = store
+        self._keyring = keyring
+        self._local_values: dict[bytes, VersionedValue] = {}
+        self._decoded_rows: dict[bytes, tuple[SharedRecord, VersionedValue]] = {}
+        self._verdicts: dict[PutRecord, asyncio.Future[bool]] = {}
+
+    def is_shared(self) -> bool:
+        return self._store.get_epoch().policy.rules_version > 1
+
+    def derive_key(self, label: bytes, *, owner: str = "") -> bytes:
+        """Once the gateway `owner` has written the record, no other one can replace it."""
+        prefix = derive_owner_prefix(owner) if owner else b""
+        return prefix + self._keyring.derive_record_key(label)[len(prefix) :]
+
+    def get_value(self, key: bytes) -> VersionedValue:
+        if row := self._store.get_records().get(key):
+            return self._decode_row(key, row)
+        local_value = None if self.is_shared() else self._local_values.get(key)
+        return local_value or VersionedValue(0, None)
+
+    def iterate_values(self) -> Iterator[VersionedValue]:
+        rows = self._store.get_records().items()
+        return (self._decode_row(key, row) for key, row in rows if key != TENANTS_RECORD_KEY)
+
+    async def put_value(self, key: bytes, value: RecordValue, *, previous_version: int) -> bool:
+        """Return False if another write followed `previous_version` first."""
+        if not self.is_shared():
+            self._local_values[key] = VersionedValue(0, value, self._store.name)
+            return True
+        data = self._keyring.encrypt_record(msgspec.msgpack.encode(value))
+        entry = PutRecord(
+            gateway=self._store.name, key=key, version=previous_version + 1, value=data
+        )
+        self._verdicts[entry] = asyncio.get_running_loop().create_future()
+        try:
+            await self._store.append_entry(entry)
+            async with asyncio.timeout(_WRITE_TIMEOUT_S):
+                return await self._verdicts[entry]
+        except TimeoutError:
+            raise UnavailableError("the log did not confirm a shared record") from None
+        finally:
+            del self._verdicts[entry]
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        for logged in update.completed.entries if self._verdicts else ():
+            if isinstance(logged.entry, PutRecord):
+                verdict = self._verdicts.get(logged.entry)
+                if verdict is not None and not verdict.done():
+                    verdict.set_result(logged.is_valid)
+
+    def _decode_row(self, key: bytes, row: SharedRecord) -> VersionedValue:
+        # A light gateway's sources can send different rows of one version.
+        cached = self._decoded_rows.get(key)
+        if cached is None or cached[0] != row:
+            try:
+                value = _DECODER.decode(self._keyring.decrypt_record(row.value))
+            except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError, RecursionError):
+                return VersionedValue(row.version, None)
+            cached = self._decoded_rows[key] = row, VersionedValue(row.version, value, row.gateway)
+        return cached[1]

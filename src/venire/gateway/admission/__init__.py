@@ -1,0 +1,1 @@
+"""Admits, limits and binds submissions."""

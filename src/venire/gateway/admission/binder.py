@@ -1,0 +1,134 @@
+"""Binds requests to their IDs, by appending them in groups as `Accept` entries."""
+
+import asyncio
+import math
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
+from typing import Final
+
+from venire.feed.interface import Store
+from venire.feed.lease import LEASE_WAIT_S, read_boot_time_ms
+from venire.gateway.executor.request import Request
+from venire.protocol.entries import Accept, hash_payload
+from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES
+from venire.protocol.payloads import hash_items
+from venire.runtime import BackgroundTasks
+from venire.tenancy.keyring import Keyring
+
+# How long a request that is bound on arrival lets others join its group.
+_GROUP_DELAY_S: Final = 0.005
+# The appends whose ends have not been processed. Further ones wait.
+_MAX_APPEND_COUNT: Final = 1024
+
+
+def build_accept(
+    requests: Sequence[Request],
+    keyring: Keyring,
+    *,
+    gateway: str,
+    rules_version: int,
+    billing_month: str | None = None,
+) -> tuple[Accept, bytes]:
+    """Return the entry that binds `requests`, which have one model, and its payload."""
+    payload = keyring.encrypt_inputs(
+        [request.tenant_id for request in requests],
+        [request.text for request in requests],
+        rules_version=rules_version,
+        billing_month=billing_month,
+    )
+    entry = Accept(
+        gateway=gateway,
+        model_id=requests[0].model_id,
+        request_keys=tuple([request.key for request in requests]),
+        input_commitments=tuple([request.input_commitment for request in requests]),
+        deadlines_ms=tuple([request.deadline_ms for request in requests]),
+        payload_hash=hash_payload(payload),
+        items_hash=hash_items(payload),
+    )
+    return entry, payload
+
+
+class RequestBinder:
+    def __init__(self, store: Store, keyring: Keyring, tasks: BackgroundTasks) -> None:
+        self._store = store
+        self._keyring = keyring
+        self._tasks = tasks
+        # By key: the admitted requests that nothing has bound yet, and that can still be shed.
+        self.unbound: dict[bytes, Request] = {}
+        self._group: list[Request] = []
+        self._size_bytes = 0
+        self._lease_end_ms = -math.inf
+        # The appends that may still take effect, and those of them that precede an erasure.
+        self._open_appends: set[object] = set()
+        self._erased_appends: set[object] = set()
+        self._timer: asyncio.TimerHandle | None = None
+        self._appends: asyncio.Queue[tuple[Sequence[bytes], bool]] = asyncio.Queue(
+            _MAX_APPEND_COUNT
+        )
+
+    def bind_requests(self, request_keys: Iterable[bytes]) -> None:
+        """Add those that are in `unbound` to the next entry."""
+        for key in request_keys:
+            if (request := self.unbound.pop(key, None)) is None:
+                continue
+            if self._group and (
+                len(self._group) == MAX_BATCH_SIZE
+                or self._size_bytes + len(request.text) > MAX_BATCH_TEXT_SIZE_BYTES
+                or request.model_id != self._group[0].model_id
+            ):
+                self.flush()
+            if not self._group:
+                self._timer = asyncio.get_running_loop().call_later(_GROUP_DELAY_S, self.flush)
+            self._group.append(request)
+            self._size_bytes += len(request.text)
+
+    def bind_erased_requests(self, request_keys: Iterable[bytes]) -> None:
+        """Append them at once. `has_erased_appends` also covers all earlier appends."""
+        self.bind_requests(request_keys)
+        self.flush()
+        self._erased_appends = set(self._open_appends)
+
+    def has_erased_appends(self) -> bool:
+        """Return whether an append from before the latest erasure may still take effect."""
+        return not self._erased_appends.isdisjoint(self._open_appends)
+
+    def extend_lease(self, end_ms: float) -> None:
+        """Allow appends until `end_ms`, by `read_boot_time_ms`.
+
+        An erasure does not wait for a gateway whose lease has expired. The requests that wait here
+        may then precede a completed erasure, so their appends fail.
+        """
+        if read_boot_time_ms() >= self._lease_end_ms:
+            self.bind_requests([*self.unbound])
+            self.flush()
+        self._lease_end_ms = max(self._lease_end_ms, end_ms)
+
+    def flush(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._group:
+            if read_boot_time_ms() < self._lease_end_ms:
+                self._open_appends.add(token := object())
+                self._tasks.start(self._append_requests(self._group, token))
+            else:
+                self._tasks.start(self._appends.put(([item.key for item in self._group], False)))
+            self._group, self._size_bytes = [], 0
+
+    async def wait_for_append(self) -> tuple[Sequence[bytes], bool]:
+        """Return the keys of the next entry whose append ends, and whether it was confirmed."""
+        return await self._appends.get()
+
+    async def _append_requests(self, requests: list[Request], token: object) -> None:
+        log_time = datetime.fromtimestamp(self._store.estimate_log_time_ms() / 1000, UTC)
+        entry, payload = build_accept(
+            requests,
+            self._keyring,
+            gateway=self._store.name,
+            rules_version=self._store.get_epoch().policy.rules_version,
+            billing_month=f"{log_time:%Y-%m}",
+        )
+        is_durable = await self._store.append_entry(entry, payload)
+        # A write outlives an append that has timed out.
+        delay_s = 0 if is_durable else LEASE_WAIT_S
+        asyncio.get_running_loop().call_later(delay_s, self._open_appends.remove, token)
+        await self._appends.put((entry.request_keys, is_durable))

@@ -1,1 +1,0 @@
-"""A gateway without a ledger. It follows the log and reads through a gateway that has one."""

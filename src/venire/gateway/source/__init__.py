@@ -1,0 +1,1 @@
+"""A gateway's access to a ledger in another process, its source."""

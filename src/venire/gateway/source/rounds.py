@@ -1,0 +1,228 @@
+"""A light gateway's view of the network, which its source sends, and its access to the log."""
+
+import asyncio
+import logging
+import math
+from collections import deque
+from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
+from typing import Any, Final
+
+from msgspec.structs import replace
+
+from venire.clock import RemoteClock
+from venire.config import ConfigError
+from venire.errors import VenireError
+from venire.feed import messages as feed
+from venire.feed.interface import OutcomeCounts, RoundUpdate
+from venire.feed.lease import Lease
+from venire.feed.peer_errors import NO_RESPONSE
+from venire.gateway.config import GatewayConfig
+from venire.gateway.source.connections import Sources
+from venire.ledger.ledger import CompletedRound
+from venire.ledger.schema import SharedRecord
+from venire.log.client import LogClient
+from venire.log.interface import LogUnavailableError
+from venire.protocol import bls
+from venire.protocol.encoding import ZERO_HASH
+from venire.protocol.entries import Accept, Commit, Entry, Sync, encode_record
+from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
+from venire.protocol.errors import VerificationError
+from venire.protocol.limits import RULES_VERSION
+from venire.protocol.policy import Genesis
+from venire.replica.replica import STALL_TIMEOUT_S, VerifierPools, preload_roster_keys
+from venire.runtime import run_together
+from venire.transport.dialing import parse_address
+
+logger = logging.getLogger(__name__)
+
+_ABANDONED_POSITION_COUNT: Final = 64
+# A source can thus misstate log time by this much at most.
+_VERIFICATION_INTERVAL_MS: Final = 500
+
+
+class RemoteStore:
+    def __init__(
+        self, config: GatewayConfig, genesis: Genesis, sources: Sources, pools: VerifierPools
+    ) -> None:
+        self.name = config.name
+        self.is_serving = False
+        self._api_port = parse_address(config.api_listen_address)[1]
+        # By the public key of each roster member.
+        self.invite_keys: dict[bytes, bytes] = {}
+        # Every heartbeat repeats them, so that each ledger gateway learns of them.
+        self.abandoned_positions: deque[int] = deque(maxlen=_ABANDONED_POSITION_COUNT)
+        self._genesis = genesis
+        self._sources = sources
+        self._pools = pools
+        self.log = LogClient(config.log, config.tls)
+        self.lease = Lease(self.log)
+        self._loop = asyncio.get_running_loop()
+        self._epoch = build_genesis_epoch(genesis.policy)
+        self._records: dict[bytes, SharedRecord] = {}
+        self._log_clock = RemoteClock()
+        self._applied_signatures: deque[bytes] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
+        self._verified_time_ms = 0
+        self._round_time_s = -math.inf
+        self._can_append = False
+        # One appended commit that the source has not delivered yet, and the time of its append.
+        self._awaited_commit: Commit | None = None
+        self._commit_time_s = math.inf
+
+    def is_current(self) -> bool:
+        is_advancing = self._loop.time() - self._round_time_s < STALL_TIMEOUT_S
+        return is_advancing and self._can_append and self._sources.selected is not None
+
+    def get_epoch(self) -> Epoch:
+        return self._epoch
+
+    def get_records(self) -> Mapping[bytes, SharedRecord]:
+        return self._records
+
+    def list_serving_peers(self) -> Collection[str]:
+        source = self._sources.selected
+        return set(source.heartbeat.serving_names if source else ()) - {self.name}
+
+    def find_peer_errors(self) -> dict[str, str | None]:
+        """While the beacon is stalled there is no source, but ledger gateways still report why."""
+        if connections := self._sources.list_live_connections():
+            return (self._sources.selected or connections[0]).heartbeat.peer_errors
+        return {spec.name: NO_RESPONSE for spec in self._epoch.policy.list_ledger_gateways()}
+
+    def get_peer_transports(self) -> dict[str, asyncio.Transport]:
+        return {item.name: item.transport for item in self._sources.list_live_connections()}
+
+    def get_api_ports(self) -> dict[str, int]:
+        heartbeats = [item.heartbeat for item in self._sources.list_live_connections()]
+        return {name: port for item in heartbeats for name, port in item.api_ports.items()}
+
+    def get_outcome_counts(self) -> OutcomeCounts | None:
+        source = self._sources.selected
+        return source.heartbeat.outcome_counts if source and self.is_current() else None
+
+    def estimate_log_time_ms(self) -> int:
+        return int(self._log_clock.estimate_time_ms())
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
+        if isinstance(entry, Commit) and self._awaited_commit is None:
+            self._awaited_commit = entry
+        try:
+            await self.log.append(encode_record(entry, payload))
+            self._can_append = True
+        except LogUnavailableError:
+            self._can_append = False
+        if entry is self._awaited_commit:
+            self._commit_time_s = self._loop.time()
+            if not self._can_append:
+                self._clear_awaited_commit()
+        return self._can_append
+
+    def _clear_awaited_commit(self) -> None:
+        self._awaited_commit, self._commit_time_s = None, math.inf
+
+    async def follow_rounds(self) -> AsyncIterator[RoundUpdate]:
+        while True:
+            source, message = await self._sources.rounds.get()
+            if source is not self._sources.selected or not source.is_open:
+                continue
+            try:
+                await self._verify_round(message)
+            except VenireError as error:
+                logger.warning("invalid round", extra={"source": source.name, "error": error})
+                self._sources.penalize_source(source)
+                source.abort()
+                continue
+            self._records = source.records
+            yield self._apply_round(message)
+
+    async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:
+        try:
+            await run_together(
+                self._pools.beacon.run(),
+                self._pools.general.run(),
+                preload_roster_keys(self._pools.general, lambda: self._epoch.roster),
+                self._sources.run(),
+                self._maintain_sources(),
+                self._probe_log(),
+                *coroutines,
+            )
+        finally:
+            await self.log.close()
+
+    async def _maintain_sources(self) -> None:
+        sources, selection_time_s = self._sources, 0.0
+        while True:
+            positions = list(self.abandoned_positions)
+            sources.send_heartbeat(
+                feed.LightHeartbeat(
+                    self.is_serving,
+                    RULES_VERSION,
+                    positions,
+                    self._api_port,
+                    supports_proofs=True,
+                    supports_queries=True,
+                )
+            )
+            source, now_s = sources.selected, self._loop.time()
+            progress_time_s = min(self._round_time_s, self._commit_time_s)
+            if source and now_s - max(progress_time_s, selection_time_s) > STALL_TIMEOUT_S:
+                sources.penalize_source(source)
+                source.abort()
+            sources.select_source(self._epoch)
+            if sources.selected is not source:
+                selection_time_s = now_s
+                self._clear_awaited_commit()
+            await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
+
+    async def _probe_log(self) -> None:
+        while True:
+            if not self._can_append:
+                await self.append_entry(Sync(ZERO_HASH))
+            await asyncio.sleep(feed.HEARTBEAT_INTERVAL_S)
+
+    async def _verify_round(self, message: feed.FeedRound) -> None:
+        """A policy carries secrets and addresses, so each epoch is checked against the beacon."""
+        header, signature = message.signed_header.header, message.signed_header.signature
+        is_due = header.time_ms > self._verified_time_ms + _VERIFICATION_INTERVAL_MS
+        if is_due or header.epoch != self._epoch.number:
+            if header.epoch < self._epoch.number or not await self._pools.beacon.submit(
+                bls.verify_signature, self._genesis.beacon_key, header.compute_hash(), signature
+            ):
+                raise VerificationError(f"round {header.round} is stale or has no valid signature")
+            self._verified_time_ms, self._round_time_s = header.time_ms, self._loop.time()
+        if header.epoch != self._epoch.number:
+            history = EpochHistory({record.epoch: record for record in message.epoch_records}.get)
+            history.add_epoch(self._epoch)
+            self._epoch = history.get_pinned_epoch(header)
+        for public_key, invite_key in message.invite_keys.items():
+            if public_key in self._epoch.indices:
+                self.invite_keys[public_key] = invite_key
+            else:
+                self.invite_keys.pop(public_key, None)
+
+    def _apply_round(self, message: feed.FeedRound) -> RoundUpdate:
+        if any(spec.name == self.name and spec.has_ledger for spec in self._epoch.policy.gateways):
+            raise ConfigError(
+                f"{self.name} has has_ledger=false, but the policy counts on its ledger"
+            )
+        header = message.signed_header.header
+        self._sources.latest_round = header.round
+        self._log_clock.add_reading(header.time_ms)
+        policy = self._epoch.policy
+        self.lease.handle_round(header, policy=policy, is_listed=policy.has_gateway(self.name))
+        # A new source may repeat rounds. Unlike a round number, a signature cannot be predicted.
+        if message.signed_header.signature in self._applied_signatures:
+            message = replace(message, entries=[], unbound_keys=[], finished_keys=[])
+        elif message.entries:
+            self._applied_signatures.append(message.signed_header.signature)
+        unbound_keys = set(message.unbound_keys)
+        bound_keys: list[bytes] = []
+        finished_keys = message.unbound_keys + message.finished_keys
+        for logged in message.entries:
+            if isinstance(logged.entry, Accept):
+                bound_keys += (key for key in logged.entry.request_keys if key not in unbound_keys)
+            elif logged.entry == self._awaited_commit:
+                self._clear_awaited_commit()
+        completed = CompletedRound(
+            header, message.entries, message.commitments, bound_keys, finished_keys
+        )
+        return RoundUpdate(completed, message.signed_header.signature, self._epoch, True)

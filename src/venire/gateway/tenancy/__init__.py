@@ -1,1 +1,0 @@
-"""The state of tenants that all gateways share: API keys, settings, rate limits and usage."""

@@ -1,0 +1,1 @@
+"""Tenants, secrets and encryption, which gateways, archives and the operator's tools share."""
