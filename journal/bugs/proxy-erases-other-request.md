@@ -7,22 +7,13 @@ succeeded.
 
 **Cause.** The ID was only in the path, which such a proxy decodes and normalizes.
 
-**Fix.** Reads and erasures accept `?request_id=`, which proxies keep, and the client always sends it. It
-also puts the ID in the path, for gateways of 0.3.0, unless a proxy would change it. A path that names
-another ID than the query gets 400. So does a DELETE with an unescaped `/` and no query, which is what such
-a proxy makes of an older client's call. Rejecting slashes alone would not do: `a/../b` arrives as `b`.
+**First fix, which was not enough.** Reads and erasures accepted `?request_id=`, which proxies keep. A path-only DELETE was rejected
+if it had an unescaped `/`, or if the tenant had also bound `/b`, `//b` or `./b`. But for `a/../b`, or an unbound `/b`, the gateway receives,
+byte for byte, the call that must erase `b`. It stores only hashes of IDs, so it cannot search for those that normalize to `b`.
 
-**Tests.** `test_client_erases_only_its_id_through_a_proxy_that_normalizes_paths` and
-`test_ambiguous_id_erases_nothing` in `tests/api/test_requests.py`. Reproduction:
-`clients/proxy_erases_other_request`.
+**Fix.** A DELETE requires the query, and any other form gets 400. The heuristics are deleted, and so is the client's second attempt by path.
 
-**Cost.** A path-only DELETE of `b` gets 409 if the tenant has also bound `/b`, `//b` or `./b`, which such a proxy turns into `b`
-(`test_path_that_a_proxy_may_have_made_of_a_bound_id_erases_nothing`).
+**Tests.** `test_path_alone_erases_nothing`, `test_client_erases_only_its_id_through_a_proxy_that_normalizes_paths` and
+`test_ambiguous_id_erases_nothing` in `tests/api/test_requests.py`.
 
-**Still open.** A caller that uses only the path stays exposed for `a/../b`, or for a `/b` that it never submitted. The gateway
-receives, byte for byte, the call that must erase `b`, and it stores only hashes of IDs, so it cannot search for those that
-normalize to `b`. Any fix must therefore reject the path-only DELETE of every ID. That is the only erasure that release 0.3.0
-documents and its client sends, so all existing programs would stop erasing. It was rejected for that reason.
-
-`tests/api/test_requests.py::test_path_alone_erases_only_its_id_through_a_proxy_that_normalizes_paths`, expected to fail, shows the
-remainder: a `DELETE` of `/b` or `a/../b` without the query.
+**Cost.** A program that erases by path alone must change its URL. The Python client of 0.4.0 always sends the query, and keeps working.

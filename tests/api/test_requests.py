@@ -28,7 +28,7 @@ def test_erased_id_stays_bound_and_spares_its_batch(callers, verify_documents):
     items = [{"request_id": request_id, "text": CLAUSE} for request_id in (erased_id, kept_id)]
     callers[0].send_request("POST", "/v1/bulk", {"requests": items})
     for caller in callers[::-1]:
-        assert caller.send_request("DELETE", f"/v1/requests/{erased_id}").status == 204
+        assert caller.send_request("DELETE", f"/v1/requests/?request_id={erased_id}").status == 204
         assert_problem(caller.read_reply(erased_id), 410, "erased")
         for text in (CLAUSE, "Another text."):
             assert_problem(caller.submit_text(erased_id, text), 410)
@@ -133,32 +133,28 @@ def test_client_erases_only_its_id_through_a_proxy_that_normalizes_paths(
     assert caller.read_reply(kept_id).status == 410
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The normalized path is that of the other ID"
-)
-@pytest.mark.parametrize("prefix", ["/", "a/../"])
-def test_path_alone_erases_only_its_id_through_a_proxy_that_normalizes_paths(caller, prefix):
+@pytest.mark.parametrize("prefix", ["", "/", "a/../"])
+def test_path_alone_erases_nothing(caller, prefix):
     kept_id = generate_id()
     caller.submit_text(kept_id)
     path = "/v1/requests/" + quote(prefix + kept_id, safe="")
-    caller.send_request("DELETE", quote(posixpath.normpath(unquote(path))))
+    response = caller.send_request("DELETE", quote(posixpath.normpath(unquote(path))))
+    assert_problem(response, 400, "use DELETE /v1/requests/?request_id=ID")
     assert caller.read_reply(kept_id).status == 200
 
 
-@pytest.mark.parametrize("prefix", ["/", "//", "./"])
-def test_path_that_a_proxy_may_have_made_of_a_bound_id_erases_nothing(caller, prefix):
-    kept_id = generate_id()
-    for request_id in (kept_id, prefix + kept_id):
-        caller.submit_text(request_id)
-    assert_problem(caller.send_request("DELETE", f"/v1/requests/{kept_id}"), 409, "request_id=")
-    assert caller.read_reply(kept_id).status == 200
-    assert caller.send_request("DELETE", f"/v1/requests/?request_id={kept_id}").status == 204
+def test_path_may_repeat_the_id_of_the_query(caller):
+    request_id = f"{generate_id()}/7"
+    caller.submit_text(request_id)
+    target = "/v1/requests/{0}?request_id={0}".format(quote(request_id, safe=""))
+    assert caller.send_request("DELETE", target).status == 204
+    assert caller.read_reply(request_id).status == 410
 
 
 @pytest.mark.parametrize(
     ("target", "detail"),
     [
-        ("{}/7", "unescaped"),
+        ("{}/7", "in the query"),
         ("{}%2F7?request_id=other", "different"),
         ("?request_id={}%2F7&request_id=other", "different"),
         ("?request_id={}%2F7%ff", "UTF-8"),

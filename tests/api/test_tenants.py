@@ -52,7 +52,9 @@ def test_tenant_can_neither_read_nor_bind_another_tenants_id(shared_cluster, cal
     request_id = generate_id()
     body = caller.submit_text(request_id, "A confidential clause.").body
     assert_problem(other_caller.read_reply(request_id), 404)
-    assert_problem(other_caller.send_request("DELETE", f"/v1/requests/{request_id}"), 404)
+    assert_problem(
+        other_caller.send_request("DELETE", f"/v1/requests/?request_id={request_id}"), 404
+    )
     assert other_caller.submit_text(request_id, "Its own clause.").status == 200
     assert caller.read_reply(request_id).body == body
 

@@ -60,3 +60,19 @@ def test_result_of_a_404_depends_on_the_earlier_attempt(
 
     [result] = run_in_virtual_time(erase_request())
     assert (type(result), results) == (expected_type, [])
+
+
+async def test_erasure_succeeds_if_reads_are_rate_limited(genesis_path, caplog):
+    class RateLimitedEndpoint(FakeEndpoint):
+        async def fetch_value(self, target, _):
+            raise build_status_error(429, "the rate limit of reads is reached")
+
+        async def delete_resource(self, target):
+            targets.append(target)
+
+    targets, api_key = [], format_api_key(TENANT_ID, b"secret")
+    client = AsyncClient(["https://gateway.invalid"], api_key, genesis_path, retry_timeout_s=1)
+    client._pool = GatewayPool([RateLimitedEndpoint(0)])
+    await client.erase_request("a~retry")
+    assert targets == ["/v1/requests/?request_id=a~retry"]
+    assert "any resubmission of it may remain" in caplog.text

@@ -77,7 +77,7 @@ def test_erased_bytes_leave_every_file_and_do_not_return(cluster, tmp_path):
     erased = next(item for item in replies if item.output and item.certificate.leaf_index)
     replies.remove(erased)
     callers = [Caller(url, cluster.api_key) for url in cluster.gateway_urls]
-    path = "/v1/requests/" + erased.request_id.replace("/", "%2F")
+    path = "/v1/requests/?request_id=" + erased.request_id.replace("/", "%2F")
     assert callers[0].send_request("DELETE", path).status == 409
     run_command(f"admin policy upgrade --issued-invites 1 {OPERATOR}")
 

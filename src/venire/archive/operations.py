@@ -13,7 +13,7 @@ from venire.archive.reads.public_log import PublicLog
 from venire.archive.usage import UsageMeter
 from venire.cpu_budget import CpuBudget
 from venire.feed import calls as messages
-from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
+from venire.feed.errors import ForbiddenError, UnavailableError
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
 from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
 from venire.tenancy.tenants import Tenant
@@ -92,11 +92,6 @@ class LedgerOperations:
     async def _erase_request(self, operation: messages.EraseRequest) -> bytes:
         await self._follower.wait_for_barrier()
         get_state = self._follower.ledger.requests.get_state
-        if any(map(get_state, operation.ambiguous_keys)):
-            raise ConflictError(
-                "a proxy may have normalized the path of another bound ID into this one: "
-                "use DELETE /v1/requests/?request_id=ID"
-            )
         if get_state(operation.request_key) is None:
             if await self._may_be_held(operation.request_key):
                 self._take_read_token(operation.tenant_id)  # Each tombstone enlarges the ledger.

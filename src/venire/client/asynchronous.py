@@ -25,12 +25,11 @@ from venire.client.config import (
     parse_gateway_url,
     require_private_transport,
 )
-from venire.client.endpoint import Endpoint, create_session
+from venire.client.endpoint import Endpoint, create_session, format_request_target
 from venire.client.erasure import erase_request_id
 from venire.client.errors import GatewayError, PrunedError, UnavailableError, UnknownRequestError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
-from venire.client.request_paths import fetch_reply
 from venire.client.resubmissions import iterate_copy_ids
 from venire.client.verification import OnlineVerifier
 from venire.protocol import api
@@ -125,7 +124,8 @@ class AsyncClient:
         async def read_request(endpoint: Endpoint) -> Reply:
             elapsed_ms = math.floor(1000 * (loop.time() - start_time_s))
             remaining_ms = wait_ms - min(elapsed_ms, max(wait_ms, 0))
-            reply = await fetch_reply(endpoint, request_id, wait_ms=remaining_ms)
+            target = f"{format_request_target(request_id)}&wait_ms={remaining_ms}"
+            reply = await endpoint.fetch_value(target, Reply)
             if reply != Reply(request_id=request_id, status="pending", text=reply.text):
                 return await self._check_outcome(
                     endpoint, reply, Submission(request_id, reply.text)
@@ -264,7 +264,7 @@ class AsyncClient:
         """The reply is unverified: it only selects erasures, which any gateway can make itself."""
 
         async def read_request(endpoint: Endpoint) -> Reply:
-            reply = await fetch_reply(endpoint, request_id, wait_ms=0)
+            reply = await endpoint.fetch_value(format_request_target(request_id), Reply)
             if reply.request_id != request_id:
                 raise VerificationError(f"{endpoint.url} replied for another request ID")
             return reply

@@ -4,6 +4,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Final, TypeVar
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
@@ -49,6 +50,11 @@ def create_session(
         cookie_jar=aiohttp.DummyCookieJar(),
         auto_decompress=False,
     )
+
+
+def format_request_target(request_id: str) -> str:
+    """A proxy may decode a path, merge its slashes and resolve its dots, but keeps the query."""
+    return f"/v1/requests/?request_id={quote(request_id, safe='')}"
 
 
 class Endpoint:

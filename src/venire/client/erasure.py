@@ -4,20 +4,18 @@ import asyncio
 
 import aiohttp
 
-from venire.client.endpoint import Endpoint
+from venire.client.endpoint import Endpoint, format_request_target
 from venire.client.errors import OverloadedError, UnavailableError, UnknownRequestError
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
-from venire.client.request_paths import delete_request
 
 
 async def erase_request_id(pool: GatewayPool, request_id: str, *, timeout_s: float) -> None:
     attempts: list[asyncio.Task[None]] = []
 
     async def run_attempt(endpoint: Endpoint) -> None:
-        attempts.append(
-            task := asyncio.create_task(delete_request(endpoint, request_id=request_id))
-        )
+        task = asyncio.create_task(endpoint.delete_resource(format_request_target(request_id)))
+        attempts.append(task)
         await task
 
     try:

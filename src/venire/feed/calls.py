@@ -108,8 +108,7 @@ class ListUsageWrites(Message, frozen=True):
 
 class EraseRequest(Message, frozen=True):
     request_key: bytes
-    # The call fails if one of these is bound, because the caller may have meant that request.
-    ambiguous_keys: tuple[bytes, ...] = ()
+    unused_keys: tuple[bytes, ...] = ()  # Ignored. It keeps the positions of the later fields.
     tenant_id: bytes = b""
     # If true, only a tombstone is erased, and a bound request gives a nonempty result instead.
     # Releases up to 0.3.0 ignore it, erase the request, and give an empty result.

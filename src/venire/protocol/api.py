@@ -113,7 +113,7 @@ class StoredTenants(Struct, frozen=True):
     entry: ChangeTenants | None
     # Without an entry: the encrypted tenants of the gateways' files.
     file_record: bytes
-    # Of the gateway's secrets, by generation. Releases up to 0.3.0 send none.
+    # Of the gateway's secrets, by generation.
     secret_fingerprints: list[bytes] = []
 
 

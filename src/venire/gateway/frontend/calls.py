@@ -54,6 +54,8 @@ class Route(NamedTuple):
     content_type: str = JSON_TYPE
     # Integer query parameters, as (name, description).
     parameters: tuple[tuple[str, str], ...] = ()
+    # Required string query parameters, in the same form.
+    required_parameters: tuple[tuple[str, str], ...] = ()
     statuses: tuple[int, ...] = (200,)
     # Whether the response of a public route depends on the caller's API key, if there is one.
     uses_api_key: bool = False

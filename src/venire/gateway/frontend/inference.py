@@ -22,8 +22,6 @@ from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 # A JSON escape takes up to 6 bytes for each byte of text.
 MAX_SUBMISSION_SIZE_BYTES: Final = 6 * MAX_TEXT_SIZE_BYTES + 4096
 _BULK_ITEM_MEMORY_BYTES: Final = 4096
-# A proxy removes these from a path without a trace. It also removes "a/../", for any "a".
-_NORMALIZED_PREFIXES: Final = ("/", "//", "./")
 
 _SUBMISSION_DECODER: Final = msgspec.json.Decoder(Submission)
 _BULK_DECODER: Final = msgspec.json.Decoder(BulkSubmission)
@@ -61,6 +59,7 @@ class InferenceRoutes:
                 "/v1/requests/{request_id}",
                 self._erase_request,
                 "Erase the text and output of a request at every replica. Its ID stays bound",
+                required_parameters=(("request_id", "The path may be empty, or else equal."),),
                 statuses=(204,),
             ),
             Route(
@@ -90,10 +89,12 @@ class InferenceRoutes:
         return _build_reply_response(reply)
 
     async def _erase_request(self, call: Call) -> web.Response:
-        request_id = _parse_request_id(call)
-        prefixes = () if "request_id" in call.request.query else _NORMALIZED_PREFIXES
-        ambiguous_ids = [prefix + request_id for prefix in prefixes]
-        await self._requests.erase_request(call.tenant, request_id, ambiguous_ids)
+        if "request_id" not in call.request.query:
+            raise InvalidRequestError(
+                "a DELETE must name its request in the query, because a proxy may change the path: "
+                "use DELETE /v1/requests/?request_id=ID"
+            )
+        await self._requests.erase_request(call.tenant, _parse_request_id(call))
         return web.Response(status=204)
 
     async def _submit_bulk(self, call: Call) -> web.StreamResponse:
@@ -140,11 +141,6 @@ def _parse_request_id(call: Call) -> str:
     request_id, *other_ids = query.get("request_id", [path_id])
     if other_ids or path_id not in ("", request_id):
         raise InvalidRequestError("the path and the query must not name different request IDs")
-    if call.request.method == "DELETE" and "/" in path_argument and "request_id" not in query:
-        raise InvalidRequestError(
-            'the request ID has an unescaped "/", so a proxy may have changed it: '
-            "use DELETE /v1/requests/?request_id=ID"
-        )
     api.check_request_id(request_id)
     return request_id
 

@@ -59,8 +59,18 @@ class _DocumentBuilder:
             for name in re.findall(r"{(\w+)}", route.path)
         ]
         query_parameters = [
-            {"name": name, "in": "query", "description": description, "schema": {"type": "integer"}}
-            for name, description in route.parameters
+            {
+                "name": name,
+                "in": "query",
+                "description": description,
+                "required": is_required,
+                "schema": {"type": type_name},
+            }
+            for parameters, type_name, is_required in (
+                (route.required_parameters, "string", True),
+                (route.parameters, "integer", False),
+            )
+            for name, description in parameters
         ]
         operation: dict[str, Any] = {
             "summary": route.summary,

@@ -147,14 +147,9 @@ class RequestClient:
     async def read_reply(self, tenant: Tenant, request_id: str, *, wait_ms: int) -> Reply:
         return await _take_reply(self._exchange_calls(tenant, [request_id], wait_ms))
 
-    async def erase_request(
-        self, tenant: Tenant, request_id: str, ambiguous_ids: Sequence[str] = ()
-    ) -> None:
-        operation = EraseRequest(
-            compute_request_key(tenant.tenant_id, request_id),
-            tuple([compute_request_key(tenant.tenant_id, item) for item in ambiguous_ids]),
-            tenant.tenant_id,
-        )
+    async def erase_request(self, tenant: Tenant, request_id: str) -> None:
+        request_key = compute_request_key(tenant.tenant_id, request_id)
+        operation = EraseRequest(request_key, tenant_id=tenant.tenant_id)
         # A call can be performed after it has failed here. An ID is bound only once, so a call that
         # follows the proof of its binding cannot erase a later request.
         first_operation = replace(operation, keeps_bound_request=True)
@@ -245,7 +240,7 @@ class RequestClient:
                     read = replace(read, model_id=unlisted_model_id)
                 elif len(value.model) > _MAX_MODEL_NAME_LENGTH or not value.model.isascii():
                     raise
-                else:  # A source of release 0.3.0 ignores the name, and must not find a match.
+                else:
                     read = replace(read, model_id=ZERO_HASH, model_name=value.model)
             rejection = error.with_traceback(None)
             return _Item(index, value.request_id, value.text, read, timeout_ms, rejection)
