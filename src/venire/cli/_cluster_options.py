@@ -2,7 +2,7 @@
 
 import click
 
-from venire.cli._types import EXISTING_FILE
+from venire.cli._types import EXISTING_FILE, FiniteFloatRange
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.settings import MAX_LOCAL_GATEWAY_COUNT
 from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
@@ -34,6 +34,12 @@ add_span_option = click.option(
     type=click.Choice([1, 2, 3, 6]),
     default=1,
     help="Consecutive segments that one committee runs.",
+)
+add_segment_time_option = click.option(
+    "--segment-ms",
+    type=FiniteFloatRange(0, 60_000),
+    default=0.0,
+    help="Emulate separate machines, whose median takes this long per request and segment.",
 )
 add_cache_count_option = click.option(
     "--caches",

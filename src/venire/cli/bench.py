@@ -17,6 +17,7 @@ from venire.cli._cluster_options import (
     add_gateway_count_option,
     add_gateway_overrides_option,
     add_model_option,
+    add_segment_time_option,
     add_signer_count_option,
     add_span_option,
     add_strategy_option,
@@ -195,6 +196,7 @@ _add_client_config = click.option(
 @add_strategy_option
 @add_model_option
 @add_span_option
+@add_segment_time_option
 @add_cache_count_option
 @add_gateway_overrides_option
 @click.option(

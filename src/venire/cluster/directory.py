@@ -92,6 +92,7 @@ class ClusterDirectory:
         segments_per_committee: int = 1,
         cache_count: int = 0,
         slow_share: float = 0.0,
+        segment_ms: float = 0.0,
         node_memory_limit: str | None = None,
         model_paths: Sequence[Path] = (),
     ) -> None:
@@ -137,7 +138,7 @@ class ClusterDirectory:
         if log_backend == "etcd":
             find_or_install_etcd()
         if self.layout.settings_path.exists():
-            self._check_resumable(network)
+            self._check_resumable(network, segment_ms)
             return
         with self._initialize_directory(starts_honest=starts_honest):
             network = replace(network, first_port=self._reserve_ports())
@@ -146,7 +147,9 @@ class ClusterDirectory:
             for spec in provisioner.configure_roles():
                 self.processes.register_process(spec)
             self._write_settings(
-                ClusterSettings(network=network, operator_directory="operator"),
+                ClusterSettings(
+                    network=network, operator_directory="operator", segment_ms=segment_ms
+                ),
                 gateway_urls=list(map(provisioner.get_gateway_url, range(gateway_count))),
                 api_key=generate_api_key(),
                 ca_path=self.layout.operator_directory / "ca.pem" if is_https else None,
@@ -163,6 +166,7 @@ class ClusterDirectory:
         operator_directory: Path | None = None,
         invites: Sequence[str] = (),
         cache_addresses: Sequence[str] = (),
+        segment_ms: float = 0.0,
         starts_honest: bool = False,
     ) -> None:
         """Prepare the directory so that `add_nodes` joins a network that runs elsewhere."""
@@ -174,6 +178,7 @@ class ClusterDirectory:
             operator_directory=str(operator_directory.resolve()) if operator_directory else None,
             invites=tuple(invites),
             cache_addresses=tuple(cache_addresses),
+            segment_ms=segment_ms,
         )
         with self._initialize_directory(starts_honest=starts_honest):
             shutil.copyfile(genesis_path, self.genesis_path)
@@ -186,11 +191,15 @@ class ClusterDirectory:
         self._check_exists()
         return [status for status in self.processes.list_statuses() if role in (None, status.role)]
 
-    def _check_resumable(self, network: NetworkSettings) -> None:
+    def _check_resumable(self, network: NetworkSettings, segment_ms: float) -> None:
         stored = self.settings.network
         if any(status.pid for status in self.list_processes()):
             raise ClusterError(f"the cluster in {self.directory} is already running")
-        if stored is None or replace(network, first_port=stored.first_port) != stored:
+        if (
+            stored is None
+            or replace(network, first_port=stored.first_port) != stored
+            or segment_ms != self.settings.segment_ms
+        ):
             raise ClusterError(
                 f"{self.directory} holds a cluster with other options ({self.layout.settings_path}"
                 "); repeat them to resume it, or use another directory"

@@ -6,15 +6,15 @@ import importlib
 import ssl
 from contextlib import suppress
 from functools import cache
-from typing import Final, cast
+from typing import cast
 
 import msgspec
 import uvloop
 
+from venire.cluster import slow_engine
 from venire.cluster.layout import Layout, ProcessSpec
 from venire.cluster.ports import format_cache_address
 from venire.cluster.settings import ClusterSettings
-from venire.cluster.slow_node import SlowNode
 from venire.files import read_json
 from venire.model.weights import InvalidModelError
 from venire.node.config import Identity, NodeConfig
@@ -34,9 +34,6 @@ from venire.runtime import tune_garbage_collector
 from venire.transport.authority import create_authority
 from venire.transport.compression import compress_claim, compress_task, decompress_task
 from venire.transport.tls import create_anonymous_client_context
-
-# Its multiples spread the slow nodes evenly, whatever period other properties of nodes have.
-_GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 
 
 def prepare_parent(layout: Layout, *, is_dishonest: bool) -> None:
@@ -117,9 +114,15 @@ def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
         from venire.cluster.dishonest import create_dishonest_node
 
         node = create_dishonest_node(config, spec.strategy, switch_path=layout.switch_path)
-    elif network and node_index * _GOLDEN_RATIO % 1 < network.slow_share:
-        node = SlowNode(config)
     else:
         node = Node(config)
+    is_slow = network and slow_engine.compute_speed_quantile(node_index) < network.slow_share
+    if is_slow or settings.segment_ms:
+        for model_id, engine in node.engines.items():
+            node.engines[model_id] = slow_engine.SlowEngine(
+                engine,
+                segment_ms=settings.segment_ms / slow_engine.compute_emulated_speed(node_index),
+                slowdown=slow_engine.SLOWDOWN_FACTOR if is_slow else 1,
+            )
     copy_task_pages()
     run_node(node, name=spec.name)

@@ -10,6 +10,7 @@ from typing import Final
 
 from venire.errors import VenireError
 from venire.model.engine import Engine, estimate_footprint
+from venire.model.interface import BaseEngine
 from venire.model.known_answers import check_known_answers
 from venire.model.segments import Footprint, SegmentCache
 from venire.model.weights import (
@@ -66,7 +67,8 @@ class EngineSet:
         self._cache_directory = cache_directory
         self._memory_limit_bytes = memory_limit_bytes
         variants = load_shipped_engine()[1].list_variants()
-        self.engines = _PRELOADED_ENGINES | {item.model.model_id: item for item in variants}
+        self.engines = dict[bytes, BaseEngine](_PRELOADED_ENGINES)
+        self.engines |= {item.model.model_id: item for item in variants}
         self._permanent_ids = set(self.engines)
         _SEGMENT_CACHE.capacity_bytes = self._compute_capacity(Footprint())
 
