@@ -7,8 +7,8 @@ import pytest
 
 from venire.feed.interface import OutcomeCounts
 from venire.feed.peer_errors import SignerMonitor
-from venire.gateway.executor.statistics import BatchStatistics
 from venire.gateway.monitoring import traffic
+from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service, remove_symptoms
 from venire.gateway.monitoring.history_file import HistoryFile
 from venire.gateway.monitoring.links import derive_dashboard_urls

@@ -88,6 +88,10 @@ class GetHistory(Message, frozen=True):
     pass
 
 
+class GetTraces(Message, frozen=True):
+    pass
+
+
 class GetProgress(Message, frozen=True):
     pass
 
@@ -166,6 +170,7 @@ Operation: TypeAlias = (
     | GetMetrics
     | GetOverview
     | GetHistory
+    | GetTraces
     | GetProgress
     | GetTenants
     | StoreOperation

@@ -15,7 +15,7 @@ from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import MAINTENANCE_INTERVAL_MS, Executor, RoundSummary
 from venire.gateway.executor.failure_detector import NodeConnection
 from venire.gateway.executor.request import Request
-from venire.gateway.executor.statistics import BatchStatistics
+from venire.gateway.monitoring.batches import BatchStatistics
 from venire.protocol import messages
 from venire.protocol.entries import Entry, Settle
 from venire.protocol.epochs import Epoch

@@ -82,6 +82,8 @@ class OperationService:
                     return b"".join(map(generate_latest, collectors))
             case messages.GetHistory():
                 return self._reporter.history.encode_samples()
+            case messages.GetTraces():
+                return self._reporter.statistics.encode_page()
             case _:
                 return await self._store_operations.perform_operation(
                     operation, is_authenticated=is_authenticated

@@ -325,22 +325,43 @@ class Batch:
             self._worker_pools[check.task.segment_index].record_settlement(
                 worker=claim.worker, first_voter=check.get_first_signer()
             )
+        return self._build_report(commit, now_ms)
+
+    def _build_report(self, commit: _Commit, now_ms: float) -> effects.BatchReport:
+        assert commit.settle_time_ms is not None
+        arrival_times_ms = [request.arrival_time_ms for request in self.requests]
+        last_check = max(commit.checks, key=lambda check: check.quorum_time_ms)
+        asked_counts = [len(check.send_times_ms) for check in commit.checks]
+        task_count = sum([len(check.send_times_ms) for check in self._checks.values()])
         times_ms = (
-            sum([request.arrival_time_ms for request in self.requests]) / len(self.requests),
+            sum(arrival_times_ms) / len(self.requests),
             self.plan.start_time_ms,
             commit.commit_time_ms,
             commit.draw_time_ms,
-            max(check.quorum_time_ms for check in commit.checks),
+            last_check.quorum_time_ms,
             commit.settle_time_ms,
             now_ms,
         )
         durations_ms = [end - start for start, end in pairwise(times_ms)]
         return effects.BatchReport(
+            model_id=self.model_id,
+            is_background=self.plan.is_background,
             request_count=len(self.requests),
             commit_count=self._commit_count,
             stage_durations_ms=dict(zip(effects.STAGE_NAMES, durations_ms, strict=True)),
-            asked_counts=[len(check.send_times_ms) for check in commit.checks],
+            max_queue_ms=self.plan.start_time_ms - min(arrival_times_ms),
+            worker_task_count=self._pipeline.count_tasks(),
+            abandoned_task_count=task_count - sum(asked_counts),
+            excluded=commit.excluded,
+            vote_times_ms=[
+                arrival_ms - commit.draw_time_ms
+                for check in commit.checks
+                for arrival_ms in check.list_quorum_arrivals_ms()
+            ],
+            last_vote=last_check.classify_last_vote(),
+            asked_counts=asked_counts,
             signer_counts=[len(check.quorum_ranks) for check in commit.checks],
+            skipped_counts=[check.count_skipped_tasks() for check in commit.checks],
         )
 
     def collect_evictions(self) -> list[Evict]:

@@ -2,12 +2,13 @@
 
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import islice
 from typing import Final, TypeGuard
 
 from msgspec.structs import replace
 
 from venire.gateway.executor import latency
-from venire.gateway.executor.effects import Effect, RunJob, SendTask
+from venire.gateway.executor.effects import Effect, LastVote, RunJob, SendTask
 from venire.gateway.executor.failure_detector import FailureDetector, NodeRecord, NodeState
 from venire.gateway.executor.signatures import aggregate_votes
 from venire.protocol.eligibility import EligibleSet
@@ -72,6 +73,9 @@ class Check:
         self.send_times_ms: dict[NodeRecord, float] = {}
         self._awaited: dict[NodeRecord, float] = {}
         self._reply_counts: dict[NodeRecord, int] = {}
+        # When each member first voted, and those that had timed out by then.
+        self._vote_arrivals_ms: dict[NodeRecord, float] = {}
+        self._late_voters: set[NodeRecord] = set()
         # By each member that fetches from caches: the bound on its fallback, and its round trips.
         self._fallback_times_ms: dict[NodeRecord, float] = {}
         self._round_trip_counts: dict[NodeRecord, int] = {}
@@ -99,6 +103,24 @@ class Check:
         """`aggregate` must be set."""
         signers = self._quorum_signers or ()
         return next(node for node in self._votes[self._claimed_roots] if node in signers)
+
+    def list_quorum_arrivals_ms(self) -> list[float]:
+        return [self._vote_arrivals_ms[node] for node in self._quorum_signers or ()]
+
+    def count_skipped_tasks(self) -> int:
+        """`aggregate` must be set."""
+        last_rank = self.quorum_ranks[-1]
+        prefix_count = sum([self._ranks[node] <= last_rank for node in self.send_times_ms])
+        return prefix_count - len(self.quorum_ranks)
+
+    def classify_last_vote(self) -> LastVote:
+        """`aggregate` must be set."""
+        if self._searched:
+            return "invalid_signature"
+        node = max(self._quorum_signers or (), key=self._vote_arrivals_ms.__getitem__)
+        if node not in islice(self.send_times_ms, self._initial_count):
+            return "extension"
+        return "late_member" if node in self._late_voters else "slow_member"
 
     def list_votes(self) -> list[tuple[Execution, dict[NodeRecord, bytes]]]:
         return [(self._build_execution(roots), votes) for roots, votes in self._votes.items()]
@@ -151,6 +173,7 @@ class Check:
             return None
         roots = (*reply.inner_roots, reply.output_root)
         self._votes.setdefault(roots, {}).setdefault(node, reply.signature)
+        self._vote_arrivals_ms.setdefault(node, now_ms)
         if not reply_count:
             service_time_ms = latency.compute_service_time_ms(
                 now_ms - send_time_ms,
@@ -159,6 +182,7 @@ class Check:
             )
             self._vote_times.add_sample(service_time_ms)
             if not was_awaited:
+                self._late_voters.add(node)
                 self._detector.record_late_vote()
         if was_awaited and roots == self._claimed_roots:
             self._detector.record_timely_vote(node, now_ms)

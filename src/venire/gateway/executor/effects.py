@@ -2,13 +2,20 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, Final, TypeAlias
+from typing import Any, Final, Literal, TypeAlias
 
 from venire.gateway.executor.announcements import BatchAnnouncement
 from venire.protocol.entries import Entry
 from venire.protocol.messages import Task
 
 STAGE_NAMES: Final = ("queue", "execute", "draw", "check", "verify", "settle")
+
+# Why the last needed vote of a batch came when it did:
+#   slow_member        an initial member replied before its timeout
+#   late_member        an initial member replied after its timeout
+#   extension          the member was asked after the draw's first tasks
+#   invalid_signature  an earlier quorum held an invalid signature
+LastVote: TypeAlias = Literal["slow_member", "late_member", "extension", "invalid_signature"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,14 +74,25 @@ class RunJob:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class BatchReport:
-    """Measurements of a settled batch."""
+    """Measurements of a settled batch, which `monitoring.batches` aggregates."""
 
+    model_id: bytes
+    is_background: bool
     request_count: int
     commit_count: int
-    stage_durations_ms: dict[str, float]  # By the members of STAGE_NAMES.
-    # Per committee, for the commit that settled.
+    # By the members of STAGE_NAMES. The queue's is the mean over the requests.
+    stage_durations_ms: dict[str, float]
+    max_queue_ms: float
+    worker_task_count: int
+    abandoned_task_count: int  # Sent to the committees of earlier commits.
+    # The remaining fields describe the commit that settled.
+    excluded: bytes
+    vote_times_ms: list[float]  # From the draw to each vote of every quorum, in any order.
+    last_vote: LastVote
+    # Per committee. Skipped members were asked, and rank before the last signer.
     asked_counts: list[int]
     signer_counts: list[int]
+    skipped_counts: list[int]
 
 
 Effect: TypeAlias = (

@@ -114,6 +114,9 @@ class Pipeline:
     def is_awaiting_replies(self) -> bool:
         return bool(self._awaited)
 
+    def count_tasks(self) -> int:
+        return len(self._assignments)
+
     def list_claims(self) -> list[SpanClaim]:
         return [
             SpanClaim(worker, execution, signatures)

@@ -13,6 +13,7 @@ from venire.feed import calls as messages
 from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import JSON_TYPE, Call, Route, create_probe_route, send_body
 from venire.gateway.monitoring.overview import Overview, Traffic
+from venire.gateway.monitoring.traces import TracePage
 
 _ASSET_NAMES: Final = {
     "style": ("dashboard.css",),
@@ -56,6 +57,15 @@ def create_dashboard_routes(backend: Backend) -> list[Route]:
             is_public=True,
             memory_bytes=256 * 1024,
             response_type=list[Traffic],
+        ),
+        Route(
+            "GET",
+            "/v1/batches",
+            _CachedDocument(backend, messages.GetTraces()).send_document,
+            "Get the stages, votes and executions of each recent batch",
+            is_public=True,
+            memory_bytes=1024 * 1024,
+            response_type=TracePage,
         ),
     ]
 

@@ -61,6 +61,7 @@ class StatusReporter:
         self._response_counts = response_counts
         self._shipped_model_id = shipped_model_id
         self._api_ports: dict[str, int] = {}  # The latest reports, even of gateways that are down.
+        self.statistics = driver.statistics
         self.history = TrafficHistory(
             store, driver.statistics, response_counts, config.data_directory
         )

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from venire.feed.interface import Store
-from venire.gateway.executor.statistics import BatchStatistics
+from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.history_file import HistoryFile
 from venire.gateway.monitoring.overview import (
     HISTORY_SAMPLE_COUNT,
