@@ -10,14 +10,15 @@ from venire.runtime import tune_garbage_collector
 
 # `make chaos` names this directory explicitly.
 collect_ignore = ["faults"]
-# The ports of the network in fixtures/v2, which its genesis fixes.
-VERSION_2_FIRST_PORT = 28928
+# The ports of the networks in fixtures/v2 and fixtures/v3, which their genesis files fix.
+FIXTURE_FIRST_PORTS = (28928, 29056)
 
 
 def pytest_configure(config):
-    """Keep new clusters out of that block, by binding its last port, which no process needs."""
-    with contextlib.suppress(OSError):  # Another test process has bound it.
-        config.add_cleanup(ports.bind_port(VERSION_2_FIRST_PORT + ports.BLOCK_SIZE - 1).close)
+    """Keep new clusters out of those blocks, by binding the last port, which no process needs."""
+    for first_port in FIXTURE_FIRST_PORTS:
+        with contextlib.suppress(OSError):  # Another test process has bound it.
+            config.add_cleanup(ports.bind_port(first_port + ports.BLOCK_SIZE - 1).close)
 
 
 def pytest_collection_modifyitems(items):
