@@ -7,6 +7,7 @@ import pytest
 
 from tests.simulation.scenario import Scenario, generate_scenario, run_scenario
 from venire.cluster.dishonest import STRATEGY_NAMES
+from venire.protocol.limits import RULES_VERSION
 
 
 # In seed 1902, a stage's timeout backs off six times.
@@ -21,9 +22,11 @@ def test_forging_worker_stops_no_gateway_with_two_commits_per_second():
     assert run_scenario(generate_scenario(143)).violations == {}
 
 
+@pytest.mark.parametrize("rules_version", [2, RULES_VERSION])
 @pytest.mark.parametrize("strategy", STRATEGY_NAMES)
-def test_strategy_with_every_fault_violates_nothing(strategy):
-    scenario = Scenario(seed=STRATEGY_NAMES.index(strategy), strategy=strategy)
+def test_strategy_with_every_fault_violates_nothing(strategy, rules_version):
+    seed = STRATEGY_NAMES.index(strategy)
+    scenario = Scenario(seed=seed, strategy=strategy, rules_version=rules_version)
     assert run_scenario(scenario).violations == {}
 
 
@@ -48,7 +51,9 @@ def test_seed_reproduces_every_frame_across_processes_and_hash_seeds():
     assert run_scenario(generate_scenario(1)).trace_hash[:16] in outputs.pop()
 
 
+@pytest.mark.parametrize("rules_version", [2, RULES_VERSION])
 @pytest.mark.parametrize("strategy", ["forge", "withhold"])
-def test_gateway_that_excludes_every_honest_node_violates_nothing(strategy):
-    scenario = Scenario(seed=0, node_count=25, strategy=strategy, has_hostile_gateway=True)
+def test_gateway_that_excludes_every_honest_node_violates_nothing(strategy, rules_version):
+    options = {"strategy": strategy, "rules_version": rules_version}
+    scenario = Scenario(seed=0, node_count=25, has_hostile_gateway=True, **options)
     assert run_scenario(scenario).violations == {}
