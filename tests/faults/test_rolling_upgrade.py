@@ -10,7 +10,7 @@ from threading import Event
 
 import pytest
 
-from tests.system.helpers import certify_clause, run_command
+from tests.system.helpers import CLAUSE, certify_clause, run_command
 from venire.client.config import load_client_config
 from venire.cluster.chaos.check import check_history
 from venire.cluster.chaos.history import Clock
@@ -24,10 +24,11 @@ from venire.cluster.launcher import LocalCluster
 from venire.config import load_config
 from venire.gateway.config import GatewayConfig
 from venire.log.client import LogClient
+from venire.protocol.certificate import decode_reply
 from venire.protocol.entries import ChangeTenants, encode_record
 from venire.runtime import split_chunks
 
-RELEASE_COMMIT = "0541fcb"
+RELEASE_COMMIT = "718f967"
 
 
 def install_release(directory):
@@ -40,35 +41,46 @@ def install_release(directory):
     return directory / ".venv/bin/venire"
 
 
-async def append_later_entry(cluster):
-    """A replica that hashes it differently from the other release halts, which fails the trial."""
+async def append_invalid_records(cluster):
+    """A replica that hashes one differently from the other release halts, which fails the trial."""
     config = load_config(GatewayConfig, cluster.layout.get_config_path("gateway-0"))
     entry = ChangeTenants(previous_hash=bytes(32), value=b"", signature=bytes(64))
     log = LogClient(config.log, config.tls)
     try:
         await log.append(encode_record(entry))
+        await log.append(encode_record(entry).replace(b"change_tenants", b"change_unknown"))
     finally:
         await log.close()
 
 
-def upgrade_processes(trial):
+def certify_with_both_clients(cluster, release, api_key):
+    """At a gateway with a ledger and at a light one, for a tenant with a rate limit."""
+    for url in (cluster.gateway_urls[0], cluster.gateway_urls[-1]):
+        certify_clause(cluster.config_path, url=url, api_key=api_key)
+        options = ["--config", cluster.config_path, "--url", url, "--api-key", api_key]
+        output = subprocess.check_output([release, "infer", CLAUSE, *options])
+        assert decode_reply(output).status == "certified"
+
+
+def upgrade_processes(trial, release):
     cluster = trial.cluster
+    api_key = run_command(
+        f"admin key create limited --requests-per-minute 600 --config {cluster.config_path} "
+        f"--operator {cluster.layout.operator_directory}"
+    )
     cluster.processes.stop_processes([SERVER_NAME])
-    for name in (*trial.log_members, *trial.signers, *trial.gateways):
-        cluster.stop(name)
-        cluster.start(name)
-        trial.wait_until_ready()
-        asyncio.run(append_later_entry(cluster))
-        trial.wait_for_recovery()
     for names in split_chunks(trial.sample_nodes(1.0), 5):
         cluster.stop(*names)
         cluster.start(*names)
         trial.wait_for_recovery()
-    assert certify_clause(cluster.config_path).certificate.version == 2
-    run_command(
-        f"admin policy upgrade --config {cluster.config_path} "
-        f"--operator {cluster.layout.operator_directory}"
-    )
+    for name in (*trial.log_members, *trial.signers, *trial.gateways):
+        cluster.stop(name)
+        cluster.start(name)
+        trial.wait_until_ready()
+        asyncio.run(append_invalid_records(cluster))
+        trial.wait_for_recovery()
+        if name in trial.gateways:
+            certify_with_both_clients(cluster, release, api_key)
     assert certify_clause(cluster.config_path).certificate.version == 3
     cluster.remove(*trial.sample_nodes(0.1))
     cluster.wait_until_serving([node.name for node in cluster.add_nodes(5)])
@@ -92,9 +104,9 @@ def test_every_request_is_certified_during_a_rolling_upgrade(tmp_path, request):
         recording = executor.submit(record_load, load, Event())
         try:
             time.sleep(2 * START_DELAY_S)
-            upgrade_processes(trial)
+            upgrade_processes(trial, release)
             auditor_key = cluster.tenants.create_api_key("auditor", is_auditor=True)
-            trial.observe_service("rules version 3", 5)
+            trial.observe_service("after the upgrade", 5)
         finally:
             load.end_event.set()
         recording.result()
