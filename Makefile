@@ -2,7 +2,7 @@ PYTHON ?= python3
 CORE_COUNT := $(shell nproc)
 # Each worker also runs a cluster.
 TEST_WORKERS ?= $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
-CHAOS_WORKERS ?= $(shell echo $$(( ($(CORE_COUNT) + 15) / 16 )))
+CHAOS_WORKERS ?= $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
 BIN := .venv/bin
 UV_VERSION := 0.14.1
 
@@ -29,11 +29,11 @@ test: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 10
 
-# A scenario needs the CPU to meet its requests' deadlines, so it runs alone.
+# A scenario needs the CPU to meet its requests' deadlines, so it has 8 cores to itself.
 chaos: install
-	$(BIN)/pytest --numprocesses $(CHAOS_WORKERS) --dist worksteal tests/faults --ignore tests/faults/test_scenarios.py
+	$(BIN)/pytest --numprocesses $(CHAOS_WORKERS) --dist worksteal tests/faults --ignore tests/faults/test_scenarios.py --durations 10
 	$(BIN)/pytest tests/faults/test_scenarios.py
 
 lock:

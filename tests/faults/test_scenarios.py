@@ -1,38 +1,62 @@
 """Every scenario of `venire chaos`. `make chaos` runs these, and `make test` does not."""
 
 import json
+import os
 import shutil
-from functools import cache
+from contextlib import closing
+from functools import cache, partial
 
 import pytest
 
 from tests.chaos.commands import run_chaos
+from tests.faults.lanes import LANE_CORE_COUNT, LanePool, divide_cores, list_cores
 from venire.cluster.bench.results import iterate_results
 from venire.cluster.chaos.crashing_gateway import STEPS
 from venire.cluster.chaos.expectations import Observations, check_delay
 from venire.cluster.chaos.history import WARM_UP_S, Chunk, Timeline, list_chunk_directories
 from venire.cluster.chaos.scenarios import SCENARIOS
 from venire.cluster.launcher import LocalCluster
+from venire.log.etcd.install import find_or_install_etcd
+
+CORE_COUNTS = {"light-overload": 2 * LANE_CORE_COUNT}
+# The widest and the longest scenarios start first, so that the lanes finish together.
+FIRST_NAMES = ("light-overload", "random-faults", "partitions", "rolling-outages", "lost-disks")
+NAMES = [*FIRST_NAMES, *(name for name in SCENARIOS if name not in FIRST_NAMES)]
 
 
 @pytest.fixture(scope="module")
-def run_scenario(tmp_path_factory):
-    """Return a function that runs a scenario once, and returns its report and its directory."""
+def run_scenario(request, tmp_path_factory):
+    """Start the selected scenarios, and yield a function that returns a report and its directory.
+
+    `CHAOS_LANES=1` runs them one at a time, on all cores.
+    """
 
     @cache
-    def run_once(name):
+    def start_scenario(name):
         directory = tmp_path_factory.mktemp("history")
+        function = partial(run_chaos, "run", name, "--output", directory, "--json")
+        return pool.submit(function, core_count=CORE_COUNTS.get(name, LANE_CORE_COUNT)), directory
+
+    def wait_for_report(name):
+        future, directory = start_scenario(name)
         try:
-            output = run_chaos("run", name, "--output", directory, "--json")
+            output = future.result()
         except AssertionError as error:  # No xfail mark covers this.
             pytest.fail(str(error))
+        print(output)
         return json.loads(output), directory / name
 
-    return run_once
+    find_or_install_etcd()
+    lanes = divide_cores(list_cores(), int(os.environ.get("CHAOS_LANES", 0)))
+    with closing(LanePool(lanes)) as pool:
+        for item in request.session.items:
+            if item.function is test_scenario_violates_no_promise:
+                start_scenario(item.callspec.params["name"])
+        yield wait_for_report
 
 
 @pytest.mark.timeout(1200)
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", NAMES)
 def test_scenario_violates_no_promise(run_scenario, name):
     report, directory = run_scenario(name)
     assert [text for texts in report["violations"].values() for text in texts] == []

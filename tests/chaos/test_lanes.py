@@ -1,0 +1,37 @@
+import os
+import subprocess
+import sys
+from contextlib import closing
+from threading import Barrier
+
+import pytest
+
+from tests.faults.lanes import LanePool, divide_cores, list_cores
+
+
+@pytest.mark.parametrize(
+    ("core_count", "max_lane_count", "expected_sizes"),
+    [(2, None, [2]), (15, None, [15]), (20, None, [10, 10]), (32, None, [8] * 4), (32, 1, [32])],
+)
+def test_cores_are_divided_into_disjoint_lanes(core_count, max_lane_count, expected_sizes):
+    lanes = divide_cores(list(range(core_count)), max_lane_count)
+    assert list(map(len, lanes)) == expected_sizes
+    assert [core for lane in lanes for core in lane] == list(range(core_count))
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_child_processes_of_concurrent_jobs_share_no_core():
+    def read_child_cores():
+        code = "import os; print(*sorted(os.sched_getaffinity(0)))"
+        return list(map(int, subprocess.check_output([sys.executable, "-c", code]).split()))
+
+    def read_beside_another_job():
+        barrier.wait(timeout=60)
+        return read_child_cores()
+
+    affinity, barrier, cores = os.sched_getaffinity(0), Barrier(2), sorted(list_cores()[:2])
+    with closing(LanePool([[core] for core in cores])) as pool:
+        futures = [pool.submit(read_beside_another_job, core_count=1) for _ in cores]
+        assert sorted(future.result() for future in futures) == [[core] for core in cores]
+        assert pool.submit(read_child_cores, core_count=16).result() == cores
+    assert os.sched_getaffinity(0) == affinity

@@ -1,0 +1,54 @@
+"""Runs jobs side by side, each pinned to lanes of cores that no other job uses meanwhile."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from queue import SimpleQueue
+from threading import Lock
+
+LANE_CORE_COUNT = 8
+
+
+def list_cores():
+    """Return this process's cores, with the hardware threads of one physical core adjacent."""
+
+    def read_siblings(core):
+        path = Path(f"/sys/devices/system/cpu/cpu{core}/topology/thread_siblings")
+        return int(path.read_text().replace(",", ""), 16)
+
+    return sorted(sorted(os.sched_getaffinity(0)), key=read_siblings)
+
+
+def divide_cores(cores, max_lane_count=None):
+    """Return lanes of at least `LANE_CORE_COUNT` cores, or one lane if there are fewer cores."""
+    lane_count = max(min(len(cores) // LANE_CORE_COUNT, max_lane_count or len(cores)), 1)
+    size = len(cores) // lane_count
+    return [cores[index * size : (index + 1) * size] for index in range(lane_count)]
+
+
+class LanePool:
+    def __init__(self, lanes):
+        self._lanes, self._free_lanes, self._lock = lanes, SimpleQueue(), Lock()
+        for lane in lanes:
+            self._free_lanes.put(lane)
+        self._executor = ThreadPoolExecutor(len(lanes))
+
+    def submit(self, function, *, core_count):
+        """Call `function` on `core_count` cores, or on all lanes if they have fewer."""
+        return self._executor.submit(self._run_pinned, function, core_count)
+
+    def close(self):
+        self._executor.shutdown(cancel_futures=True)
+
+    def _run_pinned(self, function, core_count):
+        lanes = []
+        with self._lock:  # Two jobs that each hold a part of their lanes could deadlock.
+            while sum(map(len, lanes)) < core_count and len(lanes) < len(self._lanes):
+                lanes.append(self._free_lanes.get())
+        try:
+            # This pins the calling thread alone, and child processes inherit its affinity.
+            os.sched_setaffinity(0, [core for lane in lanes for core in lane])
+            return function()
+        finally:
+            for lane in lanes:
+                self._free_lanes.put(lane)
