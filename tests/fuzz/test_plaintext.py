@@ -8,11 +8,16 @@ import pytest
 from tests.fuzz.mutation import _VALUES, SEEDS, mutate_bytes, mutate_message
 from tests.gateway.test_hostile_plaintext import append_accept, encrypt_encoded_items
 from tests.gateway.test_light import call_gateway
-from tests.gateway.test_tenant_directory import publish_file, start_network, store_tenant
+from tests.gateway.test_tenant_directory import (
+    build_rate_record,
+    publish_file,
+    put_rate_record,
+    start_network,
+    store_tenant,
+)
 from tests.simulation.clients import TENANT
 from venire.feed.calls import GetUsage
-from venire.feed.records import RateRecord, UsageRecord
-from venire.protocol.entries import PutRecord, encode_record
+from venire.feed.records import RateRecord, TokenHold, UsageRecord
 from venire.tenancy.compression import compress_item
 from venire.tenancy.keyring import Keyring
 from venire.tenancy.tenants_file import FileTenant, TenantsRecord
@@ -20,7 +25,14 @@ from venire.tenancy.tenants_file import FileTenant, TenantsRecord
 pytestmark = pytest.mark.parametrize("seed", SEEDS)
 
 RECORDS = (
-    RateRecord(1.5),
+    RateRecord(
+        2**50,
+        {"gateway-0": 3},
+        {TENANT.tenant_id: 1},
+        {TENANT.tenant_id: 2},
+        {TENANT.tenant_id: TokenHold(3, 2, 1)},
+        4,
+    ),
     UsageRecord("2030-01", {TENANT.tenant_id: (1, 2)}),
     TenantsRecord("gateway-1", [FileTenant("a", TENANT.tenant_id, [], requests_per_minute=600)]),
 )
@@ -28,7 +40,7 @@ RECORDS = (
 
 def generate_records(random):
     for value in _VALUES:
-        yield msgspec.msgpack.encode(RateRecord(value))
+        yield msgspec.msgpack.encode(build_rate_record(value, time_us=value))
     for record in random.choices(RECORDS, k=40):
         yield mutate_message(msgspec.msgpack.encode(record), random)
 
@@ -38,22 +50,12 @@ def test_mutated_records_stop_no_gateway(seed, rules_version):
     random = Random(seed)
     with start_network(rules_version) as (cluster, clients):
         first, _, light = cluster.list_machines("gateway")
-        keyring = Keyring(cluster.keys.gateway_secret, random.randbytes)
-        key = keyring.derive_record_key(b"rate/" + TENANT.tenant_id)
-        # Without a reserve of tokens, every request reads the record.
         if rules_version == 3:
             store_tenant(cluster, requests_per_minute=50)
         else:
             publish_file(cluster, "gateway-0", [], requests_per_minute=50)
         for step, plaintext in enumerate(generate_records(random)):
-            stored = cluster.gateways[first.process].follower.get_records().get(key)
-            entry = PutRecord(
-                gateway="gateway-1",
-                key=key,
-                version=stored.version + 1 if stored else 1,
-                value=keyring.encrypt_record(plaintext),
-            )
-            cluster.log.append_record(encode_record(entry))
+            put_rate_record(cluster, "gateway-1", plaintext)
             cluster.loop.run_for(0.1)
             machine = random.choice((first, light))
             backend = cluster.frontends[machine.process]._backend

@@ -159,7 +159,6 @@ def test_call_with_a_bound_text_gets_no_429(network, monkeypatch):
 def test_unused_tokens_are_returned(network, is_cancelled):
     cluster, _ = network
     store_tenant(cluster, requests_per_minute=600)
-    limits = cluster.gateways[cluster.machines["gateway-0"].process]._requests._rate_limits
     call = start_call(cluster, range(200)) if is_cancelled else start_bulk_call(cluster, [0] * 200)
     if is_cancelled:
         service = cluster.gateways[cluster.machines["gateway-0"].process]._requests
@@ -167,8 +166,6 @@ def test_unused_tokens_are_returned(network, is_cancelled):
             cluster.loop.run_for(0.001)
         call.cancel()
     cluster.loop.run_for(1)
-    assert limits._leased_counts[TENANT.tenant_id, 600] <= 10
-    # The tenant has lost no tokens either.
     call = start_call(cluster, range(1_000, 1_580), gateway="gateway-1", wait_ms=0, is_bulk=True)
     assert 429 not in count_statuses(cluster, call)
 

@@ -68,7 +68,7 @@ def test_submission_that_waited_out_its_deadline_is_shed(cluster, clients, monke
 
 def test_defect_in_an_admission_fails_only_that_call(cluster, clients, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(RateLimits, "take_submission_token", lambda *arguments: 1 // 0)
+        patch.setattr(RateLimits, "take_submission_tokens", lambda *arguments: 1 // 0)
         operation = clients.start_operation(cluster.machines["gateway-0"], "id", "text")
         clients.wait_for_results([operation])
     assert operation.get_status() == "UnavailableError"

@@ -2,13 +2,18 @@
 
 from random import Random
 
+import msgspec
 import pytest
 import zstandard
 
 from tests.gateway.test_light import call_gateway
-from tests.gateway.test_tenant_directory import put_record, start_network, store_tenant
+from tests.gateway.test_tenant_directory import (
+    build_rate_record,
+    put_rate_record,
+    start_network,
+    store_tenant,
+)
 from tests.simulation.clients import TENANT
-from venire.feed.records import RateRecord
 from venire.protocol.entries import Accept, encode_record, hash_payload
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.payloads import hash_items
@@ -44,11 +49,13 @@ def append_accept(cluster, request_ids, texts, payload, *, is_itemized=True):
     cluster.log.append_record(encode_record(entry, payload))
 
 
-@pytest.mark.parametrize("full_time_ms", [float("nan"), float("inf"), -float("inf"), 1e308])
-def test_rate_record_outside_the_range_of_log_time_is_ignored(full_time_ms):
+@pytest.mark.parametrize("value", [float("nan"), float("inf"), -1, 2**63])
+def test_rate_record_outside_the_range_of_log_time_is_ignored(value):
     with start_network(3) as (cluster, clients):
         store_tenant(cluster, requests_per_minute=600)
-        put_record(cluster, "gateway-1", b"rate/" + TENANT.tenant_id, RateRecord(full_time_ms))
+        record = build_rate_record(value, time_us=value)
+        put_rate_record(cluster, "gateway-1", msgspec.msgpack.encode(record))
+        cluster.loop.run_for(1.5)
         assert clients.wait_for_service(timeout_s=3)
 
 

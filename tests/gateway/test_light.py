@@ -9,6 +9,8 @@ from tests.support.network import TENANT_ID
 from venire.archive.feed_server import _FeedConnection
 from venire.archive.takeover import Takeover
 from venire.feed.messages import FeedRound
+from venire.feed.records import SharedRecords
+from venire.gateway.admission.rate_limits import derive_rate_key
 from venire.gateway.source.rounds import RemoteStore
 from venire.ledger.schema import Outcome, SharedRecord
 from venire.protocol.authorization import sign_tenants
@@ -230,7 +232,9 @@ def test_record_version_beyond_the_integer_range_is_rejected(cluster, clients, m
         network_id=cluster.keys.network_id,
         operator_secret=cluster.keys.operator_secret,
     )
-    key = Keyring(cluster.keys.gateway_secret, bytes).derive_record_key(b"rate/" + TENANT_ID)
+    key = derive_rate_key(
+        SharedRecords(None, Keyring(cluster.keys.gateway_secret, bytes)), "gateway-2"
+    )
     records = {key: SharedRecord(2**64 - 1, b"", "gateway-0")}
     alter_rounds(monkeypatch, lambda message: replace(message, records=message.records | records))
     cluster.log.append_record(encode_record(store_tenant_entry))

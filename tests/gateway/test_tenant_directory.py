@@ -13,7 +13,8 @@ from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from venire.archive.erasure import eraser
 from venire.archive.usage import compute_shard, derive_usage_key
-from venire.feed.records import RateRecord, UsageRecord
+from venire.feed.records import RateRecord, SharedRecords, UsageRecord
+from venire.gateway.admission.rate_limits import derive_rate_key
 from venire.ledger.schema import SharedRecord
 from venire.protocol.authorization import sign_tenants
 from venire.protocol.entries import (
@@ -56,6 +57,25 @@ def put_record(cluster, gateway, label, record):
     key, value = keyring.derive_record_key(label), msgspec.msgpack.encode(record)
     entry = PutRecord(gateway=gateway, key=key, version=1, value=keyring.encrypt_record(value))
     append_entry(cluster, entry)
+
+
+def get_rate_key(cluster, gateway):
+    return derive_rate_key(
+        SharedRecords(None, Keyring(cluster.keys.gateway_secret, bytes)), gateway
+    )
+
+
+def build_rate_record(spent_us, *, time_us=2**52):
+    return RateRecord(time_us, {}, {}, {TENANT.tenant_id: spent_us}, {}, 0)
+
+
+def put_rate_record(cluster, gateway, plaintext):
+    """Replace the record of `gateway`, without waiting for its round."""
+    key, keyring = get_rate_key(cluster, gateway), Keyring(cluster.keys.gateway_secret, bytes)
+    stored = cluster.read_tables("gateway-0").records.rows.get(key)
+    version, value = stored.version + 1 if stored else 1, keyring.encrypt_record(plaintext)
+    entry = PutRecord(gateway=gateway, key=key, version=version, value=value)
+    cluster.log.append_record(encode_record(entry))
 
 
 def publish_file(cluster, gateway, keys, **fields):
@@ -139,7 +159,8 @@ def test_retirement_restores_a_rate_limit_that_the_gateway_exhausted():
     with start_network(3) as (cluster, clients):
         first = cluster.machines["gateway-0"]
         store_tenant(cluster, requests_per_minute=10)
-        put_record(cluster, "gateway-1", b"rate/" + TENANT.tenant_id, RateRecord(2.0**52))
+        put_rate_record(cluster, "gateway-1", msgspec.msgpack.encode(build_rate_record(2**52)))
+        cluster.loop.run_for(4)  # The other gateways' records now include it.
         assert call_gateway(clients, first, "a", "text").get_status() == "OverloadedError"
         retire_second_gateway(cluster)
         assert call_gateway(clients, first, "b", "text").get_status() == "certified"
@@ -180,15 +201,16 @@ def test_gateway_can_falsify_only_the_usage_that_is_reported_under_its_name():
 
 def test_record_that_a_source_forged_ends_with_its_retirement(monkeypatch):
     def forge_record(message):
-        return replace(message, records={key: SharedRecord(1, value, "gateway-1")})
+        return replace(
+            message, records=message.records | {key: SharedRecord(1, value, "gateway-1")}
+        )
 
     with start_network(3) as (cluster, clients):
-        keyring, label = Keyring(cluster.keys.gateway_secret, bytes), b"rate/" + TENANT.tenant_id
-        key = keyring.derive_record_key(label)
-        value = keyring.encrypt_record(msgspec.msgpack.encode(RateRecord(2.0**52)))
-        store_tenant(cluster, requests_per_minute=10)
+        keyring = Keyring(cluster.keys.gateway_secret, bytes)
+        key = get_rate_key(cluster, "gateway-1")
+        value = keyring.encrypt_record(msgspec.msgpack.encode(build_rate_record(2**52)))
         alter_rounds(monkeypatch, forge_record)
-        put_record(cluster, "gateway-1", label, RateRecord(0.0))
+        store_tenant(cluster, requests_per_minute=10)
         light = cluster.machines["gateway-2"]
         assert call_gateway(clients, light, "a", "text").get_status() == "OverloadedError"
         change_policy(cluster, gateways=cluster.keys.genesis.policy.gateways[1:])

@@ -23,10 +23,32 @@ _Witnesses: TypeAlias = Annotated[
 ]
 
 
-class RateRecord(Message, frozen=True, tag="rate/1"):
-    """A tenant's token bucket, as the log time at which it is full again."""
+class TokenHold(NamedTuple):
+    """The tokens of one tenant that a gateway may spend before it publishes its next record."""
 
-    full_time_ms: Annotated[float, msgspec.Meta(ge=0, lt=2**53)]
+    size_us: Uint
+    claim_us: Uint = 0  # The part of `size_us` for which submissions wait.
+    claim_time_us: Uint = 0  # The earliest of conflicting claims wins.
+
+
+class RateRecord(Message, frozen=True, tag="rate/2"):
+    """One gateway's part of all tenants' token buckets. `gateway/admission/buckets.py` merges them.
+
+    A number of tokens is given as the time in which a bucket refills them.
+    """
+
+    time_us: Uint  # Log time.
+    # By gateway: how far `debts_us` includes its records, as in `SharedBuckets.revisions`.
+    revisions: dict[str, Uint]
+    # By tenant ID: the tokens that its bucket lacked, and those that the gateway has spent besides.
+    debts_us: dict[bytes, Uint]
+    spent_us: dict[bytes, Uint]
+    holds: dict[bytes, TokenHold]
+    default_hold_us: Uint  # For every tenant that is not in `holds`.
+
+    def get_hold_us(self, tenant_id: bytes) -> int:
+        hold = self.holds.get(tenant_id)
+        return self.default_hold_us if hold is None else hold.size_us
 
 
 class UsageRecord(Message, frozen=True, tag="usage/1"):
@@ -112,7 +134,9 @@ class SharedRecords:
         if cached is None or cached[0] != row:
             try:
                 value = _DECODER.decode(self._keyring.decrypt_record(row.value))
-            except (UnreadablePayloadError, msgspec.DecodeError, UnicodeError, RecursionError):
+            except UnreadablePayloadError:  # Its secret may still arrive.
                 return VersionedValue(row.version, None)
+            except (msgspec.DecodeError, UnicodeError, RecursionError):
+                value = None
             cached = self._decoded_rows[key] = row, VersionedValue(row.version, value, row.gateway)
         return cached[1]

@@ -63,15 +63,12 @@ class TenantDirectory:
         # The latest change and its round, even if it cannot be decrypted: a repair must name it.
         self._entry: ChangeTenants | None = None
         self._entry_round = 0
-        self._rate_limits: dict[bytes, int | None] = {}
+        self.rate_limits: dict[bytes, int] = {}  # Of the tenants that have one, by ID.
         self._source: object = None
         self._unreadable_row: SharedRecord | None = None
         # The source's latest row that needs a proof, and the latest that a signed round holds.
         self._unproven_row: SharedRecord | None = None
         self._proven_row: SharedRecord | None = None
-
-    def get_rate_limit(self, tenant_id: bytes) -> int | None:
-        return self._rate_limits.get(tenant_id)
 
     def update(self) -> bool:
         """Return False if the store's tenants cannot be read, so that `tenants` is stale."""
@@ -99,7 +96,9 @@ class TenantDirectory:
             self.round, self._entry_round, self._entry = 0, 0, None
             self.tenants = convert_tenants(self._merge_files(source))
         self._source = source
-        self._rate_limits = {item.tenant_id: item.requests_per_minute for item in self.tenants}
+        self.rate_limits = {
+            item.tenant_id: limit for item in self.tenants if (limit := item.requests_per_minute)
+        }
         return True
 
     def describe_tenants(self) -> StoredTenants:

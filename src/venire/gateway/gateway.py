@@ -185,6 +185,7 @@ class Gateway(ABC):
             self.driver.run(),
             self._report_exchange.run(),
             self._usage_publisher.run(),
+            self._rate_limits.run(),
             self._history.run(),
             self._requests.run(),
             self._follow_rounds(),
@@ -197,6 +198,7 @@ class Gateway(ABC):
         self._health.start_draining()
         with suppress(TimeoutError):
             async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                await self._rate_limits.release_holds()
                 while self._store.is_current() and not task.done():
                     is_drained = not self.driver.requests
                     await self._usage_publisher.publish_usage()

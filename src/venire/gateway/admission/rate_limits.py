@@ -1,28 +1,74 @@
-"""Tenants' rate limits. Gateways lease submission tokens from one bucket in a shared record."""
+"""Tenants' rate limits: one token bucket per tenant for all gateways, and one record per gateway.
 
+A gateway's record announces a *hold* on each bucket: the tokens that it may spend before its next
+record. It spends them only after it has seen that record in the log, and only while the bucket also
+covers the other gateways' holds. Of any two gateways, the one that wrote later sees the other's
+hold, so no token is spent twice. The default hold serves a tenant below its limit without a wait.
+A larger burst *claims* more, and the other gateways then reduce their holds.
+
+See journal/rate-limits.md.
+"""
+
+import asyncio
 import math
 import time
 from collections import Counter
-from typing import Final, NamedTuple
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Final
 
-from venire.feed.errors import OverloadedError
+from venire.feed.errors import OverloadedError, RequestError, UnavailableError
 from venire.feed.interface import Store
-from venire.feed.records import RateRecord, SharedRecords
+from venire.feed.records import RateRecord, SharedRecords, TokenHold
 from venire.feed.tenant_directory import TenantDirectory
+from venire.gateway.admission.buckets import (
+    CAPACITY_US,
+    HOLD_DURATION_US,
+    SharedBuckets,
+    StoredRecord,
+    list_holds,
+)
+from venire.log.interface import RecordTooLargeError
+from venire.runtime import run_together
 from venire.transport.rates import TokenBucket
 
-_MINUTE_MS: Final = 60_000
 # A client may poll each request that it submits this many times, at each gateway.
 _READS_PER_SUBMISSION: Final = 10
-# The gateways together lease this share of a minute's tokens in advance, so that requests seldom
-# wait for a lease. A burst can exceed the limit by as much.
-_RESERVE_SHARE: Final = 0.05
+# A gateway's default hold, which is also what its crash costs a tenant, and that of all gateways.
+_MAX_DEFAULT_HOLD_US: Final = CAPACITY_US // 10
+_MAX_TOTAL_DEFAULT_HOLD_US: Final = CAPACITY_US // 2
+# With fewer unclaimed tokens the holds shrink in proportion, and so cover at most 2/3 of them.
+_AMPLE_TOKENS_US: Final = 3 * _MAX_TOTAL_DEFAULT_HOLD_US // 2
+# A gateway writes its record at the first interval, and at the second while holds must change.
+WRITE_INTERVAL_S: Final = 3.0
+MIN_WRITE_INTERVAL_S: Final = 0.2
+_POLL_INTERVAL_S: Final = 0.05
+# It covers the claim's write and the other gateways' writes, also across continents.
+_CLAIM_TIMEOUT_US: Final = 3_000_000
+# Granted tokens stay claimed for this long after a submission, while others are still queued.
+_GRANT_DURATION_US: Final = 300_000
 
 
-class _SharedBucket(NamedTuple):
-    version: int
-    full_time_ms: float
-    token_count: float
+@dataclass(slots=True)
+class _Claim:
+    time_us: int
+    size_us: int = 0
+    release_time_us: int = 0
+    # The keys of the waiting submissions, and the tokens that they need.
+    request_keys: set[bytes] = field(default_factory=set)
+    demand_us: int = 0
+    # Its result is the error of those submissions, or None if they may try again.
+    future: asyncio.Future[RequestError | None] | None = None
+
+    def wake_submissions(self, now_us: int, error: RequestError | None = None) -> None:
+        if self.future and not self.future.done():
+            self.future.set_result(error)
+        self.request_keys, self.demand_us, self.future = set(), 0, None
+        self.release_time_us = now_us + _GRANT_DURATION_US
+
+
+def derive_rate_key(records: SharedRecords, gateway: str) -> bytes:
+    return records.derive_key(f"rate-2/{gateway}".encode(), owner=gateway)
 
 
 class RateLimits:
@@ -32,96 +78,250 @@ class RateLimits:
         self._store = store
         self._records = records
         self._tenant_directory = tenant_directory
-        # By tenant ID and limit, so that a changed limit discards the tokens of the previous one.
-        self._leased_counts: Counter[tuple[bytes, int]] = Counter()
         self._read_buckets: dict[tuple[bytes, int], TokenBucket] = {}
+        self._record_keys: dict[str, bytes] = {}
+        self._buckets = SharedBuckets(store.name, {}, listed_names=set(), tenant_ids=(), now_us=0)
+        # The stored record, unless this process has no count of what was spent under it.
+        self._confirmed: StoredRecord | None = None
+        self._unconfirmed: StoredRecord | None = None  # The record that is being written.
+        self._spent_us: Counter[bytes] = Counter()  # By tenant ID, since the stored record.
+        self._claims: dict[bytes, _Claim] = {}
+        self._write_event = asyncio.Event()
+        self._write_lock = asyncio.Lock()
+        self._is_draining = False
 
     def take_read_token(self, tenant_id: bytes) -> None:
-        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
+        if (limit := self._tenant_directory.rate_limits.get(tenant_id)) is None:
             return
         limit *= _READS_PER_SUBMISSION
         bucket = self._read_buckets.setdefault(
             (tenant_id, limit), TokenBucket(tokens_per_second=limit / 60, capacity=limit)
         )
         if not bucket.take_token(time.monotonic()):
-            raise _build_error(limit, "reads", missing_count=1 - bucket.token_count)
+            raise _build_error(limit, "reads", delay_s=(1 - bucket.token_count) * 60 / limit)
 
-    def take_submission_token(self, tenant_id: bytes, count: int = 1) -> bool:
-        """Take `count` tokens or none. Return False if a lease is needed first.
+    def take_submission_tokens(self, tenant_id: bytes, request_key: bytes, count: int) -> bool:
+        """Take `count` tokens or none. Return False if the caller must `wait_for_tokens` first.
 
-        Raise OverloadedError if that lease would be too small.
+        Raise OverloadedError if the bucket has too few. Submissions with one `request_key` share
+        their claim.
         """
-        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
+        if (limit := self._tenant_directory.rate_limits.get(tenant_id)) is None:
             return True
         if count > limit:
             raise OverloadedError(
                 f"the call has {count} new texts, so it can never fit the tenant's limit of "
                 f"{limit} requests per minute: split it",
-                _MINUTE_MS // 1000,
+                CAPACITY_US // 1_000_000,
             )
-        required_count = count - self._leased_counts[tenant_id, limit]
-        if required_count <= 0:
-            self._leased_counts[tenant_id, limit] -= count
+        cost_us, now_us = count * CAPACITY_US // limit, self._read_time_us()
+        claim = self._claims.get(tenant_id)
+        if cost_us <= self._count_usable_tokens(tenant_id, now_us):
+            self._spent_us[tenant_id] += cost_us
+            if claim:
+                claim.size_us = max(claim.size_us - cost_us, claim.demand_us)
+                claim.release_time_us = now_us + _GRANT_DURATION_US
+            if 2 * self._count_own_tokens(tenant_id, now_us) < self._spent_us[tenant_id]:
+                self._write_event.set()
             return True
-        if (missing_count := self._count_missing_tokens(tenant_id, limit, required_count)) > 0:
-            raise _build_error(limit, "requests", missing_count=missing_count)
+        claim = claim or _Claim(now_us)
+        if request_key not in claim.request_keys:
+            available_us = self._count_claimable_tokens(tenant_id, claim, now_us) - claim.demand_us
+            if cost_us > available_us:
+                raise _build_error(limit, "requests", delay_s=(cost_us - available_us) / 1e6)
+            claim.request_keys.add(request_key)
+            claim.demand_us += cost_us
+            claim.size_us = max(claim.size_us, claim.demand_us)
+            self._claims[tenant_id] = claim
+            self._write_event.set()
         return False
 
-    def has_surplus(self, tenant_id: bytes) -> bool:
-        """Return whether this gateway holds more tokens than its reserve."""
-        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
-            return False
-        return self._leased_counts[tenant_id, limit] > self._compute_reserve(limit)
+    async def wait_for_tokens(self, tenant_id: bytes) -> None:
+        """Return once the submissions that got False should try again, or raise their error."""
+        if (claim := self._claims.get(tenant_id)) and claim.request_keys:
+            claim.future = claim.future or asyncio.get_running_loop().create_future()
+            if error := await claim.future:
+                raise error
 
-    def needs_lease(self, tenant_id: bytes) -> bool:
-        """Return whether half of this gateway's reserve is used, and can be replaced."""
-        limit = self._tenant_directory.get_rate_limit(tenant_id)
+    async def release_holds(self) -> None:
+        """Called before a shutdown, so that the holds do not count as spent."""
+        self._is_draining = True
+        await self._write_record()
+
+    async def run(self) -> None:
+        await run_together(self._follow_records(), self._write_records())
+
+    async def _follow_records(self) -> None:
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if self._claims or self._is_active():
+                self._load_records()
+                self._resolve_claims()
+                if self._confirmed is None or any(map(self._is_blocking, self._buckets.claims)):
+                    self._write_event.set()
+
+    async def _write_records(self) -> None:
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WRITE_INTERVAL_S - MIN_WRITE_INTERVAL_S):
+                    await self._write_event.wait()
+            self._write_event.clear()
+            await asyncio.gather(self._write_record(), asyncio.sleep(MIN_WRITE_INTERVAL_S))
+
+    async def _write_record(self) -> None:
+        async with self._write_lock:
+            if not self._is_active():
+                return
+            self._load_records()
+            key = self._get_record_key(self._store.name)
+            version, record = self._records.get_value(key).version, self._build_record()
+            self._unconfirmed = StoredRecord(version + 1, record)
+            try:
+                with suppress(UnavailableError, RecordTooLargeError):
+                    await self._records.put_value(key, record, previous_version=version)
+                self._load_records()
+            finally:
+                if self._unconfirmed:  # It may still reach the log, with smaller holds.
+                    self._confirmed = self._unconfirmed = None
+            self._resolve_claims()
+
+    def _is_active(self) -> bool:
+        return bool(self._tenant_directory.rate_limits) and self._store.is_current()
+
+    def _load_records(self) -> None:
+        records, now_us = {}, self._read_time_us()
+        names = [spec.name for spec in self._store.get_epoch().policy.gateways]
+        for name in names:
+            version, record, writer = self._records.get_value(self._get_record_key(name))
+            if writer == name and isinstance(record, RateRecord):
+                records[name] = StoredRecord(version, record)
+        if records != self._buckets.records or now_us >= self._buckets.expiry_time_us:
+            self._buckets = SharedBuckets(
+                self._store.name,
+                records,
+                listed_names=set(names),
+                tenant_ids=self._tenant_directory.rate_limits,
+                now_us=now_us,
+            )
+        stored = records.get(self._store.name)
+        if stored and stored == self._unconfirmed:
+            self._spent_us -= Counter(stored.record.spent_us)
+            self._confirmed, self._unconfirmed = stored, None
+        elif stored != self._confirmed:
+            self._confirmed = None
+
+    def _build_record(self) -> RateRecord:
+        buckets, now_us = self._buckets, self._read_time_us()
+        tenant_ids = self._tenant_directory.rate_limits
+        if self._confirmed is None:
+            self._spent_us = Counter(self._list_unaccounted_holds(now_us))
+        debts_us = {
+            key: time_us - now_us
+            for key, time_us in buckets.full_times_us.items()
+            if time_us > now_us and key in tenant_ids
+        }
+        default_hold = TokenHold(self._compute_default_hold_us())
+        holds = {
+            key: hold
+            for key in sorted({*debts_us, *self._spent_us, *self._claims, *buckets.claims})
+            if key in tenant_ids
+            and (hold := self._build_hold(key, default_hold.size_us, now_us)) != default_hold
+        }
+        return RateRecord(
+            now_us, buckets.revisions, debts_us, dict(self._spent_us), holds, default_hold.size_us
+        )
+
+    def _list_unaccounted_holds(self, now_us: int) -> dict[bytes, int]:
+        """Return the stored record's holds, unless another gateway has charged them."""
+        name = self._store.name
+        stored = self._buckets.records.get(name)
+        if stored is None or self._buckets.revisions[name] % 2:
+            return {}
+        if now_us > stored.record.time_us + HOLD_DURATION_US + CAPACITY_US:
+            return {}  # They have been refilled.
+        return list_holds(stored.record, self._tenant_directory.rate_limits)
+
+    def _build_hold(self, tenant_id: bytes, default_hold_us: int, now_us: int) -> TokenHold:
+        claim = self._claims.get(tenant_id)
+        claim_us, claim_time_us = (claim.size_us, claim.time_us) if claim else (0, 0)
+        claimed_us = claim_us + self._buckets.sum_claims_us(tenant_id)
+        spare_us = min(max(self._count_tokens(tenant_id, now_us) - claimed_us, 0), _AMPLE_TOKENS_US)
+        size_us = claim_us + default_hold_us * spare_us // _AMPLE_TOKENS_US
+        return TokenHold(size_us, claim_us, claim_time_us)
+
+    def _is_blocking(self, tenant_id: bytes) -> bool:
+        """Return whether this gateway should reduce its hold for another gateway's claim."""
+        now_us, held_us = self._read_time_us(), self._buckets.get_held_us(tenant_id)
+        own_us = self._count_own_tokens(tenant_id, now_us)
         return (
-            limit is not None
-            and 2 * self._leased_counts[tenant_id, limit] < self._compute_reserve(limit)
-            and self._count_missing_tokens(tenant_id, limit) <= 0
+            own_us + held_us > self._count_tokens(tenant_id, now_us)
+            and self._build_hold(tenant_id, self._compute_default_hold_us(), now_us).size_us
+            < own_us
         )
 
-    async def lease_tokens(self, tenant_id: bytes, request_count: int) -> None:
-        """Try once to hold tokens for `request_count` requests and the reserve, and no more."""
-        if (limit := self._tenant_directory.get_rate_limit(tenant_id)) is None:
-            return
-        bucket = self._read_bucket(tenant_id, limit)
-        required_count = request_count + self._compute_reserve(limit)
-        available_count = max(int(bucket.token_count), 0)
-        count = min(required_count - self._leased_counts[tenant_id, limit], available_count)
-        if not count:
-            return
-        # If the write is not confirmed, neither leased nor returned tokens may be used.
-        self._leased_counts[tenant_id, limit] += min(count, 0)
-        record = RateRecord(max(bucket.full_time_ms + count * _MINUTE_MS / limit, 0))
-        is_written = await self._records.put_value(
-            self._derive_key(tenant_id), record, previous_version=bucket.version
-        )
-        self._leased_counts[tenant_id, limit] += max(count if is_written else -count, 0)
+    def _resolve_claims(self) -> None:
+        now_us = self._read_time_us()
+        for tenant_id, claim in list(self._claims.items()):
+            claimable_us = max(self._count_claimable_tokens(tenant_id, claim, now_us), 0)
+            claim.size_us = min(claim.size_us, claimable_us)
+            hold = self._confirmed and self._confirmed.record.holds.get(tenant_id)
+            logged_us = hold.claim_us if hold and hold.claim_time_us == claim.time_us else 0
+            # Submissions that have arrived since the claim's write may need another write.
+            required_us = min(claim.demand_us, logged_us or claim.demand_us)
+            if not claim.request_keys:
+                if not claim.size_us or now_us >= claim.release_time_us:
+                    del self._claims[tenant_id]
+                    self._write_event.set()
+            elif required_us <= self._count_usable_tokens(tenant_id, now_us):
+                claim.time_us = now_us
+                claim.wake_submissions(now_us)
+            elif claim.demand_us > claimable_us:
+                claim.wake_submissions(now_us)
+            elif now_us > claim.time_us + _CLAIM_TIMEOUT_US:
+                error = (
+                    OverloadedError("an unreachable gateway holds the tenant's remaining tokens")
+                    if logged_us
+                    else UnavailableError("the log did not confirm the claim on the rate limit")
+                )
+                self._claims.pop(tenant_id).wake_submissions(now_us, error)
 
-    def _compute_reserve(self, limit: int) -> int:
-        return int(limit * _RESERVE_SHARE / len(self._store.get_epoch().policy.gateways))
+    def _count_tokens(self, tenant_id: bytes, now_us: int) -> int:
+        debt_us = self._buckets.get_debt_us(tenant_id, now_us)
+        return CAPACITY_US - debt_us - self._spent_us[tenant_id]
 
-    def _count_missing_tokens(self, tenant_id: bytes, limit: int, required_count: int = 1) -> float:
-        """A lease has a minimum size, which bounds the appends of a tenant above its limit."""
-        min_count = max(required_count, self._compute_reserve(limit) // 2)
-        return min_count - self._read_bucket(tenant_id, limit).token_count
+    def _count_own_tokens(self, tenant_id: bytes, now_us: int) -> int:
+        """Return the rest of this gateway's hold, whether or not the present write succeeds."""
+        if self._confirmed is None or now_us >= self._confirmed.record.time_us + HOLD_DURATION_US:
+            return 0
+        size_us = self._confirmed.record.get_hold_us(tenant_id)
+        if self._unconfirmed:
+            record = self._unconfirmed.record
+            size_us = min(
+                size_us, record.spent_us.get(tenant_id, 0) + record.get_hold_us(tenant_id)
+            )
+        return size_us - self._spent_us[tenant_id]
 
-    def _read_bucket(self, tenant_id: bytes, limit: int) -> _SharedBucket:
-        version, record, gateway = self._records.get_value(self._derive_key(tenant_id))
-        if not self._store.get_epoch().policy.has_gateway(gateway):
-            record = None  # A retired gateway may have emptied the bucket for years.
-        time_ms = self._store.estimate_log_time_ms()
-        full_time_ms = max(record.full_time_ms if isinstance(record, RateRecord) else 0, time_ms)
-        return _SharedBucket(
-            version, full_time_ms, limit * (1 - (full_time_ms - time_ms) / _MINUTE_MS)
-        )
+    def _count_usable_tokens(self, tenant_id: bytes, now_us: int) -> int:
+        unheld_us = self._count_tokens(tenant_id, now_us) - self._buckets.get_held_us(tenant_id)
+        return min(unheld_us, self._count_own_tokens(tenant_id, now_us))
 
-    def _derive_key(self, tenant_id: bytes) -> bytes:
-        return self._records.derive_key(b"rate/" + tenant_id)
+    def _count_claimable_tokens(self, tenant_id: bytes, claim: _Claim, now_us: int) -> int:
+        claimed_us = self._buckets.sum_claims_us(tenant_id, before_time_us=claim.time_us)
+        return self._count_tokens(tenant_id, now_us) - claimed_us
+
+    def _compute_default_hold_us(self) -> int:
+        share_us = _MAX_TOTAL_DEFAULT_HOLD_US // len(self._store.get_epoch().policy.gateways)
+        return 0 if self._is_draining else min(share_us, _MAX_DEFAULT_HOLD_US)
+
+    def _get_record_key(self, gateway: str) -> bytes:
+        if gateway not in self._record_keys:
+            self._record_keys[gateway] = derive_rate_key(self._records, gateway)
+        return self._record_keys[gateway]
+
+    def _read_time_us(self) -> int:
+        return 1000 * self._store.estimate_log_time_ms()
 
 
-def _build_error(limit: int, unit: str, *, missing_count: float) -> OverloadedError:
+def _build_error(limit: int, unit: str, *, delay_s: float) -> OverloadedError:
     detail = f"the tenant exceeded its limit of {limit} {unit} per minute"
-    return OverloadedError(detail, math.ceil(min(missing_count * 60 / limit, 60)))
+    return OverloadedError(detail, math.ceil(min(delay_s, 60)))

@@ -92,8 +92,6 @@ class RequestService:
         self._queue_event = asyncio.Event()
         # By each tenant whose rate limit is leasing tokens: the submissions that wait.
         self._leases: dict[bytes, dict[CallKey, Submit]] = {}
-        # The tenants that may hold tokens which were leased for a submission, but not taken.
-        self._surplus_tenant_ids: set[bytes] = set()
         self._tenants: Sequence[Tenant] = ()
         self._cutoffs_ms: dict[bytes, int] = {}  # The `erased_before_ms` of each of them, by ID.
         self._atomic_calls = AtomicCalls()
@@ -116,7 +114,6 @@ class RequestService:
 
     def release_waiting_requests(self) -> None:
         """Shed the excess of each backlog, and let other gateways take over what stalls here."""
-        self._return_surplus_tokens()
         if not self._driver.requests:
             return
         # This also ends overloads, so it is needed even if every request is bound.
@@ -291,10 +288,8 @@ class RequestService:
                     self._group_admissions.popitem(last=False)
         if has_expired or not admission.is_admitted:
             raise errors.OverloadedError("the gateway's queue is full")
-        if not self._rate_limits.take_submission_token(read.tenant_id, count):
+        if not self._rate_limits.take_submission_tokens(read.tenant_id, read.request_key, count):
             return None
-        if self._rate_limits.needs_lease(read.tenant_id):
-            self._start_lease(read.tenant_id)
         return admission.arrival_log_time_ms
 
     def _start_request(
@@ -365,9 +360,8 @@ class RequestService:
         return self._leases[tenant_id]
 
     async def _finish_lease(self, tenant_id: bytes) -> None:
-        keys = {submit.read.request_key for submit in self._leases[tenant_id].values()}
         try:
-            await self._rate_limits.lease_tokens(tenant_id, len(keys))
+            await self._rate_limits.wait_for_tokens(tenant_id)
         except Exception as error:
             for caller, call_id in self._leases.pop(tenant_id):
                 self._detached_calls.release_memory((caller, call_id))
@@ -375,15 +369,6 @@ class RequestService:
         else:
             for (caller, _), submit in self._leases.pop(tenant_id).items():
                 self._queue_call(caller, submit)
-        self._surplus_tenant_ids.add(tenant_id)
-
-    def _return_surplus_tokens(self) -> None:
-        """The shared bucket refills regardless of them, so they would add to a later burst."""
-        for tenant_id in [*self._surplus_tenant_ids]:
-            if (tenant_id, Submit) not in self._queues:
-                self._surplus_tenant_ids.remove(tenant_id)
-                if self._rate_limits.has_surplus(tenant_id):
-                    self._start_lease(tenant_id)
 
     def _start_read(self, caller: Caller, read: Read) -> None:
         unappended = self._unappended.get(read.request_key)

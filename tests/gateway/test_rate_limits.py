@@ -1,0 +1,188 @@
+"""Rate limits across gateways, in the simulator."""
+
+import asyncio
+from collections import Counter
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway.test_admission import count_statuses, start_bulk_call, start_call
+from tests.gateway.test_tenant_directory import (
+    append_entry,
+    get_rate_key,
+    start_network,
+    store_tenant,
+)
+from tests.simulation.clients import TENANT, Clients
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.faults import FaultInjector
+from venire.gateway.admission import rate_limits
+from venire.gateway.admission.rate_limits import RateLimits
+from venire.protocol.authorization import sign_tenants
+from venire.protocol.entries import PutRecord, decode_record
+from venire.tenancy.keyring import Keyring
+from venire.tenancy.tenants import encrypt_tenants
+
+GATEWAY_NAMES = ("gateway-0", "gateway-1", "gateway-2")
+
+
+@contextmanager
+def record_takes(cluster):
+    """Yield a list of the time, the token count and the result of each attempt to take tokens."""
+
+    def take_tokens(limits, tenant_id, request_key, count):
+        is_taken = take_submission_tokens(limits, tenant_id, request_key, count)
+        takes.append((cluster.loop.now_s, count, is_taken))
+        return is_taken
+
+    takes, take_submission_tokens = [], RateLimits.take_submission_tokens
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(RateLimits, "take_submission_tokens", take_tokens)
+        yield takes
+
+
+def compute_largest_burst(takes, limit):
+    """Return the capacity that a single token bucket would have needed."""
+    debt = largest_debt = previous_s = 0
+    for time_s, count, is_taken in takes:
+        debt = max(debt - (time_s - previous_s) * limit / 60, 0) + count * is_taken
+        largest_debt, previous_s = max(largest_debt, debt), time_s
+    return largest_debt
+
+
+def count_rate_entries(cluster, first_index):
+    keys = {get_rate_key(cluster, name) for name in GATEWAY_NAMES}
+    entries = (decode_record(record.data)[0] for record in cluster.log.records[first_index:])
+    return Counter(
+        item.gateway for item in entries if isinstance(item, PutRecord) and item.key in keys
+    )
+
+
+def test_many_tenants_below_their_limits_never_wait_and_cost_no_entry_each():
+    tenants = [
+        replace(TENANT, name=f"t-{index}", tenant_id=index.to_bytes(16), requests_per_minute=100)
+        for index in range(300)
+    ]
+    with start_network(3) as (cluster, _), record_takes(cluster) as takes:
+        keys = cluster.keys
+        value = encrypt_tenants(tenants, Keyring(keys.gateway_secret, bytes))
+        append_entry(
+            cluster,
+            sign_tenants(
+                value, None, network_id=keys.network_id, operator_secret=keys.operator_secret
+            ),
+        )
+        first_index, calls = len(cluster.log.records), []
+        for step in range(3):
+            calls += [
+                start_call(cluster, [step], gateway=GATEWAY_NAMES[index % 3], tenant=tenant)
+                for index, tenant in enumerate(tenants)
+            ]
+            cluster.loop.run_for(rate_limits.WRITE_INTERVAL_S)
+        assert {call.result()[0].status for call in calls} == {"certified"}
+        assert [is_taken for _, _, is_taken in takes] == [True] * len(calls)
+        assert count_rate_entries(cluster, first_index) == dict.fromkeys(GATEWAY_NAMES, 3)
+
+
+@pytest.mark.parametrize("limit", [1, 7, 15, 120])
+def test_simultaneous_bursts_get_exactly_the_limit(limit):
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, requests_per_minute=limit)
+        start_s = cluster.loop.now_s
+        calls = [
+            start_bulk_call(cluster, [f"{name}-{index}" for index in range(limit)], gateway=name)
+            for name in GATEWAY_NAMES
+        ]
+        counts = sum((count_statuses(cluster, call) for call in calls), Counter())
+        assert counts.keys() == {"certified", 429}
+        assert limit <= counts["certified"] <= limit * (1 + (cluster.loop.now_s - start_s) / 60)
+
+
+def test_flood_gets_the_limit_at_a_bounded_number_of_entries():
+    with start_network(3) as (cluster, _), record_takes(cluster) as takes:
+        store_tenant(cluster, requests_per_minute=120)
+        first_index = len(cluster.log.records)
+        for step in range(600):
+            start_bulk_call(cluster, [step], gateway=GATEWAY_NAMES[step % 3], wait_ms=0)
+            cluster.loop.run_for(1 / 30)
+        assert compute_largest_burst(takes, 120) <= 120
+        assert sum(is_taken for _, _, is_taken in takes) >= 120 + 38
+        max_count = 20 / rate_limits.MIN_WRITE_INTERVAL_S + 1
+        assert max(count_rate_entries(cluster, first_index).values()) <= max_count
+
+
+@pytest.mark.parametrize("downtime_s", [0, 15])
+def test_tokens_that_a_crashed_gateway_may_have_spent_stay_spent(downtime_s):
+    with start_network(3) as (cluster, _), record_takes(cluster) as takes:
+        store_tenant(cluster, requests_per_minute=100)
+        machine = cluster.machines["gateway-1"]
+        start_call(cluster, range(100), gateway=machine.name)
+        while not any(is_taken for _, _, is_taken in takes):
+            cluster.loop.run_for(0.001)
+        machine.process.crash()
+        for step in range(40):
+            if step == 2 * downtime_s:
+                cluster.start_machine(machine)
+            start_bulk_call(cluster, [f"{step}-{index}" for index in range(20)], wait_ms=0)
+            cluster.loop.run_for(0.5)
+        assert compute_largest_burst(takes, 100) <= 100
+        assert sum(count * is_taken for _, count, is_taken in takes) > 100
+
+
+def test_unreachable_gateway_withholds_only_its_hold():
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, requests_per_minute=100)
+        cluster.machines["gateway-1"].process.is_paused = True
+        assert count_statuses(cluster, start_call(cluster, range(100))) == {429: 100}
+        assert count_statuses(cluster, start_call(cluster, range(90))) == {"certified": 90}
+
+
+def test_shutdown_costs_no_tokens():
+    with start_network(3) as (cluster, _):
+        store_tenant(cluster, requests_per_minute=100)
+        process = cluster.machines["gateway-1"].process
+        process.start_task(cluster.gateways[process]._rate_limits.release_holds())
+        cluster.loop.run_for(0.1)
+        process.crash()
+        assert count_statuses(cluster, start_call(cluster, range(100))) == {"certified": 100}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_bursts_keep_to_the_limit_under_faults(seed):
+    async def send_bursts():
+        for step in range(10**6):
+            await asyncio.sleep(random.expovariate(5))
+            machine = random.choice(cluster.list_machines("gateway"))
+            if machine.process.is_alive and machine.process in cluster.frontends:
+                request_ids = [f"{step}-{index}" for index in range(random.choice((1, 2, 5, 40)))]
+                start = random.choice((start_call, start_bulk_call))
+                start(cluster, request_ids, gateway=machine.name, wait_ms=0)
+
+    fault_names = (
+        "crash_replica",
+        "pause_replica",
+        "partition_network",
+        "cut_links",
+        "disturb_log",
+    )
+    with (
+        SimulatedCluster(seed, gateway_count=3, light_gateway_count=2) as cluster,
+        record_takes(cluster) as takes,
+    ):
+        for _ in range(10):
+            cluster.add_node()
+        assert Clients(cluster).wait_for_service(timeout_s=30)
+        takes.clear()
+        store_tenant(cluster, requests_per_minute=120)
+        random, driver = cluster.loop.create_random("bursts"), cluster.create_process("a", "driver")
+        faults = driver.start_task(
+            FaultInjector(cluster).run(fault_names, faults_per_second=0.5, mean_duration_s=2)
+        )
+        driver.start_task(send_bursts())
+        cluster.loop.run_for(30)
+        faults.cancel()
+        cluster.loop.run_for(1)
+        assert cluster.loop.errors == []
+        # The gateways' estimates of log time differ, by far less than the refill of one token.
+        assert 100 <= compute_largest_burst(takes, 120) <= 121
