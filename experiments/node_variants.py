@@ -10,7 +10,7 @@ import ctypes
 import os
 
 from benchmarks import node as benchmark
-from venire.node import hashing, runner
+from venire.node import execution, hashing
 from venire.node.engines import load_shipped_engine
 from venire.node.session import Session
 from venire.protocol import bls
@@ -27,10 +27,12 @@ def retain_freed_memory():
         ctypes.CDLL(None).mallopt(parameter, 2**24)
 
 
-def run_in_one_buffer(engine, task, run_task=runner.run_task):
+def run_in_one_buffer(run, execution_count, run_executions=execution.TaskRun.run_executions):
     """Hash, compute and hash an inner segment in place, without an object per activation."""
-    if not 0 < task.segment_index < 5:
-        return run_task(engine, task)
+    engine, task = run.engine, run._task
+    if not 0 < task.segment_index < 5 or execution_count < len(task.inputs):
+        run_executions(run, execution_count)
+        return
     buffer, salts, mixer = (
         bytearray().join(task.inputs),
         b"".join(task.keyed_salts),
@@ -41,14 +43,14 @@ def run_in_one_buffer(engine, task, run_task=runner.run_task):
     input_root = bytes(digests[:32])
     mixer._run_layers(mixer._segments[task.segment_index], buffer)
     kernel(hashing._LEAF_TAG, hashing._NODE_TAG, salts, buffer, digests)
-    return runner.TaskResult([input_root, bytes(digests[:32])], [])
+    run.roots += [input_root, bytes(digests[:32])]
 
 
 def handle_without_checks(session, message, handle_message=Session.handle_message):
     if type(message) is not CompressedTask:
         return handle_message(session, message)
     node, task = session._handler, decompress_task(message)
-    reply = node.sign_result(task, runner.run_task(node.engines[task.model_id], task))
+    reply = node.sign_result(task, execution.run_task(node.engines[task.model_id], task))
     return session.transport.write(encode_message(reply))
 
 
@@ -57,7 +59,7 @@ VARIANTS = {
     "node_again": lambda: None,
     "hashlib": lambda: setattr(hashing, "compile_hash_kernel", lambda: None),
     "retained_memory": retain_freed_memory,
-    "one_buffer": lambda: setattr(runner, "run_task", run_in_one_buffer),
+    "one_buffer": lambda: setattr(execution.TaskRun, "run_executions", run_in_one_buffer),
     "no_dispatch": lambda: setattr(Session, "handle_message", handle_without_checks),
     "no_square_root": lambda: setattr(bls, "uncompress_signature", lambda signature: bytes(96)),
     "no_signing": lambda: setattr(bls, "sign_message", lambda key, message: SIGNATURE),

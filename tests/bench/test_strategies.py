@@ -74,10 +74,17 @@ def task(request):
     )
 
 
-def collect_replies(node, task):
+async def collect_replies(node, task):
+    """Return what the node sends, without its measured times."""
     session = RecordingSession()
     node.handle_task(session, task)
-    return session.messages
+    while node._backlog.has_jobs():
+        await asyncio.sleep(0)
+    return list(map(clear_times, session.messages))
+
+
+def clear_times(reply):
+    return replace(reply, duration_ms=0.0, backlog_ms=0.0)
 
 
 def compute_honest_reply(node, task):
@@ -92,20 +99,20 @@ def is_valid_vote(node, task, vote):
 
 
 @pytest.mark.parametrize("strategy", STRATEGY_NAMES)
-def test_node_is_honest_without_the_switch(create_node, task, tmp_path, strategy):
+async def test_node_is_honest_without_the_switch(create_node, task, tmp_path, strategy):
     node = create_node(strategy)
     (tmp_path / "switch").unlink()
-    assert collect_replies(node, task) == [compute_honest_reply(node, task)]
+    assert await collect_replies(node, task) == [compute_honest_reply(node, task)]
 
 
-def test_withholding_node_sends_nothing(create_node, task):
-    assert collect_replies(create_node("withhold"), task) == []
+async def test_withholding_node_sends_nothing(create_node, task):
+    assert await collect_replies(create_node("withhold"), task) == []
 
 
-def test_workers_forge_one_common_output(create_node, task, tmp_path):
+async def test_workers_forge_one_common_output(create_node, task, tmp_path):
     task = replace(task, draw=None)
     nodes = [create_node(strategy) for strategy in ("forge", "forge-worker", "equivocate")]
-    (forged_outputs,) = {collect_replies(node, task)[0].outputs for node in nodes}
+    (forged_outputs,) = {(await collect_replies(node, task))[0].outputs for node in nodes}
     result = run_task(load_shipped_engine()[1], task)
     assert forged_outputs != result.outputs[-1][0]
     assert len(forged_outputs) == len(result.outputs[-1][0])
@@ -115,19 +122,22 @@ def test_workers_forge_one_common_output(create_node, task, tmp_path):
 @pytest.mark.parametrize(
     ("strategy", "expected_replies"), [("answer-probes-only", [Echo()]), ("withhold", [])]
 )
-def test_silent_strategies_differ_in_their_replies_to_pings(
+async def test_silent_strategies_differ_in_their_replies_to_pings(
     create_node, task, strategy, expected_replies
 ):
     node, session = create_node(strategy), RecordingSession()
-    assert collect_replies(node, task) + collect_replies(node, replace(task, draw=None)) == []
+    assert (
+        await collect_replies(node, task) + await collect_replies(node, replace(task, draw=None))
+        == []
+    )
     node.handle_message(session, Echo())
     assert session.messages == expected_replies
 
 
-def test_intermittent_nodes_are_silent_at_the_same_times(create_node, task):
+async def test_intermittent_nodes_are_silent_at_the_same_times(create_node, task):
     tasks = [replace(task, sent_ms=sent_ms) for sent_ms in (500, 1_500, 9_500, 10_500)]
     for node in (create_node("intermittent"), create_node("intermittent")):
-        assert [len(collect_replies(node, task)) for task in tasks] == [0, 1, 1, 0]
+        assert [len(await collect_replies(node, task)) for task in tasks] == [0, 1, 1, 0]
 
 
 @pytest.mark.parametrize(
@@ -139,17 +149,17 @@ def test_intermittent_nodes_are_silent_at_the_same_times(create_node, task):
         ("equivocate", 1, [True, False]),
     ],
 )
-def test_votes_are_validly_signed(create_node, task, strategy, task_id, expected_correctness):
+async def test_votes_are_validly_signed(create_node, task, strategy, task_id, expected_correctness):
     node, task = create_node(strategy), replace(task, task_id=task_id)
-    votes = collect_replies(node, task)
+    votes = await collect_replies(node, task)
     assert [vote == compute_honest_reply(node, task) for vote in votes] == expected_correctness
     assert all(is_valid_vote(node, task, vote) for vote in votes)
 
 
-def test_bad_signatures_are_mostly_well_formed(create_node, task):
+async def test_bad_signatures_are_mostly_well_formed(create_node, task):
     node, malformed_count = create_node("bad-signature"), 0
     for task_id in range(8):
-        (vote,) = collect_replies(node, replace(task, task_id=task_id))
+        (vote,) = await collect_replies(node, replace(task, task_id=task_id))
         assert vote.output_root == compute_honest_reply(node, task).output_root
         assert not is_valid_vote(node, task, vote)
         try:
@@ -163,15 +173,15 @@ async def test_delaying_node_is_late_only_while_it_stays_reliable(create_node, t
     node, timers = create_node("delay"), []
     with monkeypatch.context() as patch:
         patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
-        assert [collect_replies(node, task) for _ in range(VOTES_PER_PENALTY + 2)] == [[]] * len(
-            timers
-        )
+        assert [(await collect_replies(node, task)) for _ in range(VOTES_PER_PENALTY + 2)] == [
+            []
+        ] * len(timers)
     reply_times_ms = [5 + 1000 * delay_s for delay_s, _, _ in timers]
     timeout_ms = compute_timeout_ms(5)
     assert min(reply_times_ms[0], reply_times_ms[-1]) > 2 * timeout_ms
     assert all(timeout_ms - 3 < time_ms < timeout_ms for time_ms in reply_times_ms[1:-1])
-    assert {reply for _, _, reply in timers} == {compute_honest_reply(node, task)}
+    assert {clear_times(reply) for _, _, reply in timers} == {compute_honest_reply(node, task)}
 
 
 async def test_mixed_nodes_follow_different_strategies(create_node, task):
-    assert {len(collect_replies(create_node("mixed"), task)) for _ in range(30)} == {0, 1, 2}
+    assert {len(await collect_replies(create_node("mixed"), task)) for _ in range(30)} == {0, 1, 2}

@@ -3,7 +3,7 @@
 import asyncio
 import random
 import socket
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import count
 from types import SimpleNamespace
 
@@ -47,6 +47,7 @@ class Network:
         self.model_ids = (self.keys.model_id,)
         self.links, self.replies, self.tasks = {}, {}, {}
         self.message_counts = Counter()
+        self.acknowledged_keys = defaultdict(set)  # By task ID.
         self._authority = create_authority()
         self._task_ids = count(1)
         self.config = SimpleNamespace(
@@ -86,13 +87,15 @@ class Network:
                 link.model_ids = message.model_ids
             elif isinstance(message, messages.TaskReply):
                 self.replies[message.task_id].append(message)
+            elif isinstance(message, messages.Acknowledgement):
+                self.acknowledged_keys[message.task_id].add(link.join.public_key)
 
     def send_directory(self, links):
         addresses = {GATEWAY_NAME: self.config.node_listen_address}
         deliver_message(messages.Directory(self.model_ids, addresses), links)
 
-    def start_node(self, config):
-        node = ScriptedNode(config)
+    def start_node(self, config, machine=None):
+        node = ScriptedNode(config, machine)
         self.tasks[node] = asyncio.create_task(node.run())
         return node
 
@@ -116,8 +119,10 @@ class Network:
             allows_private_caches=allows_private_caches,
         )
 
-    async def add_nodes(self, node_count, **options):
-        nodes = [self.start_node(self.create_node_config(**options)) for _ in range(node_count)]
+    async def add_nodes(self, node_count, machine=None, **options):
+        nodes = [
+            self.start_node(self.create_node_config(**options), machine) for _ in range(node_count)
+        ]
         await self.wait_for_model(nodes, self.keys.model_id)
         return nodes
 

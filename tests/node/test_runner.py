@@ -6,70 +6,94 @@ import pytest
 from msgspec.structs import replace
 
 from tests.node.test_execution import KEYED_SALTS, TEXTS, build_task
+from tests.support.fakes import FakeEngine
+from venire.cluster.slow_machine import SlowMachine
 from venire.model.segments import Footprint
-from venire.node.runner import MAX_INLINE_MACS, MAX_QUEUED_TASK_COUNT, TaskRunner
+from venire.node.execution import run_task
+from venire.node.machine import Machine
+from venire.node.runner import TaskRunner
+from venire.protocol.messages import Acknowledgement, Decline
+
+
+class MappedEngine(FakeEngine):
+    """Its steps run on a thread, and block until `release_event` is set."""
+
+    footprint = Footprint(task_bytes=1)
+
+    def __init__(self):
+        super().__init__()
+        self.start_event, self.release_event = threading.Event(), threading.Event()
+        self.execution_count = 0
+
+    def _run_segment(self, segment_index, inputs):
+        self.start_event.set()
+        assert self.release_event.wait(30)
+        self.execution_count += len(inputs)
+        return super()._run_segment(segment_index, inputs)
 
 
 class Harness:
-    """Its long tasks block until `release_event` is set."""
+    """Is the node and its session. It expects about 10 ms per execution, so a step has one."""
 
-    is_open = True
+    gateway_name = "gateway-0"
+    meter = SimpleNamespace(charge_cpu_time=lambda cpu_time_s: None)
 
-    def __init__(self):
-        self.release_event = threading.Event()
-        self.events = asyncio.Queue()
-        self._runner = TaskRunner(
-            handle_result=lambda session, task, result: self.events.put_nowait(task.task_id),
-            decline_task=lambda session, task: self.events.put_nowait(f"declined {task.task_id}"),
-            discard_engine=lambda engine: None,
-            charge_cpu_time=lambda cpu_time_s: None,
-        )
+    def __init__(self, engine, machine=None):
+        self.machine, self.events = machine or Machine(), asyncio.Queue()
+        self._model_id = engine.model.model_id
+        self.runner = TaskRunner(self, {self._model_id: engine})
+        self.runner.backlog.add_model(self._model_id, engine.model.manifest, 500_000)
 
     def compute_remaining_ms(self, task):
-        return task.ttl_ms - 2 * self.release_event.is_set()
+        return task.ttl_ms
+
+    def send_estimate(self, session, message):
+        self.events.put_nowait((message.task_id, type(message)))
+
+    def handle_result(self, session, task, result):
+        self.events.put_nowait((task.task_id, result))
 
     def reject_peer(self, error):
         self.events.put_nowait("rejected")
 
-    def submit_task(self, task_id, *, segment_macs=MAX_INLINE_MACS, ttl_ms=10, **fields):
-        def run_segment(segment_index, inputs):
-            assert segment_macs == 1 or self.release_event.wait(30)
-            return inputs
-
-        manifest = SimpleNamespace(compute_max_segment_macs=lambda text_size: segment_macs)
-        engine = SimpleNamespace(
-            model=SimpleNamespace(manifest=manifest), run_segment=run_segment, footprint=Footprint()
-        )
-        task = replace(build_task(0, TEXTS, KEYED_SALTS), task_id=task_id, ttl_ms=ttl_ms, **fields)
-        self._runner.submit_task(self, task, engine)
-
-    async def collect_events(self, event_count):
-        self.release_event.set()
-        return [await self.events.get() for _ in range(event_count)]
+    def submit_task(self, task_id, **fields):
+        task = replace(build_task(0, TEXTS, KEYED_SALTS), task_id=task_id, ttl_ms=60_000)
+        task = replace(task, model_id=self._model_id, **fields)
+        self.runner.submit_task(self, task)
+        return task
 
 
-@pytest.fixture
-def harness():
-    return Harness()
+@pytest.mark.parametrize("fields", [{}, {"segment_index": 2, "segment_count": 3}])
+async def test_steps_give_the_result_of_one_run(fields):
+    harness = Harness(FakeEngine())
+    task = harness.submit_task(1, **fields)
+    _, result = await harness.events.get()
+    assert result[:2] == run_task(FakeEngine(), task)[:2]
 
 
-async def test_short_task_overtakes_long_ones_and_background_tasks_run_last(harness):
+async def test_node_acknowledges_and_cancels_while_it_computes():
+    harness = Harness(engine := MappedEngine())
     harness.submit_task(1)
-    harness.submit_task(2, is_background=True)
-    harness.submit_task(3)
-    harness.submit_task(4, segment_macs=1)
-    assert await harness.collect_events(4) == [4, 1, 3, 2]
+    await asyncio.to_thread(engine.start_event.wait, 30)
+    harness.submit_task(2, deadline_ms=60_000)
+    assert harness.events.get_nowait() == (2, Acknowledgement)
+    harness.runner.backlog.cancel_task(harness, 1)
+    engine.release_event.set()
+    while (event := await harness.events.get()) == (2, Acknowledgement):
+        pass
+    assert (event[0], engine.execution_count) == (2, 1 + len(TEXTS))
 
 
-async def test_expired_and_invalid_tasks_do_not_block_the_queue(harness):
-    harness.submit_task(1, inputs=())
-    harness.submit_task(2, ttl_ms=1)
-    harness.submit_task(3)
-    assert await harness.collect_events(3) == ["rejected", "declined 2", 3]
+async def test_invalid_task_does_not_block_the_queue():
+    harness = Harness(FakeEngine())
+    harness.submit_task(1, segment_index=1, input_segment_index=1)
+    harness.submit_task(2)
+    events = [await harness.events.get() for _ in range(3)]
+    assert (*events[:2], events[2][0]) == ((1, Decline), "rejected", 2)
 
 
-async def test_full_queue_declines_a_background_task_first(harness):
-    for task_id in range(MAX_QUEUED_TASK_COUNT + 2):
-        harness.submit_task(task_id, is_background=task_id == 1)
-    expected = ["declined 1", 0, *range(2, MAX_QUEUED_TASK_COUNT + 2)]
-    assert await harness.collect_events(len(expected)) == expected
+async def test_emulated_duration_is_measured():
+    harness = Harness(FakeEngine(), SlowMachine(segment_ms=50, slowdown=1))
+    harness.submit_task(1)
+    _, result = await harness.events.get()
+    assert result.duration_ms >= 49 * len(TEXTS)

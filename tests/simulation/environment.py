@@ -23,6 +23,7 @@ from venire.gateway.light_gateway import LightGateway
 from venire.ledger.rocks import RocksStore
 from venire.log.client import LogClient
 from venire.model.weights import read_shipped_model_id
+from venire.node.calibration import SpeedSample, measure_speed
 from venire.node.engines import load_shipped_engine
 from venire.protocol import ed25519
 from venire.replica.processes import ProcessPool, fork_child
@@ -145,6 +146,7 @@ def simulate_environment(cluster, *, is_real):
                 (tls.reload_certificates, _wait_forever),
                 (ed25519.verify_signature, lru_cache(1024)(ed25519.verify_signature)),
                 (load_shipped_engine, lambda: (engine.model.model_id, engine)),
+                (measure_speed, lambda engine: SpeedSample(150_000_000, 30, 1.0)),
                 (read_shipped_model_id, lambda: engine.model.model_id),
             )
         )

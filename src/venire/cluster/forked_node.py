@@ -11,7 +11,7 @@ from typing import cast
 import msgspec
 import uvloop
 
-from venire.cluster import slow_engine
+from venire.cluster import slow_machine
 from venire.cluster.layout import Layout, ProcessSpec
 from venire.cluster.ports import format_cache_address
 from venire.cluster.settings import ClusterSettings
@@ -110,19 +110,18 @@ def run_forked_node(layout: Layout, spec: ProcessSpec) -> None:
         cache_listen_address=cache_address,
         allows_private_caches=True,
     )
+    is_slow = network and slow_machine.compute_speed_quantile(node_index) < network.slow_share
+    machine = slow_machine.SlowMachine(
+        segment_ms=settings.segment_ms / slow_machine.compute_emulated_speed(node_index),
+        slowdown=slow_machine.SLOWDOWN_FACTOR if is_slow else 1,
+    )
     if spec.strategy is not None:
         from venire.cluster.dishonest import create_dishonest_node
 
-        node = create_dishonest_node(config, spec.strategy, switch_path=layout.switch_path)
+        node = create_dishonest_node(
+            config, spec.strategy, switch_path=layout.switch_path, machine=machine
+        )
     else:
-        node = Node(config)
-    is_slow = network and slow_engine.compute_speed_quantile(node_index) < network.slow_share
-    if is_slow or settings.segment_ms:
-        for model_id, engine in node.engines.items():
-            node.engines[model_id] = slow_engine.SlowEngine(
-                engine,
-                segment_ms=settings.segment_ms / slow_engine.compute_emulated_speed(node_index),
-                slowdown=slow_engine.SLOWDOWN_FACTOR if is_slow else 1,
-            )
+        node = Node(config, machine)
     copy_task_pages()
     run_node(node, name=spec.name)

@@ -36,7 +36,7 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     model_ids: tuple[str, ...] = ()
     # The first nodes also serve as activation caches.
     cache_count: Annotated[int, Meta(ge=0, le=MAX_CACHE_COUNT)] = 0
-    # The share of the nodes whose engine is `slow_engine.SLOWDOWN_FACTOR` times slower.
+    # The share of the nodes whose machine is `slow_machine.SLOWDOWN_FACTOR` times slower.
     slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.0
     node_memory_limit: str | None = None
 

@@ -21,6 +21,7 @@ from venire.model.weights import (
     load_model,
     read_outline,
 )
+from venire.node.calibration import measure_speed
 from venire.node.hashing import compile_hash_kernel
 
 logger = logging.getLogger(__name__)
@@ -38,8 +39,10 @@ def _create_engine(model: Model, directory: Path | None = None) -> Engine:
     _SEGMENT_CACHE.release_segments()
     engine = Engine(model, cache=_SEGMENT_CACHE, temporary_directory=directory)
     check_known_answers(engine)
-    _SEGMENT_CACHE.release_segments()
     compile_hash_kernel()
+    for variant in engine.list_variants():
+        measure_speed(variant)
+    _SEGMENT_CACHE.release_segments()
     return engine
 
 

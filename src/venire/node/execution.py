@@ -21,20 +21,44 @@ class InvalidTaskError(VenireError):
 class TaskResult(NamedTuple):
     roots: list[bytes]  # The input root, and the output root of each segment to sign.
     outputs: list[Sequence[bytes]]  # Of each segment to sign.
+    duration_ms: float = 0.0
+    backlog_ms: float = 0.0
+
+
+class TaskRun:
+    """The progress of a task whose inputs `check_inputs` has accepted."""
+
+    def __init__(self, engine: BaseEngine, task: Task) -> None:
+        self.engine = engine
+        self.roots: list[bytes] = []
+        self.outputs: list[Sequence[bytes]] = []
+        self._task = task
+        self._segment_index = task.input_segment_index
+        self._inputs: Sequence[bytes] = task.inputs
+        self._partial_outputs: list[bytes] = []
+
+    def run_executions(self, execution_count: int) -> None:
+        """Run the present segment for the next `execution_count` requests."""
+        task, index, outputs = self._task, self._segment_index, self._partial_outputs
+        if index == task.segment_index and not outputs:
+            self.roots.append(compute_root(index, task.keyed_salts, self._inputs))
+        inputs = self._inputs[len(outputs) : len(outputs) + execution_count]
+        outputs += self.engine.run_segment(index, inputs)
+        if len(outputs) < len(self._inputs):
+            return
+        self._segment_index, self._inputs, self._partial_outputs = index + 1, outputs, []
+        if index >= task.segment_index:
+            self.roots.append(compute_root(index + 1, task.keyed_salts, outputs))
+            self.outputs.append(outputs)
 
 
 def run_task(engine: BaseEngine, task: Task) -> TaskResult:
     """Raise InvalidTaskError, or the engine's InvalidInputError, if the inputs do not fit."""
-    _check_inputs(task)
-    values: Sequence[bytes] = task.inputs
-    for segment_index in range(task.input_segment_index, task.segment_index):
-        values = engine.run_segment(segment_index, values)
-    result = TaskResult([compute_root(task.segment_index, task.keyed_salts, values)], [])
-    for segment_index in range(task.segment_index, task.segment_index + task.segment_count):
-        values = engine.run_segment(segment_index, values)
-        result.roots.append(compute_root(segment_index + 1, task.keyed_salts, values))
-        result.outputs.append(values)
-    return result
+    check_inputs(task)
+    run = TaskRun(engine, task)
+    while len(run.outputs) < task.segment_count:
+        run.run_executions(len(task.inputs))
+    return TaskResult(run.roots, run.outputs)
 
 
 def compute_root(root_index: int, keyed_salts: Sequence[bytes], values: Sequence[bytes]) -> bytes:
@@ -79,7 +103,10 @@ def build_reply(
 
     if task.draw is not None:
         signature = bls.uncompress_signature(sign_roots(0, segment_count))
-        return Vote(task.task_id, roots[-1], signature, tuple(roots[1:-1]))
+        inner_roots = tuple(roots[1:-1])
+        return Vote(
+            task.task_id, roots[-1], signature, inner_roots, result.duration_ms, result.backlog_ms
+        )
     signatures = [sign_roots(index, index + 1) for index in range(segment_count)]
     returned_outputs = result.outputs if task.returns_inner_outputs else result.outputs[-1:]
     outputs = [output for segment_outputs in returned_outputs for output in segment_outputs]
@@ -92,10 +119,12 @@ def build_reply(
         output_sizes=sizes if len(set(sizes)) > 1 else (),
         inner_roots=tuple(roots[1:-1]),
         inner_signatures=tuple(signatures[:-1]),
+        duration_ms=result.duration_ms,
+        backlog_ms=result.backlog_ms,
     )
 
 
-def _check_inputs(task: Task) -> None:
+def check_inputs(task: Task) -> None:
     inputs, request_count = task.inputs, len(task.keyed_salts)
     if not (
         task.input_segment_index <= task.segment_index <= SEGMENT_COUNT - task.segment_count

@@ -14,12 +14,14 @@ from msgspec.structs import replace
 from venire.errors import VenireError
 from venire.files import write_file_atomically
 from venire.model.interface import BaseEngine
+from venire.node.calibration import measure_speed
 from venire.node.config import NodeConfig, load_identity, save_identity
 from venire.node.downloads import ModelDownloader
 from venire.node.engines import EngineSet
 from venire.node.execution import TaskResult, sign_result
 from venire.node.fetching import BlobFetch, allow_stripes, connect_caches
 from venire.node.limits import UsageMeter
+from venire.node.machine import Machine
 from venire.node.reports import MembershipReports, find_majority
 from venire.node.runner import TaskRunner
 from venire.node.session import Session
@@ -58,8 +60,9 @@ class MembershipEndedError(VenireError):
 
 
 class Node:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, machine: Machine | None = None) -> None:
         self.config = config
+        self.machine = machine or Machine()
         self.identity = self._stored_identity = load_identity(config)
         self.secret_key = int.from_bytes(self.identity.secret_key)
         self._engine_set = EngineSet(
@@ -84,12 +87,9 @@ class Node:
             bandwidth_limit_mbit_s=config.bandwidth_limit_mbit_s,
             hours=config.hours,
         )
-        self._runner = TaskRunner(
-            handle_result=self._handle_result,
-            decline_task=self._decline_task,
-            discard_engine=self._discard_engine,
-            charge_cpu_time=self.meter.charge_cpu_time,
-        )
+        self._runner = TaskRunner(self, self.engines)
+        self._backlog = self._runner.backlog
+        self._add_model_speeds()
         self._ca_path = config.data_directory / f"tls-{self.identity.network_id[:4].hex()}/ca.pem"
         self._load_authority(self.identity.ca_pem)
         self._dialers = DialerSet(self._dial_gateway)
@@ -192,6 +192,9 @@ class Node:
                 self.handle_task(session, decompress_task(message))
             case messages.CachedTask():
                 self.handle_cached_task(session, message)
+            case messages.CancelTask():
+                session.fetching_task_ids.discard(message.task_id)
+                self._backlog.cancel_task(session, message.task_id)
             case messages.StoreBlob() if self.config.cache_listen_address:
                 path = format_blob_path(session.gateway_name, message.digest)
                 self._cache.store_blob(path, message.data, ttl_s=message.ttl_ms / 1000)
@@ -199,7 +202,7 @@ class Node:
                 path = format_blob_path(session.gateway_name, message.digest)
                 self._cache.forward_blob(path, message.tokens)
             case messages.Echo():
-                session.send_message(message)
+                session.send_message(messages.Echo(self._backlog.estimate_backlog_ms()))
             case messages.ConnectCaches() if not self.report.pause_reason:
                 connect_caches(self._blob_client, session, message)
             case messages.CacheList():
@@ -230,6 +233,7 @@ class Node:
 
     def handle_close(self, session: Session) -> None:
         self._sessions.pop(session, None)
+        self._backlog.remove_peer(session)
         self._remove_unlisted_models()
         self._downloader.handle_close(session)
 
@@ -241,10 +245,13 @@ class Node:
         elif session.compute_remaining_ms(task) < 0 or task.model_id not in self.engines:
             self._decline_task(session, task)
         else:
-            self._runner.submit_task(session, task, self.engines[task.model_id])
+            self._runner.submit_task(session, task)
 
     def handle_cached_task(self, session: Session, message: messages.CachedTask) -> None:
         def handle_plaintext(data: bytes | None) -> None:
+            if message.task_id not in session.fetching_task_ids:
+                return
+            session.fetching_task_ids.remove(message.task_id)
             if data is None:
                 session.send_message(messages.FetchTask(message.task_id))
                 return
@@ -254,6 +261,8 @@ class Node:
                 sent_ms=message.sent_ms,
                 ttl_ms=message.ttl_ms,
                 draw=message.draw,
+                deadline_ms=message.deadline_ms,
+                acknowledgement_threshold_ms=message.acknowledgement_threshold_ms,
             )
             self.handle_task(session, task)
 
@@ -262,7 +271,14 @@ class Node:
             allow_stripes(self._blob_client, session, message.reference)
             self._decline_task(session, message)
         else:
+            session.fetching_task_ids.add(message.task_id)
             BlobFetch(self._blob_client, session, message.reference, handle_plaintext)
+
+    def send_estimate(
+        self, session: Session, message: messages.Acknowledgement | messages.Decline
+    ) -> None:
+        self.report.expired_task_count += isinstance(message, messages.Decline)
+        session.send_message(message)
 
     def send_blob(self, connection: BlobConnection, response: bytes) -> None:
         connection.send_response(response)
@@ -341,7 +357,7 @@ class Node:
             error = MembershipEndedError(f"this node's status is {report.status}: {report.reason}")
             self._finish(None if self._is_leaving else error)
 
-    def _handle_result(self, session: Session, task: messages.Task, result: TaskResult) -> None:
+    def handle_result(self, session: Session, task: messages.Task, result: TaskResult) -> None:
         self.send_result(session, task, result)
         self.report.execution_count += len(task.keyed_salts) * task.segment_count
         self.report.claim_count += task.draw is None
@@ -350,8 +366,8 @@ class Node:
             self._apply_limits()
 
     def _decline_task(self, session: Session, task: messages.Task | messages.CachedTask) -> None:
-        self.report.expired_task_count += 1
-        session.send_message(messages.Decline(task.task_id))
+        backlog_ms = self._backlog.estimate_backlog_ms()
+        self.send_estimate(session, messages.Decline(task.task_id, backlog_ms=backlog_ms))
 
     def _is_refusing_work(self) -> bool:
         is_paused = bool(self.report.pause_reason)
@@ -461,10 +477,20 @@ class Node:
             logger.warning("cannot remove a model file", extra={"error": error})
 
     def _announce_models(self, session: Session) -> None:
-        model_ids = sorted(self.engines.keys() & self._sessions[session].model_ids)
-        session.send_message(messages.Ready(() if self.report.pause_reason else tuple(model_ids)))
+        listed_ids = () if self.report.pause_reason else self._sessions[session].model_ids
+        model_ids = tuple(sorted(self.engines.keys() & listed_ids))
+        speeds = tuple(map(self._backlog.estimate_speed, model_ids))
+        session.send_message(messages.Ready(model_ids, speeds))
 
-    def _discard_engine(self, engine: BaseEngine) -> None:
+    def _add_model_speeds(self) -> None:
+        for model_id, engine in self.engines.items():
+            sample = measure_speed(engine)
+            duration_ms = self.machine.compute_duration_ms(
+                sample.duration_ms, sample.execution_count
+            )
+            self._backlog.add_model(model_id, engine.model.manifest, sample.macs / duration_ms)
+
+    def discard_engine(self, engine: BaseEngine) -> None:
         """Withdraw a model with a corrupt segment until the downloader has loaded it again."""
         if self.engines.get(model_id := engine.model.model_id) is engine:
             logger.warning("a segment is corrupt on disk", extra={"id": model_id.hex()})
@@ -473,6 +499,7 @@ class Node:
             self._downloader.directory_event.set()
 
     def _handle_model_change(self) -> None:
+        self._add_model_speeds()
         self._remove_unlisted_models()
         for session in self._sessions:
             self._announce_models(session)

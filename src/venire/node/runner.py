@@ -1,88 +1,117 @@
-"""Runs short tasks on the event loop, and long ones on a thread to stay responsive."""
+"""Runs the backlog's steps: on the event loop, or on a thread if they may wait for the disk."""
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Mapping
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Protocol
+from weakref import WeakKeyDictionary
 
+from venire.clock import read_clock_ms
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
 from venire.model.segments import CorruptSegmentError
-from venire.node.execution import TaskResult, run_task
+from venire.node.backlog import Backlog, Job, Step
+from venire.node.execution import TaskResult, TaskRun, check_inputs
+from venire.node.limits import UsageMeter
+from venire.node.machine import Machine
 from venire.node.session import Session
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
-from venire.protocol.messages import Task
-
-# About 10 ms with VNNI and 50 ms with AVX2. A thread would add two context switches to each task.
-MAX_INLINE_MACS: Final = 2 * 10**9
-# Bounds the memory of queued inputs. A further long task is declined.
-MAX_QUEUED_TASK_COUNT: Final = 8
+from venire.protocol.messages import Acknowledgement, Decline, Task
 
 
-class _Job(NamedTuple):
-    session: Session
-    task: Task
-    engine: BaseEngine
+class TaskHandler(Protocol):
+    meter: UsageMeter
+    machine: Machine
+
+    def send_estimate(self, session: Session, message: Acknowledgement | Decline) -> None: ...
+
+    def handle_result(self, session: Session, task: Task, result: TaskResult) -> None: ...
+
+    def discard_engine(self, engine: BaseEngine) -> None: ...
 
 
 class TaskRunner:
-    def __init__(
-        self,
-        *,
-        handle_result: Callable[[Session, Task, TaskResult], None],
-        decline_task: Callable[[Session, Task], None],
-        discard_engine: Callable[[BaseEngine], None],
-        charge_cpu_time: Callable[[float], None],
-    ) -> None:
-        """`charge_cpu_time` receives the seconds that were spent outside the loop's thread."""
-        self._handle_result = handle_result
-        self._decline_task = decline_task
-        self._discard_engine = discard_engine
-        self._charge_cpu_time = charge_cpu_time
-        self._queue: list[_Job] = []
-        self.is_busy = False
+    def __init__(self, handler: TaskHandler, engines: Mapping[bytes, BaseEngine]) -> None:
+        self._handler = handler
+        self._engines = engines
+        self.backlog = Backlog(
+            read_clock_ms, handler.send_estimate, step_ms=handler.machine.step_ms
+        )
+        self._runs: WeakKeyDictionary[Job[Session], TaskRun] = WeakKeyDictionary()
+        self._is_running = False
 
-    def submit_task(self, session: Session, task: Task, engine: BaseEngine) -> None:
-        segment_count = task.segment_index + task.segment_count - task.input_segment_index
-        segment_macs = engine.model.manifest.compute_max_segment_macs(MAX_TEXT_SIZE_BYTES)
-        is_short = segment_macs * segment_count * len(task.keyed_salts) <= MAX_INLINE_MACS
-        # A mapped segment may have to be read from the disk.
-        if is_short and not engine.footprint.task_bytes:
-            self._handle_result(session, task, run_task(engine, task))
+    def submit_task(self, session: Session, task: Task) -> None:
+        check_inputs(task)
+        self.backlog.add_task(session, task, task.ttl_ms - session.compute_remaining_ms(task))
+        self._schedule_step()
+
+    def _schedule_step(self) -> None:
+        """The sockets are read between two steps, so no gateway's tasks wait unacknowledged."""
+        if not self._is_running and self.backlog.has_jobs():
+            self._is_running = True
+            asyncio.get_running_loop().call_soon(self._start_step)
+
+    def _start_step(self) -> None:
+        if (step := self.backlog.start_step()) is None:
+            self._is_running = False
             return
-        self._queue.append(_Job(session, task, engine))
-        self._queue.sort(key=lambda job: job.task.is_background)
-        if len(self._queue) > MAX_QUEUED_TASK_COUNT:
-            self._decline_task(*self._queue.pop()[:2])
-        self._start_next_job()
-
-    def _start_next_job(self) -> None:
-        while self._queue and not self.is_busy:
-            job = self._queue.pop(0)
-            if not job.session.is_open or job.session.compute_remaining_ms(job.task) < 0:
-                self._decline_task(job.session, job.task)
-                continue
-            self.is_busy = True
-            future = asyncio.get_running_loop().run_in_executor(None, _run_timed_job, job)
-            future.add_done_callback(partial(self._finish_job, job))
-
-    def _finish_job(self, job: _Job, future: asyncio.Future[tuple[TaskResult, float]]) -> None:
-        self.is_busy = False
+        job = step.job
+        if (run := self._runs.get(job)) is None:
+            if (engine := self._engines.get(job.task.model_id)) is None:
+                self.backlog.decline_job(job)
+                self._finish_step()
+                return
+            run = self._runs[job] = TaskRun(engine, job.task)
+        if run.engine.footprint.task_bytes:
+            loop = asyncio.get_running_loop()
+            future = loop.run_in_executor(None, _run_timed_step, run, step.execution_count)
+            future.add_done_callback(partial(self._handle_thread_result, step))
+            return
         try:
-            result, cpu_time_s = future.result()
-        except CorruptSegmentError:
-            self._decline_task(job.session, job.task)
-            self._discard_engine(job.engine)
-        except VenireError as error:
-            job.session.reject_peer(error)
+            cpu_time_s = _run_timed_step(run, step.execution_count)
+        except Exception as error:
+            self._handle_error(job, error)
         else:
-            self._charge_cpu_time(cpu_time_s)
-            self._handle_result(job.session, job.task, result)
-        finally:
-            self._start_next_job()
+            self._await_step_end(step, cpu_time_s)
+
+    def _handle_thread_result(self, step: Step[Session], future: asyncio.Future[float]) -> None:
+        if error := future.exception():
+            self._handle_error(step.job, error)
+        else:
+            self._handler.meter.charge_cpu_time(future.result())
+            self._await_step_end(step, future.result())
+
+    def _handle_error(self, job: Job[Session], error: BaseException) -> None:
+        self.backlog.decline_job(job)
+        self._finish_step()
+        if isinstance(error, CorruptSegmentError):
+            self._handler.discard_engine(self._runs[job].engine)
+        elif isinstance(error, VenireError):
+            job.peer.reject_peer(error)
+        else:
+            raise error
+
+    def _await_step_end(self, step: Step[Session], cpu_time_s: float) -> None:
+        machine = self._handler.machine
+        duration_ms = machine.compute_duration_ms(1000 * cpu_time_s, step.execution_count)
+        delay_ms = step.start_time_ms + duration_ms - read_clock_ms()
+        # A timer cannot wait for less than a millisecond.
+        if delay_ms >= 0.5:
+            asyncio.get_running_loop().call_later(delay_ms / 1000, self._finish_step)
+        else:
+            self._finish_step()
+
+    def _finish_step(self) -> None:
+        job, self._is_running = self.backlog.finish_step(), False
+        self._schedule_step()
+        if job:
+            run, backlog_ms = self._runs.pop(job), self.backlog.estimate_backlog_ms()
+            result = TaskResult(run.roots, run.outputs, job.duration_ms, backlog_ms)
+            self._handler.handle_result(job.peer, job.task, result)
 
 
-def _run_timed_job(job: _Job) -> tuple[TaskResult, float]:
+def _run_timed_step(run: TaskRun, execution_count: int) -> float:
+    """Return the CPU time in seconds."""
     start_cpu_s = time.thread_time()
-    return run_task(job.engine, job.task), time.thread_time() - start_cpu_s
+    run.run_executions(execution_count)
+    return time.thread_time() - start_cpu_s

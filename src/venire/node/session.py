@@ -38,6 +38,7 @@ class Session(MessageConnection[GatewayMessage]):
         self.cache_urls: tuple[str, ...] = ()
         self.streams: dict[str, StripeStream] = {}  # By cache URL.
         self.late_counts: Counter[str] = Counter()  # Of consecutive stripes, by cache URL.
+        self.fetching_task_ids: set[int] = set()  # Without those that were cancelled.
         self.round_trip_ms = 0.0
         self._handler = handler
         self._gateway_clock = RemoteClock()

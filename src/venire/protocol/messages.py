@@ -3,7 +3,9 @@
     gateway: Challenge      node: Hello
     gateway: Directory      node: FetchModel (answered by ModelChunk) for each missing model, Ready
     gateway: MembershipUpdate, whenever the node's membership changes
-    gateway: Task           node: Claim as a worker, Vote as a checker, or Decline
+    gateway: Task           node: Claim as a worker, Vote as a checker, or Decline; before
+                                  that, an Acknowledgement if the task asks for one
+    gateway: CancelTask
     gateway: CachedTask     node: as for a Task, or FetchTask (answered by the Task itself)
     gateway: Echo           node: Echo
     gateway: CacheList, whenever the policy's caches change; ConnectCaches, periodically
@@ -30,8 +32,9 @@ from venire.protocol.limits import (
     SEGMENT_COUNT,
 )
 
-# A node states its version in Hello. Version 2 is that of 0.2.0, and 3 added stripes and streams.
-LINK_VERSION: Final = 3
+# A node states its version in Hello. Version 2 is that of 0.2.0, 3 added stripes and streams,
+# and 4 acknowledgements and cancellations.
+LINK_VERSION: Final = 4
 MIN_LINK_VERSION: Final = 2
 STRIPES_LINK_VERSION: Final = 3
 # 128 bytes per request for its key, its salt and lengths, and the other fields of a task or claim.
@@ -49,7 +52,13 @@ MAX_STRIPE_COUNT: Final = 16
 # A larger stripe is sent only on request, which bounds what a cache can make a node buffer.
 MAX_FORWARDED_SIZE_BYTES: Final = 64 * 1024
 MODEL_CHUNK_SIZE_BYTES: Final = 256 * 1024
+# Per task. Each one after the first postpones it.
+MAX_ACKNOWLEDGEMENT_COUNT: Final = 3
+MAX_DURATION_MS: Final = 1e9
 
+# What a node states about itself. The bounds exclude NaN and infinity, but it may be a lie.
+Duration: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_DURATION_MS)]
+Speed: TypeAlias = Annotated[float, Meta(gt=0, le=1e18)]
 KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
 InnerRoots: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=SEGMENT_COUNT - 1)]
 NodeStatus: TypeAlias = Literal["joining", "active", "suspended", "left", "evicted", "rejected"]
@@ -152,6 +161,8 @@ class CacheMiss(Message, frozen=True):
 class Echo(Message, frozen=True):
     """A node returns it at once. The round trip measures the queue of the gateway's uplink."""
 
+    backlog_ms: Duration = 0.0  # The node's, as in an Acknowledgement.
+
 
 class FetchModel(Message, frozen=True):
     model_id: Hash
@@ -170,6 +181,8 @@ class Ready(Message, frozen=True):
     """Lists the models that passed the node's known-answer check."""
 
     model_ids: Annotated[tuple[Hash, ...], Meta(max_length=MAX_MODEL_COUNT)]
+    # For each of them, in the units of `venire.protocol.task_cost`.
+    macs_per_ms: Annotated[tuple[Speed, ...], Meta(max_length=MAX_MODEL_COUNT)] = ()
 
 
 class MembershipUpdate(Message, frozen=True):
@@ -215,7 +228,12 @@ class Task(Message, frozen=True, kw_only=True):
     segment_count: Annotated[int, Meta(ge=1, le=SEGMENT_COUNT)] = 1
     # Whether a worker returns the outputs of every segment that it signs, or only of the last.
     returns_inner_outputs: bool = False
-    is_background: bool = False  # A node runs its other queued tasks first.
+    is_background: bool = False  # Other tasks may overtake it for longer.
+    # A node declines a task that it does not expect to finish this long after `sent_ms`. 0 means
+    # that there is no such deadline, and that the node sends no Acknowledgement.
+    deadline_ms: Uint = 0
+    # A node sends no Acknowledgement while it expects to reply within this time of the arrival.
+    acknowledgement_threshold_ms: Uint = 0
 
 
 class CompressedTask(Message, frozen=True):
@@ -230,12 +248,30 @@ class CachedTask(Message, frozen=True):
     ttl_ms: Uint
     draw: Draw | None
     reference: BlobReference
+    deadline_ms: Uint = 0
+    acknowledgement_threshold_ms: Uint = 0
+
+
+class CancelTask(Message, frozen=True):
+    """The node drops the task at its next step, and sends nothing more about it."""
+
+    task_id: Uint
 
 
 class FetchTask(Message, frozen=True):
     """No cache delivered the blob of this CachedTask."""
 
     task_id: Uint
+
+
+class Acknowledgement(Message, frozen=True):
+    """The node has queued the task. The times count from when it sent this message."""
+
+    task_id: Uint
+    finish_ms: Duration  # When it expects to reply, unless another task overtakes this one.
+    promise_ms: Duration  # When it replies at the latest, whatever else arrives.
+    duration_ms: Duration  # How long the task runs, without waiting.
+    backlog_ms: Duration  # When it expects to have finished the tasks of all gateways.
 
 
 class Claim(Message, frozen=True):
@@ -250,6 +286,8 @@ class Claim(Message, frozen=True):
     # The output root and the worker signature of each segment before the last.
     inner_roots: InnerRoots = ()
     inner_signatures: Annotated[tuple[bls.Signature, ...], Meta(max_length=SEGMENT_COUNT - 1)] = ()
+    duration_ms: Duration = 0.0  # As in an Acknowledgement, but measured.
+    backlog_ms: Duration = 0.0
 
 
 class Vote(Message, frozen=True):
@@ -257,12 +295,16 @@ class Vote(Message, frozen=True):
     output_root: Hash
     signature: bls.UncompressedSignature
     inner_roots: InnerRoots = ()  # The output root of each segment before the last.
+    duration_ms: Duration = 0.0  # As in an Acknowledgement, but measured.
+    backlog_ms: Duration = 0.0
 
 
 class Decline(Message, frozen=True):
-    """The task expired, or the node has no capacity for it."""
+    """The task expired or would miss its deadline, or the node has no capacity for it."""
 
     task_id: Uint
+    duration_ms: Duration = 0.0  # As in an Acknowledgement, or 0 if the node has no estimate.
+    backlog_ms: Duration = 0.0
 
 
 TaskReply: TypeAlias = Claim | Vote | Decline
@@ -274,6 +316,7 @@ GatewayMessage: TypeAlias = (
     | MembershipUpdate
     | CompressedTask
     | CachedTask
+    | CancelTask
     | CacheList
     | ConnectCaches
     | Revocations
@@ -281,4 +324,6 @@ GatewayMessage: TypeAlias = (
     | ForwardBlob
     | Echo
 )
-NodeMessage: TypeAlias = Hello | DeliveryMessage | Ready | Rejoin | Depart | TaskReply
+NodeMessage: TypeAlias = (
+    Hello | DeliveryMessage | Ready | Rejoin | Depart | TaskReply | Acknowledgement
+)

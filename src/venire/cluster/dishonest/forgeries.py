@@ -18,7 +18,9 @@ def forge_result(task: Task, result: TaskResult) -> TaskResult:
     """Return `result` with the outputs of its last segment complemented."""
     outputs = [output.translate(_COMPLEMENT_TABLE) for output in result.outputs[-1]]
     root = compute_root(task.segment_index + task.segment_count, task.keyed_salts, outputs)
-    return TaskResult([*result.roots[:-1], root], [*result.outputs[:-1], outputs])
+    return result._replace(
+        roots=[*result.roots[:-1], root], outputs=[*result.outputs[:-1], outputs]
+    )
 
 
 def record_forgery(data_directory: Path, *, segment_index: int, input_root: bytes) -> None:

@@ -16,6 +16,7 @@ from venire.gateway.executor.failure_detector import VOTES_PER_PENALTY
 from venire.gateway.executor.latency import compute_timeout_ms
 from venire.node.config import NodeConfig
 from venire.node.execution import TaskResult, build_reply
+from venire.node.machine import Machine
 from venire.node.node import Node
 from venire.node.session import Session
 from venire.protocol.messages import CachedTask, Echo, GatewayMessage, Task
@@ -144,8 +145,10 @@ STRATEGIES: Final[dict[str, type[Strategy]]] = {
 
 
 class DishonestNode(Node):
-    def __init__(self, config: NodeConfig, strategy_name: str, switch_path: Path) -> None:
-        super().__init__(config)
+    def __init__(
+        self, config: NodeConfig, strategy_name: str, switch_path: Path, machine: Machine | None
+    ) -> None:
+        super().__init__(config, machine)
         if strategy_name == "mixed":
             # The key selects one strategy: a node that alternated would soon be evicted.
             index = int.from_bytes(self.identity.join.public_key[-4:]) % len(STRATEGIES)

@@ -1,7 +1,7 @@
 """The gateway's end of its relays: which node is on which link, and delivery to them."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import msgspec
@@ -24,6 +24,7 @@ class Link:
     version: int = messages.LINK_VERSION
     is_open: bool = True
     model_ids: tuple[bytes, ...] = ()
+    macs_per_ms: dict[bytes, float] = field(default_factory=dict)  # As stated, by model ID.
     membership: messages.MembershipUpdate | None = None
     leave: Leave | None = None
     needs_roster: bool = False
@@ -42,13 +43,15 @@ def deliver_message(message: messages.GatewayMessage, links: Iterable[Link]) -> 
     deliver_frame(encode_message(message), links)
 
 
-def deliver_frame(frame: bytes, links: Iterable[Link], *, max_reply_size_bytes: int = 0) -> None:
+def deliver_frame(
+    frame: bytes, links: Iterable[Link], *, max_reply_size_bytes: int = 0, reply_count: int = 2
+) -> None:
     link_ids: dict[RelayConnection, list[int]] = {}
     for link in links:
         link_ids.setdefault(link.relay, []).append(link.link_id)
     for relay, relay_link_ids in link_ids.items():
         relay.sent_bytes += len(frame) * len(relay_link_ids)
-        relay.send_message(Deliver(relay_link_ids, frame, max_reply_size_bytes))
+        relay.send_message(Deliver(relay_link_ids, frame, max_reply_size_bytes, reply_count))
 
 
 class RelayConnection(ChildConnection[RelayEvents]):

@@ -82,6 +82,7 @@ class Registrar(ABC):
             # A node without a listed model gets no task, and must count as absent.
             model_ids = self._epoch.manifests.keys() & message.model_ids
             self._set_link_models(link, tuple(sorted(model_ids)))
+            link.macs_per_ms = dict(zip(message.model_ids, message.macs_per_ms, strict=False))
 
     def handle_round(self) -> None:
         previous, self._epoch = self._epoch, self._store.get_epoch()

@@ -59,6 +59,7 @@ class Deliver(messages.Message, frozen=True):
     link_ids: list[int]
     frame: bytes
     max_reply_size_bytes: int = 0  # Has an effect only above MAX_MESSAGE_SIZE_BYTES.
+    reply_count: int = 2  # The messages to which the frame entitles each node.
 
 
 class SendModelChunk(messages.Message, frozen=True):
@@ -100,7 +101,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         # The least `read_acknowledged_size` of a node that has its previous model chunk.
         self._chunk_end_bytes = 0
         self.is_admitted = False
-        # Each frame sent to the node entitles it to two, so that it cannot flood the gateway.
+        # Each frame sent to the node entitles it to a few, so that it cannot flood the gateway.
         self.credit_count = _INITIAL_CREDIT_COUNT
 
     def deliver_frame(self, command: Deliver) -> None:
@@ -109,7 +110,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
             self.max_frame_size_bytes = MAX_MESSAGE_SIZE_BYTES
         if command.max_reply_size_bytes > MAX_MESSAGE_SIZE_BYTES:
             self._raise_frame_limit(command.max_reply_size_bytes)
-        self.credit_count = min(self.credit_count + 2, 4096)
+        self.credit_count = min(self.credit_count + command.reply_count, 4096)
         self.send_frame(command.frame)
 
     def send_model_chunk(self, command: SendModelChunk) -> None:
@@ -159,7 +160,7 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
 
     def handle_message(self, message: NodeMessage) -> None:
         if self._relay.is_backlogged():
-            if not isinstance(message, messages.TaskReply):
+            if not isinstance(message, messages.TaskReply | messages.Acknowledgement):
                 raise PeerError("the gateway is too far behind to take this message")
         elif isinstance(message, messages.Hello):
             self._handle_hello(message)

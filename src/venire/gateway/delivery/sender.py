@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
 from venire.gateway.config import GatewayConfig
-from venire.gateway.delivery.links import Link, RelayConnection, deliver_frame
+from venire.gateway.delivery.links import Link, RelayConnection, deliver_frame, deliver_message
 from venire.gateway.delivery.models import ModelServer
 from venire.gateway.delivery.publisher import (
     SPARE_CACHE_COUNT,
@@ -137,10 +137,14 @@ class TaskSender:
         cached_keys = [link.join.public_key for link in cached_links]
         return Delivery(cached_keys, fallback_ms, round_trip_count)
 
+    def cancel_task(self, task_id: int, public_keys: Iterable[bytes]) -> None:
+        links = filter(None, map(self._links.get, public_keys))
+        deliver_message(messages.CancelTask(task_id), links)
+
     def handle_message(self, link: Link, message: messages.NodeMessage | None) -> bool:
         """Observe every event of a link, and return whether it concerns only this sender."""
         match message:
-            case messages.Vote():
+            case messages.Vote() | messages.Acknowledgement():
                 return False
             case messages.Hello():
                 self._relays.add(link.relay)
@@ -187,7 +191,10 @@ class TaskSender:
 
     def _deliver_task(self, task: Task, message: messages.Message, links: Sequence[Link]) -> None:
         max_size_bytes = self._compute_max_reply_size(task)
-        deliver_frame(encode_message(message), links, max_reply_size_bytes=max_size_bytes)
+        # A CacheMiss, a reply or a FetchTask, and the acknowledgements.
+        reply_count = 2 + messages.MAX_ACKNOWLEDGEMENT_COUNT * bool(task.deadline_ms)
+        frame = encode_message(message)
+        deliver_frame(frame, links, max_reply_size_bytes=max_size_bytes, reply_count=reply_count)
 
     def _compute_max_reply_size(self, task: Task) -> int:
         manifest = self._epoch.manifests.get(task.model_id)
@@ -203,7 +210,15 @@ class TaskSender:
         self, fallback: _Fallback, reference: BlobReference, links: Sequence[Link]
     ) -> None:
         task = fallback.task
-        message = messages.CachedTask(task.task_id, task.sent_ms, task.ttl_ms, task.draw, reference)
+        message = messages.CachedTask(
+            task.task_id,
+            task.sent_ms,
+            task.ttl_ms,
+            task.draw,
+            reference,
+            task.deadline_ms,
+            task.acknowledgement_threshold_ms,
+        )
         self._deliver_task(task, message, links)
         if task.task_id not in self._fallbacks:
             loop = asyncio.get_running_loop()
@@ -226,10 +241,16 @@ class TaskSender:
         self, task: Task, recipient_count: int, *, is_striped: bool
     ) -> Publication | None:
         """Return a publication that caches can serve, or None if direct delivery is better."""
-        template, ttl_s = (
-            replace(task, task_id=0, sent_ms=0, ttl_ms=0, draw=None),
-            task.ttl_ms / 1000,
+        template = replace(
+            task,
+            task_id=0,
+            sent_ms=0,
+            ttl_ms=0,
+            draw=None,
+            deadline_ms=0,
+            acknowledgement_threshold_ms=0,
         )
+        ttl_s = task.ttl_ms / 1000
         if (blob := self._blobs.get(template)) is None:
             data = compress_task(template).data
             is_within_budget = self._budget.take_token(

@@ -6,9 +6,8 @@ from statistics import median, pstdev
 
 import pytest
 
-from tests.support.fakes import FakeEngine
 from venire.client import Client
-from venire.cluster.slow_engine import SlowEngine, compute_emulated_speed
+from venire.cluster.slow_machine import compute_emulated_speed
 
 
 def test_speeds_are_log_normal_also_among_every_fifth_node():
@@ -16,15 +15,6 @@ def test_speeds_are_log_normal_also_among_every_fifth_node():
         logarithms = [math.log(compute_emulated_speed(index)) for index in indices]
         assert median(logarithms) == pytest.approx(0, abs=0.02)
         assert pstdev(logarithms) == pytest.approx(0.5, abs=0.02)
-
-
-def test_segment_lasts_its_time_per_request_without_cpu_time():
-    engine, texts = FakeEngine(), [b"first", b"second", b"third"]
-    start_s, start_cpu_s = time.monotonic(), time.thread_time()
-    outputs = SlowEngine(engine, segment_ms=100, slowdown=1).run_segment(0, texts)
-    assert time.monotonic() - start_s >= 0.3
-    assert time.thread_time() - start_cpu_s < 0.1
-    assert outputs == engine.run_segment(0, texts)
 
 
 def test_emulated_nodes_are_slow_also_before_the_dishonest_turn(start_cluster):
