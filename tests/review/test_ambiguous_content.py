@@ -16,15 +16,11 @@ def test_values_that_equal_their_page_numbers_are_kept():
     assert " ".join(extract_text_clauses(text)).split() == text.split()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table can hold subsections")
 def test_value_that_fits_the_outline_is_not_cited():
     clauses = ["2. Service Levels", "2.5 | High", "The credit is the sole remedy."]
     assert assign_sections(clauses)[-1] in ("", "§ 2")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an article's first section can have any number"
-)
 def test_reference_directly_under_an_article_is_not_cited():
     clauses = ["ARTICLE IV", "Section 28 GDPR applies to the processing.", "Ohio law applies."]
     assert assign_sections(clauses)[-1] in ("", "ARTICLE IV")

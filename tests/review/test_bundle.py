@@ -72,7 +72,7 @@ def test_replacement_of_earlier_release_verifies_with_warning():
     clauses = [build_redaction("LICENSEE IS FORBIDDEN TO SUBLICENSE.", ("FORBIDDEN", "name"))]
     bundle = verify_bundle(certify_document(network, document, clauses, version=2), network.genesis)
     (warning,) = list_warnings(list_findings(bundle))
-    assert warning.endswith("review the file again: 1.")
+    assert warning.endswith("Review the file again: 1.")
 
 
 def test_review_id_follows_specification():

@@ -7,15 +7,18 @@ import socket
 import docx
 import pytest
 from docx.oxml import OxmlElement
+from msgspec.structs import replace
 
 from tests.review.bundles import VECTOR_DIRECTORY
 from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT
 from tests.support.commands import invoke_command
 from venire.client import AsyncClient
 from venire.client.errors import UnavailableError
+from venire.protocol.output import Output
 from venire.review.bundle import read_bundle
 from venire.review.certification import certify_document
 from venire.review.document import read_document
+from venire.review.findings import list_findings
 from venire.review.outputs import get_output_paths
 from venire.review.redaction import redact_texts
 
@@ -123,6 +126,24 @@ def test_network_gets_redacted_text_and_report_shows_original(
     assert [term for term in terms if term in submitted_text] == expected_terms
     for path in (paths.report, paths.spreadsheet):
         assert [term for term in terms if term in path.read_text("utf-8")] == terms
+
+
+def test_unread_clause_is_marked_and_fails_the_command(
+    config_path, contract_path, tmp_path, monkeypatch
+):
+    def list_findings_with_unread_clause(bundle, **options):
+        reply = replace(bundle.replies[1], output=Output(token_count=600, error="text_too_long"))
+        replies = (bundle.replies[0], reply, *bundle.replies[2:])
+        return list_findings(replace(bundle, replies=replies), **options)
+
+    # The shipped model reads texts of any length.
+    for module in ("outputs", "batch"):
+        name = f"venire.review.{module}.list_findings"
+        monkeypatch.setattr(name, list_findings_with_unread_clause)
+    result = invoke_command("review", contract_path, "--config", config_path)
+    assert (result.exit_code, "could not read 1 of the clauses" in result.stderr) == (1, True)
+    rows = (tmp_path / "review" / "services.txt.csv").read_text().splitlines()
+    assert rows[2] == f'2,"","unread","","","{CLAUSES[1]}"'
 
 
 def test_dry_run_prints_what_a_review_sends(config_path, contract_path, tmp_path):

@@ -2,10 +2,13 @@
 
 from pathlib import Path
 
+import lxml.html
 import pytest
 
 from tests.review.bundles import build_redaction, certify_document
+from tests.support.commands import invoke_command
 from tests.support.network import InMemoryNetwork
+from venire.files import write_json
 from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.document import read_document
@@ -54,13 +57,23 @@ def test_claim_of_earlier_version_confirms_no_other_clauses(version):
         verify_document(bundle, path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it verifies with a warning")
-def test_version_2_bundle_cannot_hide_operative_words():
+def test_version_2_bundle_cannot_hide_operative_words(tmp_path):
     network = InMemoryNetwork(node_count=5, rules_version=2)
-    clauses = [build_redaction("LICENSEE IS PROHIBITED FROM SELLING.", ("PROHIBITED FROM", "name"))]
+    text = "THIS AGREEMENT IS PROHIBITED FROM BEING GOVERNED BY THE LAWS OF OHIO."
+    clauses = [build_redaction(text, ("PROHIBITED FROM", "name")), build_redaction("Fees apply.")]
     document = read_document(RELEASE_DIRECTORY / "plain.txt")
-    with pytest.raises(BundleError, match="may not be replaced"):
-        verify_bundle(certify_document(network, document, clauses, version=2), network.genesis)
+    write_json(tmp_path / "bundle.json", certify_document(network, document, clauses, version=2))
+    write_json(tmp_path / "genesis.json", network.genesis)
+    options = ("--genesis", tmp_path / "genesis.json", "--write-report", tmp_path)
+    result = invoke_command("verify", tmp_path / "bundle.json", *options, "--min-confidence", 0)
+    assert (result.exit_code, result.stderr) == (1, "Error: 1 of 2 clauses are not proven\n")
+    assert "Verified" not in result.stdout
+    rows = (tmp_path / "bundle.json.csv").read_text().splitlines()
+    assert rows[1] == f'1,"","not proven","","","{text}"'
+    assert "not proven" not in rows[2]
+    page = lxml.html.parse(tmp_path / "bundle.json.html")
+    assert page.xpath("string(//*[@id='clause-1']/td[3])") == "Not proven"
+    assert page.xpath("//a[@href='#clause-1' and not(ancestor::*[@id='redactions'])]") == []
 
 
 @pytest.mark.xfail(strict=True, raises=BundleError, reason="only the current reading is compared")

@@ -111,7 +111,7 @@ def test_report_marks_unreliable_category_and_unclassified_clause(bundle, findin
     findings[2] = findings[2]._replace(closest_label=None)
     page = lxml.html.fromstring(render_report(bundle, findings))
     assert page.xpath("string(//*[@id='clause-2']/td[3])") == "Exclusivity (unreliable) 0.89"
-    assert "These clauses are too long for the model: 3." in page.text_content()
+    assert "unread, because they are too long for the model: 3." in page.text_content()
     assert "verifier.html" in page.text_content()
 
 

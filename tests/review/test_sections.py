@@ -1,5 +1,7 @@
 import pytest
 
+from tests.review.pdf_files import build_pdf, build_stream, draw_lines
+from venire.review.extraction.clauses import extract_clauses
 from venire.review.sections import assign_sections
 
 SECTIONS_BY_CLAUSE = {
@@ -53,12 +55,16 @@ OUTLINES = {
         "2.2 | The fees exclude tax.": "§ 2.2",
         "0.5 FTE is assigned.": "",
         "2.4 It lasts.": "§ 2.4",
+        "2.5 It renews.": "§ 2.5",
     },
     "omitted sections": {
         "2.1 It lasts.": "§ 2.1",
         "5.1 It renews.": "§ 5.1",
+        "5.2 It binds.": "§ 5.2",
         "8.3 It ends.": "",
         "8.4 It survives.": "§ 8.4",
+        "8.5 It is final.": "§ 8.5",
+        "12.1 Notices.": "§ 12.1",
         "12.2 Governing Law.": "§ 12.2",
         "1. Definitions": "§ 1",
         "12.3 It binds successors.": "§ 12.3",
@@ -78,6 +84,7 @@ OUTLINES = {
         "Section 1 The laws of Ohio apply.": "Section 1",
         "III. NOTICES": "§ III",
         "Section 7 The parties give notice in writing.": "Section 7",
+        "Section 8 They give it by post.": "Section 8",
         "ARTICLE IV": "ARTICLE IV",
         "Article 28 GDPR applies to the processing.": "",
     },
@@ -166,8 +173,10 @@ OUTLINES = {
     "signed sections of articles": {
         "ARTICLE I": "ARTICLE I",
         "§ 101. Definitions": "§ 101",
+        "§ 102. Notices": "§ 102",
         "ARTICLE II": "ARTICLE II",
         "§ 205. Fees": "§ 205",
+        "§ 206. Taxes": "§ 206",
     },
     "signed sections after a gap": {
         "PART I": "PART I",
@@ -188,9 +197,27 @@ OUTLINES = {
         "99.6 | Low": "",
         "7.4 | Fees": "",
         "7.5 | Term": "§ 7.5",
+        "7.6 | Notices": "§ 7.6",
         "30.4 | The Buyer shall pay the price.": "",
         "30.5 | The laws of Ohio apply.": "§ 30.5",
+        "30.6 | Notices are in writing.": "§ 30.6",
     },
+    "number that no neighbor confirms": {
+        "2.1 It lasts.": "§ 2.1",
+        "5.1 It renews.": "",
+        "The laws of Ohio apply.": "",
+    },
+    "missed labels": {
+        "1. The Buyer pays in Phase 2.": "§ 1",
+        "It pays in cash.": "§ 1",
+        "2. The Supplier is Acme Ltd. 3.": "§ 2",
+        "Liability is limited.": "",
+        "4. Notices": "§ 4",
+        "4.1 They go to Acme 4.2 Ohio law applies.": "",
+        "5. Waiver": "§ 5",
+        "6) Nothing is waived.": "",
+    },
+    "missed Roman numeral": {"I. It binds Acme Ltd. II.": "§ I", "Liability is limited.": ""},
     "other scripts": {
         "Article \uff12 Governing Law": "Article \uff12",
         "\u0663. Fees": "§ \u0663",
@@ -215,6 +242,27 @@ def test_list_of_exhibits_after_the_last_section_starts_no_exhibit():
     assert assign_sections(clauses)[-1] in ("§ 9.1", "")
 
 
+@pytest.mark.parametrize("suffix", [".txt", ".pdf"])
+@pytest.mark.parametrize("line_count", [2, 3])
+def test_clause_after_a_label_that_ends_a_sentence_is_not_cited(suffix, line_count):
+    lines = [
+        "1. Term. This Agreement expires on 1 May 2030 unless it is renewed by Acme Widgets Ltd.",
+        "2. Liability. Neither party's total liability shall exceed $50,000 in any year.",
+        "3. Governing Law. This Agreement is governed by the laws of England.",
+    ][:line_count]
+    content = "\n".join(lines).encode()
+    if suffix == ".pdf":
+        content = build_pdf(build_stream(draw_lines(*lines)))
+    clauses = extract_clauses(content, suffix=suffix, encoding="utf-8")
+    pairs = list(zip(assign_sections(clauses), clauses, strict=True))
+    assert [
+        section
+        for word in ("expires", "exceed", "governed")
+        for section, clause in pairs
+        if word in clause
+    ] == ["§ 1", "", "§ 3"][:line_count]
+
+
 def test_initial_starts_no_section():
     clauses = ["2.1 The Buyer appoints an agent.", "I. Smith is that agent."]
     assert assign_sections(clauses)[-1] in ("§ 2.1", "")
@@ -231,13 +279,11 @@ def test_schedule_that_continues_the_numbering_is_not_cited_as_the_body():
     assert assign_sections(clauses)[-1] in ("", "Schedule 3, § 3.1", "SCHEDULE 3, § 3.1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part can start at any article")
 def test_reference_directly_under_a_part_is_not_cited():
     clauses = ["Part 2", "Article 28 GDPR applies to the processing."]
     assert assign_sections(clauses)[-1] in ("", "Part 2")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="headings can resume after a gap")
 def test_consecutive_values_without_cell_separators_are_not_cited_as_sections():
     clauses = ["2. Service Levels", "98.0 High", "99.0 Low", "The credit is the sole remedy."]
     assert assign_sections(clauses)[-1] in ("", "§ 2")

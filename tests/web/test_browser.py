@@ -152,14 +152,15 @@ def test_page_states_each_verdict(observations):
         "chosen again": edited,
         "blanked clause": (
             "incomplete",
-            "Verified only in part: the model may not have seen the meaning of 1 clause",
+            "Not proven: the model may not have seen the meaning of 1 clause",
         ),
         "other document": ("invalid", "Not verified: box 3 does not hold the reviewed document"),
         "removed document": ("valid", "Verified: the review of 4 clauses is unaltered"),
-        "report": ("incomplete", "Not verified: a file cannot be read"),
+        "report": no_evidence,
     }
     assert "did not compare the clauses" in views["bundle"]["verdict"]
     assert "clause 4. The stated category is not the one" in views["edited bundle"]["verdict"]
+    assert views["blanked clause"]["rows"][0][3:] == ["Not proven", "not proven"]
     assert "run venire export again" in views["older export"]["verdict"]
     assert "belongs in box 4" in views["epochs as evidence"]["verdict"]
     assert observations["errors"] == []

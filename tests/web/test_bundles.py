@@ -17,6 +17,7 @@ from venire.review.bundle import verify_bundle
 from venire.review.document import Document, DocumentIdentity
 from venire.review.errors import BundleError
 from venire.review.findings import list_findings, list_warnings
+from venire.review.outputs import get_output_paths, write_reports
 
 
 def verify_in_browser(genesis, bundles, directory):
@@ -75,3 +76,22 @@ def test_bundles_of_release_verify_with_the_warnings_of_python(tmp_path):
     for name, report in create_reports(inputs, tmp_path).items():
         assert "failure" not in report
         assert report["warnings"] == list_warnings(list_findings(verify_release_bundle(name)))
+
+
+def test_file_without_evidence_is_no_failed_verification(tmp_path, page_path):
+    paths = get_output_paths(tmp_path / "plain.txt")
+    write_reports(verify_release_bundle("plain.txt"), paths, min_confidence=None)
+    contents = {
+        "report": paths.report.read_bytes(),
+        "long report": paths.report.read_bytes() * 200,
+        "CSV": paths.spreadsheet.read_bytes(),
+        "verifier": page_path.read_bytes(),
+        "contract": "The fee is {fee}\n{term} applies.",
+        "other JSON": '{"status": "ok", "format": 1, "output": "a"}',
+        "requests": '{"request_id": "a", "text": "Pay."}\n' * 2,
+        "empty": "",
+    }
+    genesis = (RELEASE_DIRECTORY / "genesis.json").read_bytes()
+    inputs = {name: {"genesis": genesis, "evidence": item} for name, item in contents.items()}
+    types = {name: report["type"] for name, report in create_reports(inputs, tmp_path).items()}
+    assert types == dict.fromkeys(contents, "wrongFile")

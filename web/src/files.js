@@ -7,6 +7,9 @@ import { parseGenesis } from "./protocol/policy.js";
 import { parseEpochRecord } from "./protocol/records.js";
 
 const MAX_INPUT_SIZE_BYTES = 256 * 2 ** 20;
+// A member of a reply, a bundle, a genesis file or an epoch record. Damage leaves some of them.
+const RECORD_MEMBER =
+  /[{,]\s*"(?:request_id|certificate|replies|beacon_key|added_keys)"\s*:|^\s*\{\s*"format"\s*:\s*"venire-review"/;
 
 /** The files of the input `inputName` are unreadable, too large or of the wrong type. */
 export class InputError extends Error {
@@ -169,12 +172,13 @@ export async function readDocument(files) {
 }
 
 /**
- * Return `{bundleJson}`, `{bundleError}`, `{replyLoaders}`, or `{otherFileType}` for JSON that is no
+ * Return `{bundleJson}`, `{bundleError}`, `{replyLoaders}`, or `{otherFileType}` for a file without
  * evidence. A loader returns one reply's JSON value or throws, so that a malformed line fails alone.
  */
 export async function readEvidence(files) {
   const [evidence] = await readFiles("evidence", files, (bytes) => {
     const text = decodeText(bytes);
+    if (!RECORD_MEMBER.test(text)) return { otherFileType: "unknown" };
     const values = splitValues(text);
     if (values?.length > 1)
       return createReplyLoaders(iterateValueLoaders(values), (loadJson) => loadJson());
@@ -187,7 +191,7 @@ export async function readEvidence(files) {
     const [, secondObject] = splitObjects(text);
     if (secondObject) return createReplyLoaders(splitObjects(text), parseJson);
     const json = parseJsonSyntax(text);
-    const isBundle = json?.format !== undefined || json?.replies !== undefined;
+    const isBundle = json?.format === "venire-review" || (json?.replies && json.nonce);
     try {
       checkTokens(text);
     } catch (error) {
@@ -228,7 +232,8 @@ function identifyRecord(loadJson) {
     return "reply";
   }
   const hasMember = (name) => json?.[name] !== undefined;
-  if (["status", "certificate", "output"].some(hasMember)) return "reply";
+  if (hasMember("certificate") || (hasMember("request_id") && ["status", "output"].some(hasMember)))
+    return "reply";
   if (hasMember("beacon_key")) return "genesis";
   return hasMember("added_keys") ? "epochs" : "unknown";
 }

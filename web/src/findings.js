@@ -24,7 +24,7 @@ export function listUnreliableLabels(modelId) {
  */
 export function assignCategories(rows, minConfidence) {
   const findings = rows.map((row) => {
-    if (!row.output?.label) return { ...row, category: null };
+    if (!row.output?.label || row.isDoubtful) return { ...row, category: null };
     const category =
       minConfidence === null ? row.output.category : selectCategory(row.output, minConfidence);
     return row.isHeading
@@ -34,7 +34,7 @@ export function assignCategories(rows, minConfidence) {
   const foundLabels = new Set(findings.map(({ category }) => category));
   const candidates = new Map();
   const eligibleFindings = findings
-    .filter(({ isHeading, headingCategory }) => isHeading === false || headingCategory)
+    .filter((row) => !row.isDoubtful && (row.isHeading === false || row.headingCategory))
     .sort((a, b) => b.isHeading - a.isHeading || a.output.confidence - b.output.confidence);
   for (const finding of eligibleFindings) {
     const { label, confidence } = finding.output;
@@ -48,7 +48,8 @@ export function assignCategories(rows, minConfidence) {
 export function describeFinding(finding) {
   const { output, batch, category, headingCategory, isCandidate, isHeading } = finding;
   if (!output) return "";
-  if (output.error) return "Too long for the model";
+  if (output.error) return "Unread: too long for the model";
+  if (finding.isDoubtful) return "Not proven";
   if (isHeading && !headingCategory) return "";
   if (output.label === null) return "Embedding";
   if (!category && !headingCategory && !isCandidate) return "No category";

@@ -1,5 +1,8 @@
 // Headings and section references, as the HTML report derives them from a bundle's clauses.
 
+import { removeGuessedSections } from "./citations.js";
+import { isSuccessor, parseNumbers } from "./section-numbers.js";
+
 const MAX_HEADING_WORD_COUNT = 12;
 const MAX_TITLE_WORD_COUNT = 4;
 const MAX_SKIPPED_SECTION_COUNT = 10;
@@ -30,7 +33,6 @@ const LETTER_LABEL = new RegExp(String.raw`^([IVX]{2,7}|[A-Z])\.${TITLE_START}`,
 const POSSIBLE_REFERENCE = /^[A-Za-z]+ [0-9.]*[0-9] [A-Z]/;
 const DIVISION = /^(?:(?:article|part) |§ [IVXL])/i;
 const DATE = /^[0-9]+ (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[.,]? [0-9]{4}/i;
-const ROMAN_VALUES = { I: 1, V: 5, X: 10, L: 50 };
 const PRECEDING_NUMERALS = { V: "IV", X: "IX" };
 
 /** Python also matches the Turkish forms of "i", and the long "s". */
@@ -38,32 +40,6 @@ function ignoreCase(words) {
   const variants = { i: "İı", s: "ſ" };
   const formatClass = (letter) => `[${letter}${letter.toUpperCase()}${variants[letter] ?? ""}]`;
   return `(?:${words.replace(/[a-z]/g, formatClass)})`;
-}
-
-/** Unicode encodes the digits of each script consecutively, from zero. */
-function parseDigit(digit) {
-  let count = 0;
-  while (/\p{Nd}/u.test(String.fromCodePoint(digit.codePointAt(0) - count - 1))) count++;
-  return count % 10;
-}
-
-function parseNumbers(label) {
-  const numeral = label.split(" ").at(-1);
-  if (!/^[IVXL]+$/.test(numeral))
-    return (label.replace(/\p{Nd}/gu, parseDigit).match(/\d+/g) ?? []).map(Number);
-  const values = Array.from(numeral, (letter) => ROMAN_VALUES[letter]);
-  return [
-    values.reduce((sum, value, index) => sum + (value < values[index + 1] ? -value : value), 0),
-  ];
-}
-
-/** Return whether `numbers` directly follows `previous`, as 2.2, 2.1.1 and 3.1 follow 2.1. */
-function isSuccessor(numbers, previous) {
-  const parts = [...previous, 0];
-  const index = numbers.findIndex((number, index) => number !== parts[index]);
-  return (
-    numbers[index] === parts[index] + 1 && numbers.slice(index + 1).every((number) => number <= 1)
-  );
 }
 
 function isHeadingText(text) {
@@ -257,7 +233,7 @@ export function assignSections(rows) {
       let labels = new Set();
       if (index <= maxAdjacentIndex && outline.isListContinuedBy(label)) {
         labels = outline.adjacentLabels;
-        for (const result of results.slice(titleIndex)) result.section = "";
+        for (const result of results.slice(titleIndex)) result.attachment = result.section = "";
       }
       labels.add(label.toLowerCase());
       outline = new Outline(hasBodyStarted ? label : "", outline.lastNumeral, labels);
@@ -266,7 +242,8 @@ export function assignSections(rows) {
       if (previousOutline && (label || !previousOutline.hasMarkedNumbers)) {
         if (previousOutline.isContinuedBy(parseNumbers(label || bareLabel))) {
           outline = Object.assign(previousOutline, { lastNumeral: outline.lastNumeral });
-          for (const result of results.slice(attachmentIndex)) result.section = "";
+          for (const result of results.slice(attachmentIndex))
+            result.attachment = result.section = "";
         }
         previousOutline = null;
       }
@@ -275,14 +252,19 @@ export function assignSections(rows) {
     }
     hasBodyStarted ||= outline.section !== "" && row.text.endsWith(".") && !isHeading;
     if (index === titleIndex + 1 && index === maxAdjacentIndex && isHeading) maxAdjacentIndex++;
-    const parts = outline.isListed ? [] : [outline.attachment, outline.section];
+    const { attachment = "", section = "" } = outline.isListed ? {} : outline;
     const title = row.text.slice(row.text.match(SECTION_NUMBER)?.[1].length);
     const wordCount = title.match(/[A-Za-z][^ ]*/g)?.length ?? 0;
     results.push({
       ...row,
       isHeading: isHeading && wordCount <= MAX_TITLE_WORD_COUNT,
-      section: parts.filter(Boolean).join(", "),
+      attachment,
+      section,
     });
   }
-  return results;
+  removeGuessedSections(results);
+  return results.map(({ attachment, section, ...row }) => ({
+    ...row,
+    section: [attachment, section].filter(Boolean).join(", "),
+  }));
 }

@@ -41,10 +41,10 @@ export function listWarnings(rows) {
   return [
     omissions.length > 0 && `Part of the document was not reviewed: ${omissions.join(", ")}.`,
     longClauseNumbers.length > 0 &&
-      `These clauses are too long for the model: ${longClauseNumbers.join(", ")}.`,
+      `These clauses are unread, because they are too long for the model: ${longClauseNumbers.join(", ")}.`,
     doubtfulClauseNumbers.length > 0 &&
-      "This older bundle replaces words that can change the meaning of these clauses, so do " +
-        `not rely on their results, and review the file again: ${doubtfulClauseNumbers.join(", ")}.`,
+      "These clauses are not proven, because this older bundle replaces words that can " +
+        `change their meaning. Review the file again: ${doubtfulClauseNumbers.join(", ")}.`,
     isForeignLanguage(rows) &&
       "Much of the document is not in English. The splitting into clauses, the redaction and " +
         "the default model are made for English, so do not rely on them here.",

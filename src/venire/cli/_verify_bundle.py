@@ -47,7 +47,9 @@ def verify_bundle_file(
     click.echo(
         f"Draws     at least {eligible_count} eligible nodes, segments_per_committee {spans}"
     )
-    click.echo(f"Verified all {len(bundle.replies)} clauses and their order.")
+    findings = list_findings(bundle)
+    if not (unproven_count := sum(not finding.is_proven for finding in findings)):
+        click.echo(f"Verified all {len(findings)} clauses and their order.")
     kind_counts = Counter(item.kind for clause in bundle.clauses for item in clause.replacements)
     if kind_counts:
         counts = ", ".join(f"{kind} {count}" for kind, count in kind_counts.most_common())
@@ -56,7 +58,7 @@ def verify_bundle_file(
         click.echo(f"The hash and the clauses match {click.format_filename(document_path)}.")
     else:
         click.echo("The clauses were not compared with the original file: pass --document.")
-    for warning in list_warnings(list_findings(bundle)):
+    for warning in list_warnings(findings):
         click.echo(warning)
     if report_directory:
         # Only this needs a dependency that a client install lacks.
@@ -66,3 +68,5 @@ def verify_bundle_file(
         paths = get_output_paths(report_directory / bundle_path.name.removesuffix(BUNDLE_SUFFIX))
         write_reports(bundle, paths, min_confidence=min_confidence)
         click.echo(f"Wrote {click.format_filename(paths.report)} and its CSV.")
+    if unproven_count:
+        raise click.ClickException(f"{unproven_count} of {len(findings)} clauses are not proven")

@@ -112,6 +112,8 @@ def command(
     if batch.failures:
         file_count = len(batch.failures) + len(documents if is_dry_run else batch.results)
         raise click.ClickException(f"{len(batch.failures)} of {file_count} files were not reviewed")
+    if unread_count := sum(result.unread_count for result in batch.results):
+        raise click.ClickException(f"the model could not read {unread_count} of the clauses")
 
 
 # A dry run needs none of these, so the command checks them itself.

@@ -30,6 +30,7 @@ class ReviewResult(NamedTuple):
     report_path: Path
     clause_count: int
     categorized_count: int
+    unread_count: int
     warnings: list[str]
 
 
@@ -122,6 +123,7 @@ class ReviewBatch:
                     report_path=output_paths.report,
                     clause_count=len(findings),
                     categorized_count=sum(finding.category is not None for finding in findings),
+                    unread_count=sum(finding.closest_label is None for finding in findings),
                     warnings=list_warnings(findings),
                 )
             )

@@ -25,12 +25,15 @@ class Finding(NamedTuple):
     category: str | None
     # The category of a heading, which a report shows and does not count.
     heading_category: str | None
+    # False if a bundle of an earlier version replaces words that can change the clause's meaning.
+    is_proven: bool
 
 
 def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> list[Finding]:
     """Return one finding per clause. `min_confidence` defaults to the model's threshold."""
     findings = []
     sections = assign_sections(bundle.list_clauses())
+    rules = ReplacementRules(bundle.list_redactions())
     items = zip(bundle.list_redactions(), bundle.replies, sections, strict=True)
     for clause_number, (clause, reply, section) in enumerate(items, start=1):
         output = reply.output
@@ -39,6 +42,8 @@ def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> lis
         category = output.category or None
         if min_confidence is not None:
             category = select_category(output, min_confidence)
+        if not (is_proven := not any(rules.find_violations(clause))):
+            category = None
         is_heading = is_title(clause.text)
         findings.append(
             Finding(
@@ -50,6 +55,7 @@ def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> lis
                 confidence=output.confidence or 0.0,
                 category=None if is_heading else category,
                 heading_category=category if is_heading else None,
+                is_proven=is_proven,
             )
         )
     return findings
@@ -62,15 +68,14 @@ def list_warnings(findings: Sequence[Finding]) -> list[str]:
     if omissions := list_omissions(clauses):
         warnings.append(f"Part of the document was not reviewed: {', '.join(omissions)}.")
     if numbers := [str(item.clause_number) for item in findings if item.closest_label is None]:
-        warnings.append(f"These clauses are too long for the model: {', '.join(numbers)}.")
-    # Only a bundle of an earlier version verifies with such replacements.
-    rules = ReplacementRules(finding.clause for finding in findings)
-    if numbers := [
-        str(item.clause_number) for item in findings if any(rules.find_violations(item.clause))
-    ]:
         warnings.append(
-            "This older bundle replaces words that can change the meaning of these clauses, so do "
-            f"not rely on their results, and review the file again: {', '.join(numbers)}."
+            "These clauses are unread, because they are too long for the model: "
+            f"{', '.join(numbers)}."
+        )
+    if numbers := [str(item.clause_number) for item in findings if not item.is_proven]:
+        warnings.append(
+            "These clauses are not proven, because this older bundle replaces words that can "
+            f"change their meaning. Review the file again: {', '.join(numbers)}."
         )
     if is_foreign_language(clauses):
         warnings.append(

@@ -60,6 +60,7 @@ def _select_candidates(findings: Sequence[Finding]) -> dict[str, Finding]:
         finding.closest_label: finding
         for finding in sorted(findings, key=lambda item: (not item.is_heading, item.confidence))
         if finding.confidence >= CATEGORIES.min_candidate_confidence
+        and finding.is_proven
         and finding.closest_label is not None
         and finding.closest_label not in found_labels
         and (finding.heading_category or not finding.is_heading)

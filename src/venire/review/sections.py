@@ -8,6 +8,8 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Final
 
+from venire.review.citations import Citation, remove_guessed_sections
+from venire.review.section_numbers import ROMAN_NUMERAL, is_successor, parse_numbers
 from venire.review.structure import (
     ATTACHMENT_KINDS,
     CELL_SEPARATOR,
@@ -25,7 +27,6 @@ _LETTER_LABEL: Final = re.compile(rf"([IVX]{{2,7}}|[A-Z])\.{_TITLE_START}")
 # No punctuation follows the number, as in "Article 28 GDPR applies".
 _POSSIBLE_REFERENCE: Final = re.compile(r"[A-Za-z]+ [0-9.]*[0-9] [A-Z]")
 _DIVISION: Final = re.compile(r"(?i:article|part) |\xa7 [IVXL]", re.ASCII)
-_ROMAN_NUMERAL: Final = re.compile("[IVXL]+")
 _LOWERCASE_LETTER: Final = re.compile("[a-z]")
 _DIGIT: Final = re.compile("[0-9]")
 _DATE: Final = re.compile(
@@ -33,7 +34,6 @@ _DATE: Final = re.compile(
     re.ASCII,
 )
 _MAX_SKIPPED_SECTION_COUNT: Final = 10
-_ROMAN_VALUES: Final = {"I": 1, "V": 5, "X": 10, "L": 50}
 # The label that must precede a letter for it to be a Roman numeral.
 _PRECEDING_NUMERALS: Final = {"V": "IV", "X": "IX"}
 
@@ -97,7 +97,7 @@ class _Outline:
 
     def is_out_of_sequence(self, label: str, clause: str) -> bool:
         """Return whether `label` can be a value, such as "99.5", or a reference in a sentence."""
-        numbers = _parse_numbers(label)
+        numbers = parse_numbers(label)
         # A table's values can follow each other too, but their rows are no sentences.
         is_value_row = (
             CELL_SEPARATOR in clause
@@ -107,7 +107,7 @@ class _Outline:
         )
         rejected_numbers = () if is_value_row else self.rejected_numbers
         predecessors = (self.numbers, self.decimal_numbers, rejected_numbers)
-        if any(_is_successor(numbers, item) for item in predecessors if item):
+        if any(is_successor(numbers, item) for item in predecessors if item):
             return False
         if not label[0].isdigit():
             # The first section of an article need not continue the article's number.
@@ -121,15 +121,15 @@ class _Outline:
         return (
             len(numbers) > 1
             and not top_level_number <= numbers[0] <= top_level_number + 1
-            and not _is_successor(numbers, ())
+            and not is_successor(numbers, ())
             # An excerpt can start at any section.
             and (CELL_SEPARATOR in clause or (len(self.numbers) > 0 and numbers[-1] != 1))
             and not (is_heading(clause) and clause.endswith("."))
         )
 
     def add_label(self, label: str, clause: str) -> None:
-        numbers = _parse_numbers(label)
-        is_roman = _ROMAN_NUMERAL.fullmatch(label.removeprefix("\xa7 ")) is not None
+        numbers = parse_numbers(label)
+        is_roman = ROMAN_NUMERAL.fullmatch(label.removeprefix("\xa7 ")) is not None
         is_capitalized_heading = is_heading(clause) and not _LOWERCASE_LETTER.search(clause)
         if self.is_out_of_sequence(label, clause):
             self.section, self.rejected_numbers = "", numbers
@@ -162,7 +162,7 @@ class _Outline:
         number = numbers[0]
         if self.top_level_number or is_roman or self.has_signed_sections or not self.numbers:
             return 0 < self.top_level_number < number - 1
-        if _is_successor(numbers, self.statute_numbers):
+        if is_successor(numbers, self.statute_numbers):
             return False
         # Article 2 can start with "§ 201".
         return self.numbers[0] < number - 1 and number != 100 * self.numbers[0] + 1
@@ -188,24 +188,8 @@ class _Outline:
 
     def _start_section(self, label: str) -> None:
         # The sign also keeps a spreadsheet from reading 3.10 as a number or a date.
-        self.section, self.numbers = f"\xa7 {label}", _parse_numbers(label)
+        self.section, self.numbers = f"\xa7 {label}", parse_numbers(label)
         self.top_level_number, self.list_item_number = self.numbers[0], 0
-
-
-def _parse_numbers(label: str) -> tuple[int, ...]:
-    if _ROMAN_NUMERAL.fullmatch(numeral := label.rpartition(" ")[2]):
-        values = [_ROMAN_VALUES[letter] for letter in numeral]
-        pairs = zip(values, [*values[1:], 0], strict=True)
-        return (sum(-value if value < next_value else value for value, next_value in pairs),)
-    return tuple(map(int, re.findall(r"\d+", label)))
-
-
-def _is_successor(numbers: tuple[int, ...], previous: tuple[int, ...]) -> bool:
-    """Return whether `numbers` directly follows `previous`, as 2.2, 2.1.1 and 3.1 follow 2.1."""
-    for index, (number, previous_number) in enumerate(zip(numbers, (*previous, 0), strict=False)):
-        if number != previous_number:
-            return number == previous_number + 1 and max(numbers[index + 1 :], default=0) <= 1
-    return False
 
 
 def _find_bare_labels(clauses: Sequence[str]) -> list[str]:
@@ -225,7 +209,7 @@ def _find_bare_labels(clauses: Sequence[str]) -> list[str]:
 
 def assign_sections(clauses: Iterable[str]) -> list[str]:
     """Return for each clause the last section number at or before it, or "" if it is uncertain."""
-    references: list[str] = []
+    citations: list[Citation] = []
     outline = _Outline()
     # The outline before the attachments that have no section yet, and the index of their first.
     previous_outline, attachment_index = None, 0
@@ -244,7 +228,7 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
             labels = set()
             if index <= max_adjacent_index and outline.is_list_continued_by(label):
                 labels = outline.adjacent_labels
-                references[title_index:] = [""] * (index - title_index)
+                citations[title_index:] = [Citation()] * (index - title_index)
             labels.add(label.lower())
             attachment = label if has_body_started else ""
             outline = _Outline(
@@ -254,9 +238,9 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
         elif label or bare_label:
             if previous_outline and (label or not previous_outline.has_marked_numbers):
                 # The numbering continues, so the attachments were only listed.
-                if previous_outline.is_continued_by(_parse_numbers(label or bare_label)):
+                if previous_outline.is_continued_by(parse_numbers(label or bare_label)):
                     outline = replace(previous_outline, last_numeral=outline.last_numeral)
-                    references[attachment_index:] = [""] * (len(references) - attachment_index)
+                    citations[attachment_index:] = [Citation()] * (index - attachment_index)
                 previous_outline = None
             if label:
                 outline.add_label(label, clause)
@@ -267,5 +251,5 @@ def assign_sections(clauses: Iterable[str]) -> list[str]:
         if index == title_index + 1 == max_adjacent_index and is_heading(clause):
             max_adjacent_index += 1
         parts = () if outline.is_listed else (outline.attachment, outline.section)
-        references.append(", ".join(filter(None, parts)))
-    return references
+        citations.append(Citation(*parts))
+    return [", ".join(filter(None, item)) for item in remove_guessed_sections(citations, clauses)]

@@ -20,6 +20,16 @@ def escape_cell(text: str) -> str:
     return f"'{text}" if _NUMERIC.fullmatch(text) else _FORMULA_START.sub(r"\g<0>'", text)
 
 
+def _format_result(finding: Finding) -> tuple[str, str, float | str]:
+    """Return the cells `category`, `closest_category` and `confidence`."""
+    if finding.closest_label is None:
+        return "unread", "", ""
+    if not finding.is_proven:
+        return "not proven", "", ""
+    category = finding.category or NO_CATEGORY
+    return escape_cell(category), escape_cell(finding.closest_label), finding.confidence
+
+
 def render_csv(findings: Iterable[Finding]) -> bytes:
     buffer = io.StringIO()
     writer = csv.writer(buffer, quoting=csv.QUOTE_NONNUMERIC)
@@ -28,9 +38,7 @@ def render_csv(findings: Iterable[Finding]) -> bytes:
         (
             finding.clause_number,
             escape_cell(finding.section),
-            escape_cell(finding.category or NO_CATEGORY),
-            escape_cell(finding.closest_label or ""),
-            finding.confidence,
+            *_format_result(finding),
             escape_cell(finding.clause.text),
         )
         for finding in findings

@@ -5,7 +5,8 @@ import { getCheckpointEpoch } from "../protocol/epochs.js";
 export const WRONG_FILE_EXPLANATIONS = {
   genesis: "The file in box 2 is a genesis file, which belongs in box 1.",
   epochs: "The file in box 2 is an epoch file, which belongs in box 4.",
-  unknown: "The file in box 2 is neither a bundle nor an answer.",
+  unknown:
+    "The file in box 2 is neither a bundle nor an answer. An HTML report and a CSV hold no evidence.",
 };
 
 export function explainMissingEpoch(epoch) {

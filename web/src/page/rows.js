@@ -5,13 +5,14 @@ import { renderCommittees } from "./committees.js";
 import { createDefinitionList, createElement, createParagraph, formatCount } from "./dom.js";
 import { REPLY_EXPLANATIONS, explainMissingEpoch } from "./explanations.js";
 
-const STATUS_NAMES = { invalid: "not verified", unchecked: "not checked" };
+const STATUS_NAMES = { invalid: "not verified", unchecked: "not checked", unproven: "not proven" };
 const SHOWN_DIMENSION_COUNT = 8;
 // An excerpt starts at a word within this many characters before the first match.
 const MAX_CONTEXT_LENGTH = 24;
 
 /** `pattern` is the result of `compileQuery`. */
 export function renderRow(row, { pattern, open }) {
+  const status = row.isDoubtful ? "unproven" : row.status;
   const summary = createElement(
     "summary",
     {},
@@ -23,11 +24,7 @@ export function renderRow(row, { pattern, open }) {
       { className: row.category ? "finding found" : "finding" },
       ...highlightMatches(describeFinding(row), pattern),
     ),
-    createElement(
-      "span",
-      { className: `badge ${row.status}` },
-      STATUS_NAMES[row.status] ?? row.status,
-    ),
+    createElement("span", { className: `badge ${status}` }, STATUS_NAMES[status] ?? status),
   );
   const details = createElement("details", { open }, summary);
   const appendDetails = () => details.append(...renderDetails(row, pattern));

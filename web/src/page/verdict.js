@@ -143,15 +143,20 @@ function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
     );
   }
   const doubtfulCount = rows.filter((row) => row.isDoubtful).length;
+  if (doubtfulCount > 0) {
+    return renderVerdict(
+      "incomplete",
+      `Not proven: the model may not have seen the meaning of ${formatCount(doubtfulCount, "clause")}`,
+      createParagraph(
+        "Do not accept this review. Its certificates are genuine, but for texts that lack words of the clauses marked “not proven”.",
+      ),
+    );
+  }
   // A review of other clauses can name this file and its fingerprint.
-  const uncheckedPart =
-    doubtfulCount > 0
-      ? `the model may not have seen the meaning of ${formatCount(doubtfulCount, "clause")}`
-      : hasDocument && "the clauses were not compared with the file in box 3";
   return renderVerdict(
-    uncheckedPart ? "incomplete" : "valid",
-    uncheckedPart
-      ? `Verified only in part: ${uncheckedPart}`
+    hasDocument ? "incomplete" : "valid",
+    hasDocument
+      ? "Verified only in part: the clauses were not compared with the file in box 3"
       : `Verified: the review of ${formatCount(rows.length, "clause")} is unaltered`,
     createParagraph(
       "The account below submitted exactly these clauses, in this order, and the network's " +

@@ -7,6 +7,7 @@ from typing import Final
 
 from venire.review.extraction.pagination import Page
 from venire.review.extraction.symbols import EMPTY_CELL
+from venire.review.section_numbers import is_successor
 from venire.review.structure import ATTACHMENT_KINDS, parse_section_number
 
 # A document with longer lines is not wrapped: each line is a paragraph.
@@ -64,18 +65,10 @@ def _find_section_starts(lines: list[str]) -> Iterator[int]:
         if not label or not label[0].isdigit():
             continue
         number = tuple(map(int, label.split(".")))
-        is_successor = _is_successor(number, previous)
+        is_next = is_successor(number, previous)
         is_reference = _REFERENCE_PREFIX.fullmatch(previous_line.rpartition(" ")[2])
         # A plain number as likely ends a sentence, as in "during Phase 2. The Buyer pays."
-        if is_successor and not is_reference and len(number) > 1:
+        if is_next and not is_reference and len(number) > 1:
             yield index
-        if is_successor or not is_reference:
+        if is_next or not is_reference:
             previous = number
-
-
-def _is_successor(number: tuple[int, ...], previous: tuple[int, ...]) -> bool:
-    """3.2.1, 3.3, 4 and 4.1 each follow 3.2."""
-    for level, (value, previous_value) in enumerate(zip(number, (*previous, 0), strict=False)):
-        if value != previous_value:
-            return value == previous_value + 1 and max(number[level + 1 :], default=1) <= 1
-    return False
