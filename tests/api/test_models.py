@@ -141,3 +141,42 @@ def test_triton_client_gets_embeddings(caller, expected_outputs):
         result = client.infer("tiny", [build_input("text", TEXTS)], headers=dict(caller.headers))
     for row, output in zip(result.as_numpy("embedding"), expected_outputs, strict=True):
         assert row == pytest.approx(output.embedding, abs=1e-7)
+
+
+def read_billed_count(caller):
+    caller.wait_for_barrier()
+    rows = caller.send_request("GET", "/v1/usage").decode_json()["usage"]
+    return sum(row["request_count"] for row in rows)
+
+
+@pytest.mark.parametrize("interface", ["openai", "triton"])
+def test_call_without_its_long_texts_reuses_the_failed_call(caller, openai_client, interface):
+    def count_embeddings(texts):
+        if interface == "openai":
+            return len(openai_client.embeddings.create(model="tiny", input=texts).data)
+        with triton.InferenceServerClient(caller.address.netloc) as client:
+            inputs = [build_input("text", texts)]
+            result = client.infer("tiny", inputs, headers=dict(caller.headers))
+        return len(result.as_numpy("embedding"))
+
+    texts = [
+        f"{interface} {index}" + " law" * (100 if index in (3, 7) else 0) for index in range(9)
+    ]
+    first_count = read_billed_count(caller)
+    error_types = openai.BadRequestError, triton.InferenceServerException
+    with pytest.raises(error_types, match=r"text 3 has \d+ tokens, text 7 has"):
+        count_embeddings(texts)
+    assert count_embeddings([text for text in texts if "law" not in text]) == 7
+    assert read_billed_count(caller) == first_count + len(texts)
+
+
+def test_openai_client_sends_its_largest_call(openai_client):
+    # The spaces make the body larger than a bulk call's, and are no tokens.
+    texts = ["law " * (index % 10) + " " * 800 for index in range(2_048)]
+    data = openai_client.embeddings.create(model="tiny", input=texts).data
+    assert [item.index for item in data] == list(range(2_048))
+    assert data[2_000].embedding == data[0].embedding != data[1].embedding
+    with pytest.raises(openai.BadRequestError, match="2048"):
+        openai_client.embeddings.create(model="tiny", input=["law"] * 2_049)
+    with pytest.raises(openai.BadRequestError, match="check_embedding_ctx_length=False"):
+        openai_client.embeddings.create(model="tiny", input=[[1] * 100] * 1_000)

@@ -98,3 +98,52 @@ def test_malformed_binary_tensor_is_refused(caller, data, size_bytes, detail):
     headers = {"Inference-Header-Content-Length": len(header)}
     response = caller.send_request("POST", INFER_PATH, header.encode() + data, headers)
     assert_problem(response, 400, detail)
+
+
+def test_reused_id_gets_the_answers_to_its_own_texts(triton_client, caller, verify_documents):
+    def infer_texts(texts):
+        inputs, headers = [build_input("text", texts)], dict(caller.headers)
+        result = triton_client.infer("venire", inputs, request_id=call_id, headers=headers)
+        assert result.get_response()["id"] == call_id
+        replies = verify_documents(result.as_numpy("reply"))
+        assert [reply.text for reply in replies] == texts
+        return [reply.request_id for reply in replies]
+
+    call_id = generate_id()
+    assert infer_texts([CLAUSE, "First."]) == [f"{call_id}/0", f"{call_id}/1"]
+    request_ids = infer_texts([CLAUSE, "Second."])
+    assert infer_texts([CLAUSE, "Second."]) == request_ids
+    assert caller.read_reply(request_ids[1]).decode_json()["text"] == "Second."
+
+
+def test_classification_returns_the_best_classes(triton_client, caller):
+    def infer_output(name, class_count):
+        outputs = [triton.InferRequestedOutput(name, class_count=class_count)]
+        inputs = [build_input("text", [CLAUSE, ""])]
+        result = triton_client.infer(
+            "venire", inputs, outputs=outputs, headers=dict(caller.headers)
+        )
+        return result.as_numpy(name)
+
+    logits, classes = infer_output("logits", 0), infer_output("logits", 3)
+    assert classes.shape == (2, 3)
+    scores, indices, labels = zip(
+        *(value.split(":") for value in classes[0].astype(str)), strict=True
+    )
+    assert list(map(int, scores)) == sorted(logits[0], reverse=True)[:3]
+    assert (int(indices[0]), labels[0]) == (logits[0].argmax(), "governing_law")
+    assert infer_output("logits", 1_000).shape == logits.shape
+    with pytest.raises(triton.InferenceServerException, match="only to the output 'logits'"):
+        infer_output("label", 3)
+
+
+def test_shared_memory_is_rejected(triton_client, caller):
+    output = triton.InferRequestedOutput("logits")
+    output.set_shared_memory("region", 1_024)
+    with pytest.raises(triton.InferenceServerException, match="shared_memory_region"):
+        triton_client.infer(
+            "venire",
+            [build_input("text", [CLAUSE])],
+            outputs=[output],
+            headers=dict(caller.headers),
+        )

@@ -58,6 +58,9 @@ class Submit(Message, frozen=True):
     atomic_count: int = 0
     # The tenant's, when the call was authenticated. A later cutoff prevents the admission.
     erased_before_ms: int = 0
+    # An atomic call whose retry reuses what it has bound, and whose caller cannot use a refusal.
+    # It fails at its deadline instead of being bound, and only `is_bulk` lowers its priority.
+    is_reusable: bool = False
 
 
 class Cancel(Message, frozen=True):

@@ -58,6 +58,7 @@ class _UnappendedRequest(NamedTuple):
     expiry_timer: asyncio.TimerHandle
     atomic_keys: Sequence[bytes]  # Of the requests that its atomic call has admitted.
     outlives_call: bool
+    is_reusable: bool
 
 
 class RequestService:
@@ -230,7 +231,8 @@ class RequestService:
                 else:
                     self._start_admitted_read(caller, submit.read)
             # A 429 for an earlier call's request would come after this call has bound others.
-            if any(map(self._binder.unbound.__contains__, keys.keys() - new_keys)):
+            shared_keys = () if submits[0].is_reusable else keys.keys() - new_keys
+            if any(map(self._binder.unbound.__contains__, shared_keys)):
                 self._binder.bind_requests(keys)
         except Exception as error:
             failure = Failure.from_error(0, error)
@@ -274,11 +276,9 @@ class RequestService:
         group_key = caller, submit.group_id
         admission = self._group_admissions.get(group_key)
         if admission is None:
-            is_bulk = submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS
-            is_sheddable = read.is_waiting and not (submit.is_bulk and submit.atomic_count)
             is_full = self._scheduler.is_queue_full(
-                FlowKey(read.tenant_id, submit.model_id, is_bulk),
-                binding_timeout_ms=None if is_sheddable else submit.timeout_ms,
+                FlowKey(read.tenant_id, submit.model_id, _is_bulk(submit)),
+                binding_timeout_ms=_get_backlog_timeout_ms(submit),
             )
             log_time_ms = compensate_log_time_lag(self._store.estimate_log_time_ms())
             admission = _Admission(not is_full, log_time_ms - int(queued_ms))
@@ -302,7 +302,7 @@ class RequestService:
             tenant_id=read.tenant_id,
             model_id=submit.model_id,
             deadline_ms=arrival_log_time_ms + submit.timeout_ms,
-            is_bulk=submit.is_bulk or submit.timeout_ms > BULK_DEADLINE_MS,
+            is_bulk=_is_bulk(submit),
         )
         expiry_ms = submit.arrival_time_ms + UNBOUND_TIME_SHARE * submit.timeout_ms
         timer = asyncio.get_running_loop().call_later(
@@ -310,7 +310,9 @@ class RequestService:
         )
         # Nobody may know the IDs of an atomic call, so its texts end with it, whatever its size.
         outlives_call = submit.is_bulk and not atomic_keys
-        self._unappended[request.key] = _UnappendedRequest({}, timer, atomic_keys, outlives_call)
+        self._unappended[request.key] = _UnappendedRequest(
+            {}, timer, atomic_keys, outlives_call, submit.is_reusable
+        )
         self._binder.unbound[request.key] = request
         if outlives_call and read.is_waiting:
             request.is_behind_backlog = self._scheduler.has_long_backlog(
@@ -329,16 +331,23 @@ class RequestService:
         return is_queued and self._health.serving_errors.get(request.model_id, "") is None
 
     def _expire_request(self, request: Request) -> None:
-        """Shed `request` with the rest of its atomic call, or else bind them."""
+        """Drop `request` with the rest of its atomic call, or bind them for their refusal."""
         unbound = self._binder.unbound
         if request.key not in unbound:
             return
-        keys = self._unappended[request.key].atomic_keys or [request.key]
-        if not (self._is_overloaded(request) and all(map(unbound.__contains__, keys))):
+        unappended = self._unappended[request.key]
+        call_keys = unappended.atomic_keys or [request.key]
+        keys = [key for key in call_keys if key in unbound]
+        detail = "the gateway could not finish the request in time"
+        error: errors.RequestError
+        if self._is_overloaded(request) and len(keys) == len(call_keys):
+            error = errors.OverloadedError(detail)
+        elif unappended.is_reusable:
+            error = errors.UnavailableError(f"{detail}; a retry reuses the finished texts")
+        else:
             self._binder.bind_requests(keys)
             return
         self._driver.remove_requests(keys)
-        error = errors.OverloadedError("the gateway could not finish the request in time")
         for key in keys:
             for caller, call_id in self._pop_reads(key):
                 caller.send_result(Failure.from_error(call_id, error))
@@ -458,3 +467,15 @@ class RequestService:
             caller.send_result(Failure.from_error(call_id, error))
         else:
             self._start_read(caller, call)
+
+
+def _is_bulk(submit: Submit) -> bool:
+    return submit.is_bulk or (submit.timeout_ms > BULK_DEADLINE_MS and not submit.is_reusable)
+
+
+def _get_backlog_timeout_ms(submit: Submit) -> int | None:
+    """Return the time in which the backlog must drain, or None if `submit` can be shed later."""
+    has_long_deadline = submit.is_reusable and submit.timeout_ms > BULK_DEADLINE_MS
+    is_large_call = submit.is_bulk and submit.atomic_count
+    is_sheddable = submit.read.is_waiting and not (is_large_call or has_long_deadline)
+    return None if is_sheddable else submit.timeout_ms

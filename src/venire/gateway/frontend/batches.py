@@ -1,14 +1,18 @@
 """Calls that succeed only if every one of their texts is certified."""
 
-from collections.abc import Sequence
+import secrets
+import time
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing
 from typing import Final, NamedTuple
 
-import msgspec
-
+from venire.clock import read_clock_ms
 from venire.errors import VenireError
-from venire.feed.errors import UnavailableError
+from venire.feed.errors import ConflictError, PrunedError, UnavailableError, UnknownRequestError
+from venire.gateway.admission.inputs import BULK_DEADLINE_MS
+from venire.gateway.executor.request import UNBOUND_TIME_SHARE
 from venire.gateway.frontend.calls import Call
+from venire.gateway.frontend.derived_ids import GENERATION_COUNT, IdDeriver
 from venire.gateway.frontend.models import ModelCatalog, UnknownModelError
 from venire.gateway.frontend.problems import HttpError
 from venire.gateway.frontend.requests import RequestClient
@@ -16,6 +20,7 @@ from venire.protocol import api
 from venire.protocol.certificate import Reply
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.output import Output, build_output, encode_output
+from venire.tenancy.tenants import Tenant
 
 # A call with more texts is bulk work, and has the default deadline of a bulk call.
 _MAX_INTERACTIVE_COUNT: Final = 64
@@ -24,10 +29,19 @@ _ITEM_MEMORY_BYTES: Final = 16 * 1024
 _MEMORY_BYTES_PER_OUTPUT_BYTE: Final = 32
 
 
+class TextBatch(NamedTuple):
+    texts: Sequence[str]
+    model: str  # A name, or an ID in hex.
+    deadline_ms: int | None = None
+    # One for each text. None derives them.
+    request_ids: Sequence[str] | None = None
+    # Whether a derived ID replaces each of `request_ids` that another request has used up.
+    are_ids_replaceable: bool = False
+
+
 class CertifiedText(NamedTuple):
-    request_id: str
+    reply: Reply
     output: Output
-    reply_json: bytes
 
 
 def find_addressed_model(models: ModelCatalog, reference: str, call: Call) -> bytes:
@@ -38,51 +52,156 @@ def find_addressed_model(models: ModelCatalog, reference: str, call: Call) -> by
         raise HttpError(404, str(error)) from None
 
 
-def derive_request_ids(call_id: str, text_count: int) -> list[str]:
+def expand_call_id(call_id: str, text_count: int) -> list[str]:
     api.check_request_id(call_id)
     return [call_id] if text_count == 1 else [f"{call_id}/{index}" for index in range(text_count)]
 
 
 async def certify_texts(
-    requests: RequestClient,
-    call: Call,
-    manifest: ModelManifest,
-    submissions: Sequence[api.Submission],
+    requests: RequestClient, models: ModelCatalog, call: Call, batch: TextBatch
 ) -> list[CertifiedText]:
-    """Return the results in input order. A call with an invalid submission binds none."""
-    for submission in submissions:
-        submission.check_limits()
+    """Return the results in input order. A call with an invalid text or ID binds none."""
+    model_id = find_addressed_model(models, batch.model, call)
+    manifest = models.manifests[model_id]
     item_size_bytes = (
         _ITEM_MEMORY_BYTES + _MEMORY_BYTES_PER_OUTPUT_BYTE * manifest.output_size_bytes
     )
-    call.reservation.add_bytes(len(submissions) * item_size_bytes)
-    is_bulk, certified = len(submissions) > _MAX_INTERACTIVE_COUNT, {}
-    chunks = requests.submit_requests(call.tenant, submissions, wait_ms=None, is_bulk=is_bulk)
-    async with aclosing(chunks):
-        async for results in chunks:
-            for index, reply in results:
-                if isinstance(reply, VenireError):
-                    raise reply
-                output = _require_output(index, reply, manifest)
-                certified[index] = CertifiedText(
-                    reply.request_id, output, msgspec.json.encode(reply)
-                )
-    return [certified[index] for index in range(len(submissions))]
+    call.reservation.add_bytes(len(batch.texts) * item_size_bytes)
+    deriver = IdDeriver(call.request.headers["Authorization"], model_id, time_s=time.time())
+    replies = await BatchSubmitter(requests, call.tenant, batch, model_id, deriver).run()
+    _reject_long_texts(replies, manifest)
+    return [CertifiedText(reply, _require_output(reply, manifest)) for reply in replies]
 
 
-def _require_output(index: int, reply: Reply, manifest: ModelManifest) -> Output:
-    output = reply.output
-    if reply.status == "pending":
-        raise UnavailableError(f"request {reply.request_id!r} is still pending")
-    if output is None:
-        detail = f"request {reply.request_id!r} was refused at its deadline; use a new ID"
-        raise HttpError(504, detail)
-    if output.error and manifest.profile:
-        raise api.InvalidRequestError(
-            f"text {index} has {output.token_count} tokens, "
-            f"but the model accepts at most {manifest.profile.max_token_count}"
+class BatchSubmitter:
+    """Submits each text under the first of its IDs that is free or holds its answer."""
+
+    def __init__(
+        self,
+        requests: RequestClient,
+        tenant: Tenant,
+        batch: TextBatch,
+        model_id: bytes,
+        deriver: IdDeriver,
+    ) -> None:
+        self._requests = requests
+        self._tenant = tenant
+        self._batch = batch
+        self._deriver = deriver
+        self._can_derive = batch.request_ids is None or batch.are_ids_replaceable
+        # An alias would accept another model's answer.
+        self._model = model_id.hex() if self._can_derive else batch.model
+        self._deadline_ms = batch.deadline_ms
+        if self._can_derive and batch.deadline_ms is None:
+            self._deadline_ms = api.DEFAULT_BULK_DEADLINE_MS
+        self._is_bulk = (
+            len(batch.texts) > _MAX_INTERACTIVE_COUNT or (batch.deadline_ms or 0) > BULK_DEADLINE_MS
         )
-    if output.error or len(output.logits) != len(manifest.labels):
+        self._missing_texts = dict(enumerate(batch.texts))
+        self._replies: dict[int, Reply] = {}
+
+    async def run(self) -> list[Reply]:
+        """Return a certified reply for each text."""
+        for index, text in self._missing_texts.items():
+            request_id = self._batch.request_ids[index] if self._batch.request_ids else "derived"
+            api.Submission(request_id, text, self._deadline_ms).check_limits()
+        end_time_ms = read_clock_ms() + UNBOUND_TIME_SHARE * (self._deadline_ms or 0)
+        async with aclosing(self._generate_ids()) as attempts:
+            async for request_ids in attempts:
+                if (error := await self._submit_texts(request_ids)) is None:
+                    return [self._replies[index] for index in range(len(self._replies))]
+                if read_clock_ms() >= end_time_ms:
+                    break
+        assert error is not None
+        raise error
+
+    async def _generate_ids(self) -> AsyncGenerator[dict[int, str], None]:
+        """Yield the ID of each missing text, by its index, once for each attempt."""
+        if self._batch.request_ids:
+            yield dict(enumerate(self._batch.request_ids))
+        deriver = self._deriver
+        previous_ids: dict[int, str] = {}
+        for generation in range(GENERATION_COUNT * deriver.overlaps_previous_period):
+            previous_ids |= await self._find_bound_ids(
+                self._derive_ids(deriver.period - 1, generation)
+            )
+        for generation in range(GENERATION_COUNT):
+            yield self._derive_ids(deriver.period, generation) | previous_ids
+            previous_ids = {}
+        yield {index: secrets.token_hex(16) for index in self._missing_texts}
+
+    def _derive_ids(self, period: int, generation: int) -> dict[int, str]:
+        return {
+            index: self._deriver.derive_id(text, period=period, generation=generation)
+            for index, text in self._missing_texts.items()
+        }
+
+    async def _find_bound_ids(self, request_ids: Mapping[int, str]) -> dict[int, str]:
+        """Return those of `request_ids` that are pending or certified."""
+        indices, bound_ids = list(request_ids), {}
+        chunks = self._requests.read_replies(self._tenant, list(request_ids.values()))
+        async with aclosing(chunks):
+            async for results in chunks:
+                for position, result in results:
+                    if isinstance(result, UnknownRequestError | PrunedError):
+                        continue
+                    if isinstance(result, VenireError):
+                        raise result
+                    if result.status != "refused":
+                        bound_ids[indices[position]] = result.request_id
+        return bound_ids
+
+    async def _submit_texts(self, request_ids: Mapping[int, str]) -> VenireError | None:
+        """Return the error of a text that needs another ID, and raise any other error."""
+        indices, id_error = list(request_ids), None
+        submissions = [
+            api.Submission(request_id, self._missing_texts[index], self._deadline_ms, self._model)
+            for index, request_id in request_ids.items()
+        ]
+        chunks = self._requests.submit_requests(
+            self._tenant,
+            submissions,
+            wait_ms=None,
+            is_bulk=self._is_bulk,
+            is_reusable=self._can_derive,
+        )
+        async with aclosing(chunks):
+            async for results in chunks:
+                for position, result in results:
+                    if isinstance(result, Reply) and result.status == "certified":
+                        self._replies[indices[position]] = result
+                        del self._missing_texts[indices[position]]
+                        continue
+                    id_error = _convert_to_error(result)
+                    is_used_up = isinstance(id_error, ConflictError | PrunedError | HttpError)
+                    if not (self._can_derive and is_used_up):
+                        raise id_error
+        return id_error
+
+
+def _convert_to_error(result: Reply | VenireError) -> VenireError:
+    if isinstance(result, VenireError):
+        return result
+    if result.status == "pending":
+        return UnavailableError(f"request {result.request_id!r} is still pending")
+    return HttpError(504, f"request {result.request_id!r} was refused at its deadline")
+
+
+def _reject_long_texts(replies: Sequence[Reply], manifest: ModelManifest) -> None:
+    causes = [
+        f"text {index} has {reply.output.token_count} tokens"
+        for index, reply in enumerate(replies)
+        if reply.output and reply.output.error
+    ]
+    if causes and manifest.profile:
+        raise api.InvalidRequestError(
+            f"{', '.join(causes)}, but the model accepts at most {manifest.profile.max_token_count}"
+        )
+
+
+def _require_output(reply: Reply, manifest: ModelManifest) -> Output:
+    output = reply.output
+    if output is None or output.error or len(output.logits) != len(manifest.labels):
         raise HttpError(409, f"request {reply.request_id!r} is bound to a model with other outputs")
     if output.logits and output.confidence is None:  # It accompanies a version 1 certificate.
         return build_output(manifest, encode_output(manifest, output), reply.text)

@@ -1,7 +1,8 @@
 """Routes of the Open Inference Protocol v2, for clients such as tritonclient."""
 
-import secrets
+import heapq
 from importlib.metadata import version
+from operator import itemgetter
 from typing import Final
 
 import msgspec
@@ -62,7 +63,9 @@ class OpenInferenceRoutes:
         self._backend = backend
         self._requests = requests
         self._server_metadata = ServerMetadata(
-            "venire", version("venire"), ["binary_tensor_data", "model_configuration"]
+            "venire",
+            version("venire"),
+            ["binary_tensor_data", "classification", "model_configuration"],
         )
 
     def list_routes(self) -> list[Route]:
@@ -151,17 +154,23 @@ class OpenInferenceRoutes:
         async with call.cpu_budget.acquire_slice(is_busy=False):
             request, inputs = tensors.decode_inference_request(call.body, json_size_bytes)
         outputs = request.select_outputs(_list_outputs(manifest))
-        call_id, texts = request.id or secrets.token_hex(16), inputs["text"]
-        request_ids = inputs.get("request_id", batches.derive_request_ids(call_id, len(texts)))
-        submissions = [
-            api.Submission(request_id, text, request.parameters.deadline_ms, model_name)
-            for request_id, text in zip(request_ids, texts, strict=True)
-        ]
-        results = await batches.certify_texts(self._requests, call, manifest, submissions)
-        for tensor, _ in outputs:
-            tensor.shape[0], tensor.data = len(results), _list_elements(tensor.name, results)
-        binary_parts = [tensor.take_binary_data() for tensor, is_binary in outputs if is_binary]
-        response = InferenceResponse(model_name, call_id, [tensor for tensor, _ in outputs])
+        texts, request_ids = inputs["text"], inputs.get("request_id")
+        # The protocol only echoes `id`, so a client may use it again for other texts.
+        is_replaceable = request_ids is None
+        if is_replaceable and request.id:
+            request_ids = batches.expand_call_id(request.id, len(texts))
+        deadline_ms = request.parameters.deadline_ms
+        batch = batches.TextBatch(texts, model_name, deadline_ms, request_ids, is_replaceable)
+        results = await batches.certify_texts(self._requests, self._backend.models, call, batch)
+        for tensor, _, class_count in outputs:
+            if class_count:
+                tensor.datatype, tensor.shape[1] = "BYTES", min(class_count, tensor.shape[1])
+                tensor.data = _list_classes(manifest, results, class_count)
+            else:
+                tensor.data = _list_elements(tensor.name, results)
+            tensor.shape[0] = len(results)
+        binary_parts = [item.tensor.take_binary_data() for item in outputs if item.is_binary]
+        response = InferenceResponse(model_name, request.id, [item.tensor for item in outputs])
         header = msgspec.json.encode(response)
         headers = (
             {_JSON_SIZE_HEADER: str(len(header))}
@@ -188,10 +197,23 @@ def _list_outputs(manifest: ModelManifest) -> list[Tensor]:
     ]
 
 
+def _list_classes(
+    manifest: ModelManifest, results: list[batches.CertifiedText], class_count: int
+) -> list[str]:
+    """Return each text's best classes in Triton's form, "logit:index:label"."""
+    return [
+        f"{logit}:{index}:{manifest.labels[index]}"
+        for result in results
+        for index, logit in heapq.nlargest(
+            class_count, enumerate(result.output.logits), key=itemgetter(1)
+        )
+    ]
+
+
 def _list_elements(name: str, results: list[batches.CertifiedText]) -> list[str | float]:
     """Every tensor but `reply` has the name of a field of `Output`. None is an empty string."""
     if name == "reply":
-        return [result.reply_json.decode() for result in results]
+        return [msgspec.json.encode(result.reply).decode() for result in results]
     values = [getattr(result.output, name) for result in results]
     if isinstance(values[0], tuple):
         return [element for row in values for element in row]

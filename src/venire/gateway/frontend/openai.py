@@ -1,8 +1,9 @@
 """The routes that OpenAI's clients call: the list of models, and embeddings."""
 
-import secrets
+import asyncio
+import re
 import struct
-from typing import Annotated, Final, Literal
+from typing import Annotated, Any, Final, Literal
 
 import msgspec
 from aiohttp import web
@@ -13,20 +14,23 @@ from venire.gateway.frontend.backend import Backend
 from venire.gateway.frontend.calls import Call, Route
 from venire.gateway.frontend.requests import RequestClient
 from venire.protocol import api
+from venire.protocol.certificate import Reply
+
+# OpenAI's limits are 2,048 inputs and 300,000 tokens. A token of prose has about 5 bytes.
+_MAX_INPUT_COUNT: Final = 2_048
+_MAX_BODY_SIZE_BYTES: Final = 4 * 1024 * 1024
+# Embeddings that a call encodes before it yields to the loop: about 2 ms of work.
+_SLICE_SIZE: Final = 64
+# It cannot match inside a string, whose quotation marks are escaped.
+_TOKEN_INPUT_PATTERN: Final = re.compile(rb'"input"\s{0,80}:\s{0,80}\[\s{0,80}[\[\d]')
 
 
 class EmbeddingRequest(Struct, frozen=True):
     model: str
-    # Token IDs are decoded only so that the error can name them.
-    input: (
-        str
-        | Annotated[
-            list[str | int | list[int]], Meta(min_length=1, max_length=api.MAX_BULK_REQUEST_COUNT)
-        ]
-    )
+    input: str | Annotated[list[str], Meta(min_length=1, max_length=_MAX_INPUT_COUNT)]
     encoding_format: Literal["float", "base64"] | None = None
     dimensions: int | None = None
-    # Extensions. Several texts get the IDs `<request_id>/<index>`, and the default is random.
+    # Extensions. Several texts get the IDs `<request_id>/<index>`, and the default is derived.
     request_id: str | None = None
     deadline_ms: int | None = None
     include_replies: bool = False
@@ -36,7 +40,7 @@ class Embedding(Struct, frozen=True, tag_field="object", tag="embedding", omit_d
     index: int
     embedding: tuple[float, ...] | bytes  # The bytes are little-endian float32 values.
     request_id: str
-    reply: msgspec.Raw | msgspec.UnsetType = msgspec.UNSET
+    reply: Reply | msgspec.UnsetType = msgspec.UNSET
 
 
 class TokenUsage(Struct, frozen=True):
@@ -76,7 +80,7 @@ class OpenAiRoutes:
                 self._create_embeddings,
                 "Submit texts to an embedding model and wait until all are certified",
                 body_type=EmbeddingRequest,
-                max_body_size_bytes=api.MAX_BULK_BODY_SIZE_BYTES,
+                max_body_size_bytes=_MAX_BODY_SIZE_BYTES,
                 response_type=EmbeddingList,
             ),
         ]
@@ -93,6 +97,11 @@ class OpenAiRoutes:
 
     async def _create_embeddings(self, call: Call) -> web.StreamResponse:
         async with call.cpu_budget.acquire_slice(is_busy=False):
+            if _TOKEN_INPUT_PATTERN.search(call.body):
+                raise api.InvalidRequestError(
+                    "input must be a text or a list of texts, not token IDs; "
+                    "with LangChain, pass check_embedding_ctx_length=False"
+                )
             request = calls.decode_body(_REQUEST_DECODER, call.body)
         models = self._backend.models
         manifest = models.manifests[batches.find_addressed_model(models, request.model, call)]
@@ -102,19 +111,18 @@ class OpenAiRoutes:
             raise api.InvalidRequestError(
                 f"dimensions={request.dimensions}, expected {manifest.profile.output_count}"
             )
-        inputs = [request.input] if isinstance(request.input, str) else request.input
-        texts = [value for value in inputs if isinstance(value, str)]
-        if len(texts) < len(inputs):
-            raise api.InvalidRequestError("input must be a text or a list of texts, not token IDs")
-        call_id = request.request_id or secrets.token_hex(16)
-        request_ids = batches.derive_request_ids(call_id, len(texts))
-        submissions = [
-            api.Submission(request_id, text, request.deadline_ms, request.model)
-            for request_id, text in zip(request_ids, texts, strict=True)
-        ]
-        results = await batches.certify_texts(self._requests, call, manifest, submissions)
+        texts = [request.input] if isinstance(request.input, str) else request.input
+        call_id = request.request_id
+        request_ids = batches.expand_call_id(call_id, len(texts)) if call_id else None
+        batch = batches.TextBatch(texts, request.model, request.deadline_ms, request_ids)
+        results = await batches.certify_texts(self._requests, models, call, batch)
         token_count = sum(result.output.token_count or 0 for result in results)
-        embeddings = [_build_embedding(request, *item) for item in enumerate(results)]
+        embeddings: list[Any] = []  # Each is an encoded `Embedding`.
+        for index, result in enumerate(results):
+            embedding = _build_embedding(request, index, result)
+            embeddings.append(msgspec.Raw(msgspec.json.encode(embedding)))
+            if index % _SLICE_SIZE == _SLICE_SIZE - 1:
+                await asyncio.sleep(0)
         document = EmbeddingList(request.model, embeddings, TokenUsage(token_count, token_count))
         return await calls.send_body(
             call, calls.encode_line(document), {"Content-Type": calls.JSON_TYPE}
@@ -129,6 +137,6 @@ def _build_embedding(
     return Embedding(
         index,
         struct.pack(f"<{len(values)}f", *values) if is_binary else values,
-        result.request_id,
-        msgspec.Raw(result.reply_json) if request.include_replies else msgspec.UNSET,
+        result.reply.request_id,
+        result.reply if request.include_replies else msgspec.UNSET,
     )

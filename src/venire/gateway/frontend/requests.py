@@ -34,11 +34,12 @@ ItemResults: TypeAlias = list[tuple[int, Reply | VenireError]]
 
 
 class _SubmitOptions(NamedTuple):
-    """The trailing fields of `Submit`, which the items of a call share."""
+    """The fields of `Submit` that the items of a call share."""
 
     is_bulk: bool
     arrival_time_ms: float
     group_id: int | None
+    is_reusable: bool
 
 
 class _Item(NamedTuple):
@@ -147,6 +148,12 @@ class RequestClient:
     async def read_reply(self, tenant: Tenant, request_id: str, *, wait_ms: int) -> Reply:
         return await _take_reply(self._exchange_calls(tenant, [request_id], wait_ms))
 
+    def read_replies(
+        self, tenant: Tenant, request_ids: Sequence[str]
+    ) -> AsyncGenerator[ItemResults, None]:
+        """Yield the present state of each request."""
+        return self._exchange_calls(tenant, request_ids, 0)
+
     async def erase_request(self, tenant: Tenant, request_id: str) -> None:
         request_key = compute_request_key(tenant.tenant_id, request_id)
         operation = EraseRequest(request_key, tenant_id=tenant.tenant_id)
@@ -170,13 +177,17 @@ class RequestClient:
         wait_ms: int | None,
         is_bulk: bool,
         is_atomic: bool = True,
+        is_reusable: bool = False,
     ) -> AsyncGenerator[ItemResults, None]:
         """Yield the result of each submission, in order of completion.
 
-        With `is_atomic`, a 429 for one submission means that the call has bound none.
+        With `is_atomic`, a 429 for one submission means that the call has bound none. See `Submit`
+        for `is_reusable`.
         """
-        is_atomic = is_atomic and len(submissions) > 1
-        return self._exchange_calls(tenant, submissions, wait_ms, is_bulk, is_atomic)
+        is_atomic = is_reusable or (is_atomic and len(submissions) > 1)
+        return self._exchange_calls(
+            tenant, submissions, wait_ms, is_bulk, is_atomic=is_atomic, is_reusable=is_reusable
+        )
 
     async def _exchange_calls(
         self,
@@ -184,13 +195,15 @@ class RequestClient:
         inputs: Sequence[Submission | str],
         wait_ms: int | None,
         is_bulk: bool = False,
+        *,
         is_atomic: bool = False,
+        is_reusable: bool = False,
     ) -> AsyncGenerator[ItemResults, None]:
         """A string in `inputs` is a request ID to read."""
         exchange = _Exchange(self._backend, wait_ms)
         rejections: ItemResults = []
         group_id = self._backend.create_call_id() if len(inputs) > 1 else None
-        options = _SubmitOptions(is_bulk, read_clock_ms(), group_id)
+        options = _SubmitOptions(is_bulk, read_clock_ms(), group_id, is_reusable)
         atomic_items: list[_Item] = []
         add_item = atomic_items.append if is_atomic else exchange.send_item
         try:
@@ -247,7 +260,14 @@ class RequestClient:
         named_model_id = model_id if models.is_explicit(value.model) else None
         read = Read(call_id, tenant_id, key, is_waiting, value.text.encode(), named_model_id)
         submit = Submit(
-            read, model_id, timeout_ms, *options, erased_before_ms=tenant.erased_before_ms
+            read,
+            model_id,
+            timeout_ms,
+            options.is_bulk,
+            options.arrival_time_ms,
+            options.group_id,
+            erased_before_ms=tenant.erased_before_ms,
+            is_reusable=options.is_reusable,
         )
         return _Item(index, value.request_id, value.text, submit, timeout_ms)
 

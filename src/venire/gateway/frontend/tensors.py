@@ -3,7 +3,7 @@
 import math
 import struct
 from collections.abc import Sequence
-from typing import Annotated, Final, Literal, TypeAlias
+from typing import Annotated, Final, Literal, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
@@ -17,6 +17,8 @@ _Dimension: TypeAlias = Annotated[int, Meta(ge=1, le=MAX_BULK_REQUEST_COUNT)]
 class TensorParameters(Struct, frozen=True, omit_defaults=True):
     binary_data_size: Annotated[int, Meta(ge=0)] | None = None
     binary_data: bool | None = None
+    classification: Annotated[int, Meta(ge=0)] = 0  # The number of classes to return.
+    shared_memory_region: None = None  # That extension is not supported, so a value is an error.
 
 
 class InputTensor(Struct, frozen=True):
@@ -32,6 +34,12 @@ class RequestedOutput(Struct, frozen=True):
     parameters: TensorParameters = TensorParameters()
 
 
+class SelectedOutput(NamedTuple):
+    tensor: "Tensor"
+    is_binary: bool
+    class_count: int
+
+
 class InferenceParameters(Struct, frozen=True):
     binary_data_output: bool = False
     deadline_ms: int | None = None
@@ -43,19 +51,26 @@ class InferenceRequest(Struct, frozen=True):
     outputs: Annotated[list[RequestedOutput], Meta(max_length=8)] = []
     parameters: InferenceParameters = InferenceParameters()
 
-    def select_outputs(self, outputs: "list[Tensor]") -> "list[tuple[Tensor, bool]]":
-        """Return those of `outputs` that the client asks for, and whether each is binary."""
-        default, names = self.parameters.binary_data_output, [tensor.name for tensor in outputs]
-        choices = {output.name: output.parameters.binary_data for output in self.outputs}
+    def select_outputs(self, outputs: "list[Tensor]") -> list[SelectedOutput]:
+        """Return those of `outputs` that the client asks for."""
+        names = [tensor.name for tensor in outputs]
+        choices = {output.name: output.parameters for output in self.outputs}
         if unknown_names := choices.keys() - names:
             raise InvalidRequestError(
                 f"unknown output {min(unknown_names)!r:.80}; the model has {names}"
             )
-        return [
-            (tensor, default if (is_binary := choices.get(tensor.name)) is None else is_binary)
-            for tensor in outputs
-            if tensor.name in choices or not choices
-        ]
+        selected_outputs = []
+        for tensor in outputs:
+            if (choice := choices.get(tensor.name) if choices else TensorParameters()) is None:
+                continue
+            if choice.classification and tensor.name != "logits":
+                raise InvalidRequestError(
+                    f"classification applies only to the output 'logits', not to {tensor.name!r}"
+                )
+            default = self.parameters.binary_data_output
+            is_binary = default if choice.binary_data is None else choice.binary_data
+            selected_outputs.append(SelectedOutput(tensor, is_binary, choice.classification))
+        return selected_outputs
 
 
 class Tensor(Struct, omit_defaults=True):
