@@ -12,7 +12,7 @@ import pytest
 
 from tests.support.commands import invoke_command
 from tests.system.helpers import fetch_status
-from venire.cluster.dishonest import STRATEGY_NAMES
+from venire.cluster.dishonest import REPLY_STRATEGY_NAMES
 from venire.cluster.launcher import LocalCluster
 from venire.node.status import read_status
 
@@ -40,7 +40,8 @@ def count_stopped_processes(pids):
 def test_every_strategy_is_tolerated_and_sanctioned(start_cluster):
     cluster = start_cluster(28, gateway_count=1, signer_count=1, starts_honest=True)
     nodes = [
-        cluster.add_nodes(1, dishonest_share=1, strategy=strategy)[0] for strategy in STRATEGY_NAMES
+        cluster.add_nodes(1, dishonest_share=1, strategy=strategy)[0]
+        for strategy in (*REPLY_STRATEGY_NAMES, "mixed")
     ]
     cluster.up()
     options = "--rate 600 --duration 20 --warm-up 1 --paused 0 --churn 0 --json --dir"

@@ -1,6 +1,7 @@
 """What each dishonest node sends for a task."""
 
 import asyncio
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from venire.node.execution import run_task
 from venire.protocol import bls
 from venire.protocol.errors import InvalidPointError
 from venire.protocol.evidence import Draw, build_execution
-from venire.protocol.messages import Echo, Task
+from venire.protocol.messages import MAX_ACKNOWLEDGEMENT_COUNT, Acknowledgement, Decline, Echo, Task
 
 
 class RecordingSession:
@@ -185,3 +186,55 @@ async def test_delaying_node_is_late_only_while_it_stays_reliable(create_node, t
 
 async def test_mixed_nodes_follow_different_strategies(create_node, task):
     assert {len(await collect_replies(create_node("mixed"), task)) for _ in range(30)} == {0, 1, 2}
+
+
+async def test_acknowledging_node_states_times_up_to_the_deadline_and_never_replies(
+    create_node, task
+):
+    node, finish_times_ms = create_node("acknowledge-only"), []
+    assert await collect_replies(node, task) == []
+    for task_id in range(8):
+        (message,) = await collect_replies(node, replace(task, task_id=task_id, deadline_ms=1_005))
+        finish_times_ms.append(message.finish_ms)
+    assert min(finish_times_ms) < 20
+    assert max(finish_times_ms) == pytest.approx(1_000)
+
+
+async def test_postponing_node_keeps_its_word_until_the_deadline(create_node, task, monkeypatch):
+    node, timers, session = create_node("postpone"), [], RecordingSession()
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio.get_running_loop(), "call_later", lambda *timer: timers.append(timer))
+        node.handle_task(session, replace(task, deadline_ms=10_005))
+        while node._backlog.has_jobs():
+            await asyncio.sleep(0)
+    promise_time_ms = 1.0
+    for delay_s, send_message, *arguments in timers:
+        assert 1000 * delay_s < promise_time_ms
+        send_message(*arguments)
+        promise_time_ms = 1000 * delay_s + getattr(session.messages[-1], "promise_ms", 0)
+    *acknowledgements, reply = session.messages
+    assert list(map(type, acknowledgements)) == [Acknowledgement] * MAX_ACKNOWLEDGEMENT_COUNT
+    assert clear_times(reply) == compute_honest_reply(node, task)
+    assert promise_time_ms > 9_990
+
+
+async def test_fastest_node_understates_its_times_and_replies_correctly(create_node, task):
+    node, session = create_node("claim-fastest"), RecordingSession()
+    node.handle_task(session, replace(task, deadline_ms=60_000))
+    while node._backlog.has_jobs():
+        await asyncio.sleep(0)
+    assert session.messages[0].duration_ms < 0.1
+    assert clear_times(session.messages[-1]) == compute_honest_reply(node, task)
+
+
+@pytest.mark.parametrize(
+    ("strategy", "time_s", "is_declined"),
+    [("decline", 1_005, True), ("decline-waves", 1_001, True), ("decline-waves", 1_005, False)],
+)
+async def test_waves_follow_the_wall_clock(
+    create_node, task, monkeypatch, strategy, time_s, is_declined
+):
+    node = create_node(strategy)
+    monkeypatch.setattr(time, "time", lambda: time_s)
+    expected = Decline(task.task_id) if is_declined else compute_honest_reply(node, task)
+    assert await collect_replies(node, task) == [expected]

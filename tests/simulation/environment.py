@@ -8,7 +8,7 @@ from functools import lru_cache, partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
-import venire.cluster.dishonest.strategies
+import venire.cluster.dishonest.node
 import venire.gateway.main
 import venire.signer.main  # noqa: F401 (`substitute` reaches only imported modules)
 from tests.simulation.loop import CURRENT_PROCESS

@@ -10,7 +10,7 @@ from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.faults import FAULT_NAMES, FaultInjector
 from tests.simulation.loop import CURRENT_PROCESS
-from venire.cluster.dishonest import STRATEGY_NAMES
+from venire.cluster.dishonest import REPLY_STRATEGY_NAMES
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import RULES_VERSION
 
@@ -63,7 +63,7 @@ def generate_scenario(seed, *, is_real=False):
         is_real=is_real,
         node_count=random.choice((5, 10, 10, 15, 15, 25, 25, 60)),
         gateway_count=random.choice((1, 2, 3, 3, 3, 3, 4)),
-        strategy=random.choice(STRATEGY_NAMES),
+        strategy=random.choice((*REPLY_STRATEGY_NAMES, "mixed")),
         mean_latency_s=random.choice((0.0003, 0.002, 0.002, 0.01, 0.03)),
         epoch_duration_ms=random.choice((200, 400, 2_000)),
         max_commits_per_second=random.choice((6, 5_000, 5_000, 5_000)),

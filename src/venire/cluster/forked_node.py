@@ -39,7 +39,7 @@ from venire.transport.tls import create_anonymous_client_context
 def prepare_parent(layout: Layout, *, is_dishonest: bool) -> None:
     """Load everything that the nodes can share, before the first of them is forked."""
     if is_dishonest:
-        importlib.import_module("venire.cluster.dishonest.strategies")
+        importlib.import_module("venire.cluster.dishonest.node")
     load_shipped_engine()
     for path in (paths := list(layout.model_directory.glob("*.model"))):
         # Nodes report an invalid file if the policy lists it.

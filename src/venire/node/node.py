@@ -7,7 +7,7 @@ import random
 import sys
 import time
 from collections.abc import Callable
-from typing import Final
+from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
@@ -53,6 +53,9 @@ _LIMIT_CHECK_INTERVAL_S: Final = 0.5
 _DEPARTURE_TIMEOUT_MS: Final = 5_000
 # What a cache without a bandwidth limit offers to gateways.
 _DEFAULT_CACHE_UPLOAD_MBIT_S: Final = 50.0
+
+# The messages without a result in which a node states its backlog or its speed.
+Estimate: TypeAlias = messages.Acknowledgement | messages.Decline | messages.Echo | messages.Ready
 
 
 class MembershipEndedError(VenireError):
@@ -202,7 +205,7 @@ class Node:
                 path = format_blob_path(session.gateway_name, message.digest)
                 self._cache.forward_blob(path, message.tokens)
             case messages.Echo():
-                session.send_message(messages.Echo(self._backlog.estimate_backlog_ms()))
+                self.send_estimate(session, messages.Echo(self._backlog.estimate_backlog_ms()))
             case messages.ConnectCaches() if not self.report.pause_reason:
                 connect_caches(self._blob_client, session, message)
             case messages.CacheList():
@@ -274,9 +277,7 @@ class Node:
             session.fetching_task_ids.add(message.task_id)
             BlobFetch(self._blob_client, session, message.reference, handle_plaintext)
 
-    def send_estimate(
-        self, session: Session, message: messages.Acknowledgement | messages.Decline
-    ) -> None:
+    def send_estimate(self, session: Session, message: Estimate) -> None:
         self.report.expired_task_count += isinstance(message, messages.Decline)
         session.send_message(message)
 
@@ -480,7 +481,7 @@ class Node:
         listed_ids = () if self.report.pause_reason else self._sessions[session].model_ids
         model_ids = tuple(sorted(self.engines.keys() & listed_ids))
         speeds = tuple(map(self._backlog.estimate_speed, model_ids))
-        session.send_message(messages.Ready(model_ids, speeds))
+        self.send_estimate(session, messages.Ready(model_ids, speeds))
 
     def _add_model_speeds(self) -> None:
         for model_id, engine in self.engines.items():

@@ -8,7 +8,8 @@ if TYPE_CHECKING:
     from venire.node.machine import Machine
     from venire.node.node import Node
 
-STRATEGY_NAMES: Final = (
+WAVES_SUFFIX: Final = "-waves"
+REPLY_STRATEGY_NAMES: Final = (
     "withhold",
     "delay",
     "forge",
@@ -17,15 +18,22 @@ STRATEGY_NAMES: Final = (
     "bad-signature",
     "answer-probes-only",
     "intermittent",
-    "mixed",
 )
+STATEMENT_STRATEGY_NAMES: Final = tuple(
+    name + suffix
+    for suffix in ("", WAVES_SUFFIX)
+    for name in ("acknowledge-only", "postpone", "decline", "claim-fastest")
+)
+# With "mixed", each node follows one of these.
+MIXED_STRATEGY_NAMES: Final = REPLY_STRATEGY_NAMES
+STRATEGY_NAMES: Final = (*REPLY_STRATEGY_NAMES, "mixed", *STATEMENT_STRATEGY_NAMES)
 
 
 def create_dishonest_node(
     config: "NodeConfig", strategy: str, *, switch_path: Path, machine: "Machine | None" = None
 ) -> "Node":
     """Return a node that follows `strategy` while `switch_path` exists, and is otherwise honest."""
-    from venire.cluster.dishonest.strategies import DishonestNode
+    from venire.cluster.dishonest.node import DishonestNode
 
     if strategy not in STRATEGY_NAMES:
         raise ValueError(f"{strategy=} must be one of {', '.join(STRATEGY_NAMES)}")

@@ -1,4 +1,4 @@
-"""The behavior of a dishonest node, with one class per strategy.
+"""Strategies that withhold, delay or forge a node's replies.
 
 The nodes collude without communicating: every choice that they must share is a function of the
 task, which all members of a committee receive.
@@ -6,7 +6,6 @@ task, which all members of a committee receive.
 
 import asyncio
 from collections import Counter
-from pathlib import Path
 from typing import Final
 
 from msgspec.structs import replace
@@ -14,13 +13,10 @@ from msgspec.structs import replace
 from venire.cluster.dishonest.forgeries import forge_result, record_forgery
 from venire.gateway.executor.failure_detector import VOTES_PER_PENALTY
 from venire.gateway.executor.latency import compute_timeout_ms
-from venire.node.config import NodeConfig
 from venire.node.execution import TaskResult, build_reply
-from venire.node.machine import Machine
-from venire.node.node import Node
+from venire.node.node import Estimate, Node
 from venire.node.session import Session
-from venire.protocol.messages import CachedTask, Echo, GatewayMessage, Task
-from venire.transport.blob_server import BlobConnection
+from venire.protocol.messages import CachedTask, Echo, Task
 
 # What a delayed reply leaves of its timeout, for the timer and the way back.
 _MARGIN_MS: Final = 2
@@ -28,7 +24,6 @@ _LATE_REPLY_TIME_MS: Final = 450
 _INTERMITTENT_PERIOD_MS: Final = 10_000
 _INTERMITTENT_SILENCE_MS: Final = 1_000
 _MALFORMED_SIGNATURE_PERIOD: Final = 8
-CACHE_BEHAVIORS: Final = ("stall", "corrupt", "selective")
 
 
 class Strategy:
@@ -39,6 +34,13 @@ class Strategy:
 
     def is_withheld(self, message: Task | CachedTask | Echo) -> bool:
         return False
+
+    def accept_task(self, session: Session, task: Task) -> bool:
+        """Return whether the node runs `task`."""
+        return True
+
+    def send_estimate(self, session: Session, message: Estimate) -> None:
+        session.send_message(message)
 
     def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
         session.send_message(self._node.sign_result(task, result))
@@ -130,59 +132,3 @@ class BadSignature(Strategy):
         if (task.task_id + join.public_key[-1]) % _MALFORMED_SIGNATURE_PERIOD == 0:
             reply = replace(reply, signature=reply.signature[:-8] + bytes(8))
         session.send_message(reply)
-
-
-STRATEGIES: Final[dict[str, type[Strategy]]] = {
-    "withhold": Withhold,
-    "delay": Delay,
-    "forge": Forge,
-    "forge-worker": ForgeWorker,
-    "equivocate": Equivocate,
-    "bad-signature": BadSignature,
-    "answer-probes-only": AnswerProbesOnly,
-    "intermittent": Intermittent,
-}
-
-
-class DishonestNode(Node):
-    def __init__(
-        self, config: NodeConfig, strategy_name: str, switch_path: Path, machine: Machine | None
-    ) -> None:
-        super().__init__(config, machine)
-        if strategy_name == "mixed":
-            # The key selects one strategy: a node that alternated would soon be evicted.
-            index = int.from_bytes(self.identity.join.public_key[-4:]) % len(STRATEGIES)
-            strategy_name = list(STRATEGIES)[index]
-        self._strategy = STRATEGIES[strategy_name](self)
-        self._switch_path = switch_path
-
-    def handle_message(self, session: Session, message: GatewayMessage) -> None:
-        if not (isinstance(message, Echo) and self._is_withheld(message)):
-            super().handle_message(session, message)
-
-    def handle_task(self, session: Session, task: Task) -> None:
-        if not self._is_withheld(task):
-            super().handle_task(session, task)
-
-    def handle_cached_task(self, session: Session, message: CachedTask) -> None:
-        if not self._is_withheld(message):
-            super().handle_cached_task(session, message)
-
-    def send_blob(self, connection: BlobConnection, response: bytes) -> None:
-        """As a cache, stall, corrupt, or stall half of the connections. The key selects which."""
-        behavior = CACHE_BEHAVIORS[self.identity.join.public_key[-5] % len(CACHE_BEHAVIORS)]
-        _, peer_port, *_ = connection.transport.get_extra_info("peername") or (None, 0)
-        if not self._switch_path.exists() or (behavior == "selective" and peer_port & 2):
-            connection.send_response(response)
-        elif behavior == "corrupt":
-            # A chunk of a stream ends with two bytes of framing.
-            connection.send_response(response[:-3] + bytes([response[-3] ^ 1]) + response[-2:])
-
-    def send_result(self, session: Session, task: Task, result: TaskResult) -> None:
-        if self._switch_path.exists():
-            self._strategy.send_result(session, task, result)
-        else:
-            super().send_result(session, task, result)
-
-    def _is_withheld(self, message: Task | CachedTask | Echo) -> bool:
-        return self._strategy.is_withheld(message) and self._switch_path.exists()
