@@ -12,7 +12,7 @@ import numpy as np
 
 from venire.model.datasets import TextRecord, read_records
 from venire.model.engine import Engine
-from venire.model.transformer.tokenizer import Tokenizer
+from venire.model.transformer.tokenizers.factory import create_tokenizer
 from venire.model.weights import load_model
 
 
@@ -28,7 +28,7 @@ def main():
 
     model = load_model(arguments.model_path)
     manifest, config = model.manifest, model.weights.config
-    engine, tokenizer = Engine(model), Tokenizer(model.weights.tokenizer)
+    engine, tokenizer = Engine(model), create_tokenizer(model.weights.tokenizer)
     source_tokenizer = transformers.AutoTokenizer.from_pretrained(arguments.source)
     source_type = (
         transformers.AutoModel

@@ -17,7 +17,7 @@ import numpy as np
 from benchmarks.engine import measure_peak_macs_per_s
 from venire.model.datasets import TextRecord, read_records
 from venire.model.engine import Engine
-from venire.model.transformer.tokenizer import Tokenizer
+from venire.model.transformer.tokenizers.factory import create_tokenizer
 from venire.model.weights import load_model
 from venire.protocol.limits import SEGMENT_COUNT
 
@@ -96,7 +96,7 @@ def main():
     arguments = parser.parse_args()
     model = load_model(arguments.model_path)
     config, engine = model.weights.config, Engine(model)
-    tokenizer = Tokenizer(model.weights.tokenizer)
+    tokenizer = create_tokenizer(model.weights.tokenizer)
     texts = [record.text.encode() for record in read_records(arguments.texts_path, TextRecord)]
     np.random.default_rng(0).shuffle(texts)
     texts = [text for text in texts if len(tokenizer.encode_text(text)) <= config.max_token_count]

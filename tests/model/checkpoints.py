@@ -6,6 +6,8 @@ import string
 import numpy as np
 import safetensors.numpy
 
+from tests.model.vocabularies import write_byte_pairs, write_mpnet_word_pieces, write_unigram
+
 VOCABULARY = [
     *(
         "[PAD]",
@@ -34,6 +36,15 @@ LAYER_MODULES = {
     "attention.output.LayerNorm intermediate.dense output.dense output.LayerNorm",
     "distilbert": "attention.q_lin attention.k_lin attention.v_lin attention.out_lin "
     "sa_layer_norm ffn.lin1 ffn.lin2 output_layer_norm",
+    "mpnet": "attention.attn.q attention.attn.k attention.attn.v attention.attn.o "
+    "attention.LayerNorm intermediate.dense output.dense output.LayerNorm",
+}
+CLASS_PREFIXES = {
+    "bert": "Bert",
+    "distilbert": "DistilBert",
+    "roberta": "Roberta",
+    "xlm-roberta": "XLMRoberta",
+    "mpnet": "MPNet",
 }
 LAYER_SHAPES = [(WIDTH, WIDTH)] * 4 + [
     (WIDTH,),
@@ -47,6 +58,19 @@ MODULES = [
 ]
 
 
+def write_vocabulary(directory, model_type):
+    """Return the number of tokens."""
+    match model_type:
+        case "roberta":
+            return write_byte_pairs(directory)
+        case "xlm-roberta":
+            return write_unigram(directory)
+        case "mpnet":
+            return write_mpnet_word_pieces(directory, VOCABULARY)
+    (directory / "vocab.txt").write_text("\n".join(VOCABULARY), encoding="utf-8")
+    return len(VOCABULARY)
+
+
 def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, pooling=None):
     # NumPy keeps the stream of this generator the same in every release.
     random = np.random.RandomState(0)
@@ -58,16 +82,23 @@ def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, poo
         if not name.endswith("_embeddings"):
             tensors[f"{name}.bias"] = random.normal(0, 0.1, shape[0]).astype(np.float32)
 
-    is_bert = model_type == "bert"
-    prefix = f"{model_type}." if labels else ""
-    add_module(f"{prefix}embeddings.word_embeddings", len(VOCABULARY), WIDTH)
-    add_module(f"{prefix}embeddings.position_embeddings", MAX_TOKEN_COUNT, WIDTH)
+    directory.mkdir(exist_ok=True)
+    word_count = write_vocabulary(directory, model_type)
+    is_bert = model_type != "distilbert"
+    prefix = f"{model_type.removeprefix('xlm-')}." if labels else ""
+    position_count = MAX_TOKEN_COUNT + (0 if model_type.endswith("bert") else 2)
+    add_module(f"{prefix}embeddings.word_embeddings", word_count, WIDTH)
+    add_module(f"{prefix}embeddings.position_embeddings", position_count, WIDTH)
     add_module(f"{prefix}embeddings.LayerNorm", WIDTH)
-    if is_bert:
+    if model_type == "mpnet":
+        bias = random.normal(0, 2, (32, HEAD_COUNT)).astype(np.float32)
+        tensors[f"{prefix}encoder.relative_attention_bias.weight"] = bias
+    elif is_bert:
         add_module(f"{prefix}embeddings.token_type_embeddings", 2, WIDTH)
     for index in range(layer_count):
         layer = f"{prefix}{'encoder' if is_bert else 'transformer'}.layer.{index}"
-        for name, shape in zip(LAYER_MODULES[model_type].split(), LAYER_SHAPES, strict=True):
+        modules = LAYER_MODULES.get(model_type, LAYER_MODULES["bert"])
+        for name, shape in zip(modules.split(), LAYER_SHAPES, strict=True):
             add_module(f"{layer}.{name}", *shape)
     names = (
         "hidden_size intermediate_size num_attention_heads num_hidden_layers"
@@ -77,19 +108,21 @@ def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, poo
     task = "ForSequenceClassification" if labels else "Model"
     config = {
         "model_type": model_type,
-        "architectures": [("Bert" if is_bert else "DistilBert") + task],
-        "vocab_size": len(VOCABULARY),
-        "max_position_embeddings": MAX_TOKEN_COUNT,
+        "architectures": [CLASS_PREFIXES[model_type] + task],
+        "vocab_size": word_count,
+        "max_position_embeddings": position_count,
         **dict(zip(names.split(), (WIDTH, HIDDEN_WIDTH, HEAD_COUNT, layer_count), strict=True)),
     }
     if labels:
-        add_module("bert.pooler.dense" if is_bert else "pre_classifier", WIDTH, WIDTH)
-        add_module("classifier", len(labels), WIDTH)
+        pooler, classifier = {
+            "bert": ("bert.pooler.dense", "classifier"),
+            "distilbert": ("pre_classifier", "classifier"),
+        }.get(model_type, ("classifier.dense", "classifier.out_proj"))
+        add_module(pooler, WIDTH, WIDTH)
+        add_module(classifier, len(labels), WIDTH)
         config["id2label"] = dict(enumerate(labels))
-    directory.mkdir(exist_ok=True)
     safetensors.numpy.save_file(tensors, directory / "model.safetensors")
     (directory / "config.json").write_text(json.dumps(config))
-    (directory / "vocab.txt").write_text("\n".join(VOCABULARY), encoding="utf-8")
     if pooling:
         (directory / "modules.json").write_text(json.dumps(MODULES[:2]))
         (directory / "1_Pooling").mkdir()

@@ -7,7 +7,7 @@ import numpy as np
 
 from venire.model.architecture import MAX_BIAS_MAGNITUDE
 from venire.model.transformer.architecture import EncoderConfig
-from venire.model.transformer.tokenizer import TokenizerTables
+from venire.model.transformer.tokenizers.tables import TokenizerTables
 from venire.model.transformer.weights import Description, describe_encoder_tensors
 from venire.model.weights import (
     Weights,
@@ -42,6 +42,7 @@ TYPICAL_LIMITS = {
     "gains": 8000,
     "head_gains": 8000,
     "gelu_shift": 5,
+    "position_bias": 500,
 }
 TABLES = TokenizerTables(
     vocabulary=("[UNK]", "[CLS]", "[SEP]", "a", "b", ".", "##a", "##b"),

@@ -35,6 +35,8 @@ def run_segments(engine, inputs):
         ("random", {"head_kind": "relu", "label_count": 2}),
         ("extreme", {"head_kind": "first_embedding"}),
         ("zero", {}),
+        ("typical", {"has_position_bias": True}),
+        ("extreme", {"has_position_bias": True, "head_kind": "first_embedding"}),
         ("minimum", {"layer_count": 1, "channel_count": 1024, "hidden_channel_count": 4096}),
     ],
 )
@@ -64,6 +66,24 @@ def test_longest_sequence_matches_reference():
 def test_arithmetic_of_version_1_never_changes():
     outputs = run_segments(ReferenceEngine(generate_encoder("typical")), TEXTS)
     assert sha256(b"".join(map(b"".join, outputs))).hexdigest()[:16] == "ec1b0814af9ad483"
+
+
+def test_arithmetic_of_version_2_never_changes():
+    model = generate_encoder("typical", has_position_bias=True)
+    outputs = run_segments(ReferenceEngine(model), TEXTS)
+    assert model.manifest.arithmetic_version == 2
+    assert sha256(b"".join(map(b"".join, outputs))).hexdigest()[:16] == "f96a1488d2bb8cc2"
+
+
+def test_model_id_of_version_1_never_changes():
+    assert generate_encoder("typical").model_id.hex()[:16] == "fcf0b6acb756e349"
+
+
+def test_manifest_that_understates_its_arithmetic_version_is_refused():
+    model = generate_encoder("zero", has_position_bias=True)
+    manifest = replace(model.manifest, arithmetic_version=1)
+    with pytest.raises(InvalidModelError, match="arithmetic version 2"):
+        decode_model(encode_model(dataclasses.replace(model, manifest=manifest)))
 
 
 def test_output_is_independent_of_batch_and_thread_and_fits_manifest():

@@ -4,22 +4,14 @@ import ml_dtypes
 import numpy as np
 import pytest
 import safetensors.numpy
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
 from tests.model.checkpoints import MAX_TOKEN_COUNT, write_checkpoint
 from tests.system.helpers import run_command
 from venire.model.importing.importer import import_checkpoint
-from venire.model.importing.tokenizer import extract_tables, load_source_tokenizer
 from venire.model.reference import ReferenceEngine
-from venire.model.transformer.tokenizer import Tokenizer
 from venire.model.weights import load_model
 
 TEXT = "The Agreement, Zürich law."
-TEXT_PARTS = [
-    *("agree", "MENT", "[SEP]", "[sep]", "##", "a" * 50),
-    *"aZ0 .\t\n\0\x85\xa0\xad\xc9\u0301\u0130\u03a3\u2260\u200b\u3000\ufffd中한\uf900\U0001f642",
-]
 
 
 def edit_tensors(directory, edit):
@@ -35,6 +27,9 @@ def edit_tensors(directory, edit):
         ({"model_type": "bert", "labels": "abc"}, [-0.529, 0.39, -0.144]),
         ({"model_type": "distilbert", "pooling": "pooling_mode_cls_token"}, [0.18, 0.097, -0.161]),
         ({"model_type": "distilbert", "labels": "abc"}, [0.213, -0.102, 0.642]),
+        ({"model_type": "roberta", "labels": "abc"}, [1.108, -0.103, 0.969]),
+        ({"model_type": "xlm-roberta"}, [0.022, -0.249, -0.033]),
+        ({"model_type": "mpnet"}, [-0.083, 0.145, 0.093]),
     ],
 )
 def test_imported_model_approximates_transformers(tmp_path, options, expected):
@@ -45,22 +40,6 @@ def test_imported_model_approximates_transformers(tmp_path, options, expected):
     else:
         assert output.embedding[:3] == pytest.approx(expected, abs=0.006)
         assert np.linalg.norm(output.embedding) == pytest.approx(1, abs=1e-4)
-
-
-@pytest.fixture(scope="module", params=[True, False], ids=["uncased", "cased"])
-def tokenizers(request, tmp_path_factory):
-    directory = write_checkpoint(tmp_path_factory.mktemp("checkpoint"))
-    (directory / "tokenizer_config.json").write_text(json.dumps({"do_lower_case": request.param}))
-    source = load_source_tokenizer(directory)
-    assert (source.encode("LAW").ids == source.encode("law").ids) == request.param
-    return source, Tokenizer(extract_tables(source))
-
-
-@settings(derandomize=True, deadline=None, max_examples=300)
-@given(st.lists(st.sampled_from(TEXT_PARTS) | st.text(max_size=2), max_size=12).map("".join))
-def test_tokens_equal_those_of_tokenizers(tokenizers, text):
-    source, tokenizer = tokenizers
-    assert tokenizer.encode_text(text.encode()) == source.encode(text).ids
 
 
 def test_command_imports_bfloat16_and_never_truncates(tmp_path):

@@ -142,7 +142,7 @@ def import_model(
     """Convert a pretrained encoder to integers, and print its model ID.
 
     SOURCE is a Hugging Face name or a directory with safetensors: a sequence classifier or a
-    sentence embedding of the BERT family (BERT, MiniLM, E5, DistilBERT).
+    sentence embedding of the families BERT (MiniLM, E5), DistilBERT, RoBERTa, XLM-R and MPNet.
     """
     try:
         from venire.model.importing.checkpoint import locate_checkpoint

@@ -69,10 +69,10 @@ _MIXER_ARITHMETICS: Final = [
     (ARITHMETIC_VERSION, ARCHITECTURE),
     (EARLIER_ARITHMETIC_VERSION, ARCHITECTURE),
 ]
-_ENCODER_ARITHMETIC: Final = (
-    encoder_architecture.ARITHMETIC_VERSION,
-    encoder_architecture.ARCHITECTURE,
-)
+_ENCODER_ARITHMETICS: Final = [
+    (version, encoder_architecture.ARCHITECTURE)
+    for version in reversed(encoder_architecture.ARITHMETIC_VERSIONS)
+]
 # The encoding of a manifest has the same size for every hash.
 _PLACEHOLDER_HASH: Final = bytes(HASH_SIZE_BYTES)
 
@@ -158,7 +158,8 @@ def build_encoder_model(
     profile = compute_profile(
         description, data, output_kind=output_kind, min_confidence_percent=min_confidence_percent
     )
-    manifest = ModelManifest(*_ENCODER_ARITHMETIC, _PLACEHOLDER_HASH, tuple(labels), profile)
+    arithmetic = description.arithmetic_version, encoder_architecture.ARCHITECTURE
+    manifest = ModelManifest(*arithmetic, _PLACEHOLDER_HASH, tuple(labels), profile)
     formats = description.describe_tensors()
     return _build_model(manifest, data, formats, tensors, temporary_directory)
 
@@ -174,11 +175,12 @@ def read_outline(file: BinaryIO) -> Outline:
             output_kind=profile.output_kind,
             min_confidence_percent=profile.min_confidence_percent,
         )
-        label_count = description.config.label_count
-        if (profile, len(manifest.labels)) != (expected_profile, label_count):
+        label_count, version = description.config.label_count, description.arithmetic_version
+        stated = profile, len(manifest.labels), manifest.arithmetic_version
+        if stated != (expected_profile, label_count, version):
             raise InvalidModelError(
                 f"model manifest does not describe its weights, which have "
-                f"{label_count} labels and {expected_profile}"
+                f"{label_count} labels, arithmetic version {version} and {expected_profile}"
             )
     formats = (
         description.describe_tensors() if description else describe_tensors(len(manifest.labels))
@@ -299,7 +301,7 @@ def _read_manifest(file: BinaryIO) -> ModelManifest:
         manifest = msgspec.json.decode(data, type=ModelManifest)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidModelError(f"invalid model manifest: {error}") from error
-    supported = [_ENCODER_ARITHMETIC] if manifest.profile else _MIXER_ARITHMETICS
+    supported = _ENCODER_ARITHMETICS if manifest.profile else _MIXER_ARITHMETICS
     if (manifest.arithmetic_version, manifest.architecture) not in supported:
         version, architecture = supported[0]
         raise InvalidModelError(

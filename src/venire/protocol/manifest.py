@@ -16,6 +16,8 @@ TOKEN_COUNT_SIZE_BYTES: Final = 4
 CONTROL_TOKEN_COUNT: Final = 2
 # English contract clauses average 4.8 bytes per WordPiece token. The minimum is 1.
 TYPICAL_TOKEN_SIZE_BYTES: Final = 5
+# The bound from an encoder's arithmetic version 2 on. NFKC expands U+FDFA to 18 characters.
+MAX_TOKENS_PER_BYTE: Final = 7
 
 # A manifest without a profile describes the mixer architecture, whose cost is constant.
 MIXER_SEGMENT_MACS: Final = 4_915_200
@@ -95,24 +97,17 @@ class ModelManifest(Record, frozen=True, omit_defaults=True):
 
     def estimate_segment_macs(self, text_size: int) -> int:
         """Return the multiply-accumulates of one segment for `text_size` bytes of prose."""
-        return self.compute_max_segment_macs(text_size // TYPICAL_TOKEN_SIZE_BYTES)
+        return self._compute_segment_macs(text_size // TYPICAL_TOKEN_SIZE_BYTES)
 
     def estimate_activation_size(self, text_size: int) -> int:
         """Return the size in bytes of the activation of `text_size` bytes of prose."""
-        return self.compute_max_activation_size(text_size // TYPICAL_TOKEN_SIZE_BYTES)
+        return self._compute_activation_size(text_size // TYPICAL_TOKEN_SIZE_BYTES)
 
     def compute_max_segment_macs(self, text_size: int) -> int:
-        if (profile := self.profile) is None:
-            return MIXER_SEGMENT_MACS
-        token_count = _compute_max_token_count(profile, text_size)
-        return token_count * (
-            profile.segment_macs_per_token + token_count * profile.segment_macs_per_token_pair
-        )
+        return self._compute_segment_macs(self._count_max_tokens(text_size))
 
     def compute_max_activation_size(self, text_size: int) -> int:
-        if (profile := self.profile) is None:
-            return MIXER_ACTIVATION_SIZE_BYTES
-        return _compute_max_token_count(profile, text_size) * profile.activation_bytes_per_token
+        return self._compute_activation_size(self._count_max_tokens(text_size))
 
     def is_valid_output_size(
         self, segment_index: int, size: int, *, text_size: int = MAX_TEXT_SIZE_BYTES
@@ -126,11 +121,30 @@ class ModelManifest(Record, frozen=True, omit_defaults=True):
         if (profile := self.profile) is None:
             return size == MIXER_ACTIVATION_SIZE_BYTES
         # The activation of a text that exceeds `max_token_count` is only its token count.
+        max_token_count = self._count_max_tokens(text_size) + CONTROL_TOKEN_COUNT
         if size == TOKEN_COUNT_SIZE_BYTES:
-            return text_size + CONTROL_TOKEN_COUNT > profile.max_token_count
+            return max_token_count > profile.max_token_count
         token_count, remainder = divmod(size, profile.activation_bytes_per_token)
-        max_token_count = _compute_max_token_count(profile, text_size)
+        max_token_count = min(max_token_count, profile.max_token_count)
         return remainder == 0 and CONTROL_TOKEN_COUNT <= token_count <= max_token_count
+
+    def _count_max_tokens(self, text_size: int) -> int:
+        """Return the most tokens that a text can have, without the control tokens."""
+        return text_size if self.arithmetic_version == 1 else text_size * MAX_TOKENS_PER_BYTE
+
+    def _compute_segment_macs(self, text_token_count: int) -> int:
+        if (profile := self.profile) is None:
+            return MIXER_SEGMENT_MACS
+        token_count = min(text_token_count + CONTROL_TOKEN_COUNT, profile.max_token_count)
+        return token_count * (
+            profile.segment_macs_per_token + token_count * profile.segment_macs_per_token_pair
+        )
+
+    def _compute_activation_size(self, text_token_count: int) -> int:
+        if (profile := self.profile) is None:
+            return MIXER_ACTIVATION_SIZE_BYTES
+        token_count = min(text_token_count + CONTROL_TOKEN_COUNT, profile.max_token_count)
+        return token_count * profile.activation_bytes_per_token
 
 
 def encode_logits(logits: Sequence[int]) -> bytes:
@@ -140,7 +154,3 @@ def encode_logits(logits: Sequence[int]) -> bytes:
 
 def decode_logits(output: bytes) -> tuple[int, ...]:
     return struct.unpack(f">{len(output) // LOGIT_SIZE_BYTES}i", output)
-
-
-def _compute_max_token_count(profile: ModelProfile, text_size: int) -> int:
-    return min(text_size + CONTROL_TOKEN_COUNT, profile.max_token_count)

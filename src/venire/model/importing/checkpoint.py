@@ -19,24 +19,28 @@ from venire.model.importing.options import (
     read_sentence_settings,
 )
 from venire.model.tensors import Tensor
-from venire.model.transformer.architecture import EncoderConfig, HeadKind
+from venire.model.transformer.architecture import WIDTH_MULTIPLE, EncoderConfig, HeadKind
 from venire.protocol.manifest import OutputKind
 
 WORDS_NAME: Final = "word_embeddings.weight"
 ATTENTION_PARTS: Final = ("query", "key", "value")
-# Each pattern is replaced in order, which gives BERT's and DistilBERT's tensors the same names.
+# MPNet's buckets of the distance between two tokens, in each direction. The first 8 hold one
+# distance each, and from then on two buckets double the distance.
+BUCKET_STARTS: Final = (*range(8), 8, 12, 16, 23, 32, 46, 64, 91)
+# Each pattern is replaced in order, which gives the tensors of all families the same names.
 NAME_REPLACEMENTS: Final = {
-    r"^(bert|distilbert)\.": "",
+    r"^(bert|distilbert|roberta|mpnet)\.": "",
     r"^(encoder|transformer)\.layer\.|^embeddings\.(?=\w+_embeddings)": "",
-    r"attention\.(self\.query|q_lin)": "query",
-    r"attention\.(self\.key|k_lin)": "key",
-    r"attention\.(self\.value|v_lin)": "value",
-    r"attention\.(output\.dense|out_lin)": "attention_project",
-    r"attention\.output\.LayerNorm|sa_layer_norm": "attention_norm",
+    r"attention\.(self\.query|q_lin|attn\.q)": "query",
+    r"attention\.(self\.key|k_lin|attn\.k)": "key",
+    r"attention\.(self\.value|v_lin|attn\.v)": "value",
+    r"attention\.(output\.dense|out_lin|attn\.o)": "attention_project",
+    r"attention\.(output\.)?LayerNorm|sa_layer_norm": "attention_norm",
     r"intermediate\.dense|ffn\.lin1": "hidden",
     r"output\.dense|ffn\.lin2": "hidden_project",
     r"output\.LayerNorm|output_layer_norm": "hidden_norm",
-    r"pooler\.dense|pre_classifier": "pooler",
+    r"pre_classifier|classifier\.dense": "pre_classifier",
+    r"classifier\.out_proj": "classifier",
     r"gamma$": "weight",
     r"beta$": "bias",
 }
@@ -118,6 +122,8 @@ class Checkpoint(NamedTuple):
     word_count: int
     # These include the embedding of the first token type.
     positions: Tensor
+    # Attention's bias [head, distance], as in a model file.
+    position_bias: Tensor | None
     embedding_norm: Affine
     # A classifier's pooler and output layer.
     head: list[Affine]
@@ -164,6 +170,8 @@ def locate_checkpoint(source: str) -> Path:
         "tokenizer.json",
         "added_tokens.json",
         "vocab.txt",
+        "vocab.json",
+        "merges.txt",
         "model*.safetensors",
     )
 
@@ -173,17 +181,19 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
     pooling = read_sentence_settings(directory).head_kind
     files = TensorFiles(directory)
     word_count, width = files.get_shape(WORDS_NAME, None, None)
-    is_bert = settings.model_type == "bert"
-    positions = files.read_tensor("position_embeddings.weight", None, width)[:max_token_count]
-    if is_bert:
+    is_distilbert, is_mpnet = settings.model_type == "distilbert", settings.model_type == "mpnet"
+    positions = files.read_tensor("position_embeddings.weight", None, width)
+    positions = positions[settings.get_first_position() :][:max_token_count]
+    if not (is_distilbert or is_mpnet):
         positions = positions + files.read_tensor("token_type_embeddings.weight", None, width)[0]
 
     head, labels = [], []
     output_kind: OutputKind = "embedding"
     head_kind: HeadKind
     if not pooling and settings.get_task() == "ForSequenceClassification":
+        pooler_name = "pooler.dense" if settings.model_type == "bert" else "pre_classifier"
         head = [
-            files.read_affine("pooler", width, width),
+            files.read_affine(pooler_name, width, width),
             files.read_affine("classifier", width, None),
         ]
         labels = [
@@ -191,16 +201,16 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
         ]
         if len(labels) == 1 or settings.problem_type == "regression":
             raise UnsupportedModelError("a regression or ranking head")
-        head_kind = "tanh" if is_bert else "relu"
+        head_kind = "relu" if is_distilbert else "tanh"
         is_multi_label = settings.problem_type == "multi_label_classification"
         output_kind = "sigmoid" if is_multi_label else "softmax"
     else:
         head_kind = pooling or "mean_embedding"
-    head_count = settings.num_attention_heads if is_bert else settings.n_heads
+    head_count = settings.n_heads if is_distilbert else settings.num_attention_heads
     if head_count < 1 or width % head_count:
         raise CheckpointError(f"{head_count=} does not divide the hidden size {width}")
     fields = {
-        "layer_count": settings.num_hidden_layers if is_bert else settings.n_layers,
+        "layer_count": settings.n_layers if is_distilbert else settings.num_hidden_layers,
         "channel_count": width,
         "head_count": head_count,
         "head_channel_count": width // head_count,
@@ -208,12 +218,22 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
         "max_token_count": len(positions),
         "head_kind": head_kind,
         "label_count": len(labels),
+        "has_position_bias": is_mpnet,
     }
     try:
         config = msgspec.convert(fields, EncoderConfig)
     except msgspec.ValidationError as error:
         raise CheckpointError(f"the model exceeds a size limit: {error}") from error
     norm, epsilon = files.read_affine("embeddings.LayerNorm", width), settings.layer_norm_eps
+    bias = _read_position_bias(files, config) if is_mpnet else None
     return Checkpoint(
-        config, labels, output_kind, epsilon, files, word_count, positions, norm, head
+        config, labels, output_kind, epsilon, files, word_count, positions, bias, norm, head
     )
+
+
+def _read_position_bias(files: TensorFiles, config: EncoderConfig) -> Tensor:
+    name, bucket_count = "encoder.relative_attention_bias.weight", len(BUCKET_STARTS)
+    table = files.read_tensor(name, 2 * bucket_count, config.head_count)
+    distances = np.arange(1 - config.max_token_count, 1 + config.max_token_count + WIDTH_MULTIPLE)
+    buckets = np.searchsorted(BUCKET_STARTS, np.abs(distances), side="right") - 1
+    return np.asarray(table[buckets + bucket_count * (distances > 0)].T)

@@ -7,6 +7,7 @@ import numpy as np
 
 from venire.model.importing.checkpoint import Affine, Block, Checkpoint
 from venire.model.tensors import Tensor
+from venire.model.transformer.arithmetic import expand_position_bias
 
 # Formula 7.1.26 of Abramowitz and Stegun approximates erfc within 1.5e-7.
 ERFC_RATE: Final = 0.3275911
@@ -69,6 +70,8 @@ class FloatPass:
         heads = expanded.reshape(len(expanded), 3, self._checkpoint.config.head_count, -1)
         queries, keys, values = heads.transpose(1, 2, 0, 3)
         scores = queries @ keys.mT * queries.shape[-1] ** -0.5
+        if (bias := self._checkpoint.position_bias) is not None:
+            scores += np.stack([expand_position_bias(row, len(expanded)) for row in bias])
         weights = np.exp(scores - scores.max(axis=-1, keepdims=True))
         contexts: Tensor = weights @ values / weights.sum(axis=-1, keepdims=True)
         return contexts.swapaxes(0, 1).reshape(len(expanded), -1)

@@ -10,13 +10,10 @@ from venire.model.engine import Engine
 from venire.model.importing.checkpoint import CheckpointError, read_checkpoint
 from venire.model.importing.float_model import FloatPass
 from venire.model.importing.quantization import Quantizer
-from venire.model.importing.tokenizer import (
-    extract_tables,
-    load_source_tokenizer,
-    read_max_token_count,
-)
+from venire.model.importing.tables import extract_tables
+from venire.model.importing.tokenizer import load_source_tokenizer, read_max_token_count
 from venire.model.segments import SegmentCache
-from venire.model.transformer.tokenizer import Tokenizer
+from venire.model.transformer.tokenizers.factory import create_tokenizer
 from venire.model.transformer.weights import Description
 from venire.model.weights import Model, build_encoder_model
 from venire.protocol.manifest import DEFAULT_MIN_CONFIDENCE_PERCENT
@@ -54,7 +51,7 @@ def import_checkpoint(
     if token_count > embedding_count:
         raise CheckpointError(f"the tokenizer has {token_count=}, but the model {embedding_count=}")
     checkpoint = checkpoint._replace(word_count=token_count)
-    tokenizer = Tokenizer(tables)
+    tokenizer = create_tokenizer(tables)
 
     def encode_text(text: str) -> list[int]:
         token_ids = tokenizer.encode_text(text.encode())

@@ -12,8 +12,9 @@ from venire.model.transformer.architecture import HeadKind
 
 SUPPORTED_MODELS: Final = (
     "supported are sequence classifiers and sentence embeddings with model_type 'bert' (BERT, "
-    "MiniLM, E5) or 'distilbert', a WordPiece tokenizer and safetensors weights"
+    "MiniLM, E5), 'distilbert', 'roberta', 'xlm-roberta' or 'mpnet', and safetensors weights"
 )
+MODEL_TYPES: Final = ("bert", "distilbert", "roberta", "xlm-roberta", "mpnet")
 # The members of each file that can change an output, and the values that the engine computes.
 MODEL_OPTIONS: Final[dict[str, list[object]]] = {
     "hidden_act": ["gelu"],
@@ -67,9 +68,17 @@ class ModelSettings(msgspec.Struct):
     n_heads: int = 12
     num_hidden_layers: int = 12
     n_layers: int = 6
+    pad_token_id: int | None = 1
 
     def get_task(self) -> str:
-        return re.sub("^(Distil)?Bert", "", (self.architectures or ["Model"])[0])
+        name = (self.architectures or ["Model"])[0]
+        return re.sub("^((Distil)?Bert|(XLM)?Roberta|MPNet)", "", name)
+
+    def get_first_position(self) -> int:
+        """Return the row of the position embeddings that the first token has."""
+        if self.model_type.endswith("roberta"):
+            return (self.pad_token_id or 0) + 1
+        return 2 if self.model_type == "mpnet" else 0
 
 
 class SentenceSettings(NamedTuple):
@@ -126,7 +135,7 @@ def read_model_settings(directory: Path) -> ModelSettings:
     if not (path := directory / "config.json").exists():
         raise UnsupportedModelError("no config.json")
     settings = read_json(path, ModelSettings)
-    if settings.model_type not in ("bert", "distilbert"):
+    if settings.model_type not in MODEL_TYPES:
         raise UnsupportedModelError(f"model_type={settings.model_type!r}")
     tasks = ("Model", "ForMaskedLM", "ForPreTraining", "ForSequenceClassification")
     if settings.get_task() not in tasks:

@@ -25,6 +25,9 @@ HEADROOM: Final = 3
 TARGET_VALUE: Final = constants.MAX_VALUE / HEADROOM
 # The length of the largest input of a normalization. Its reciprocal keeps 12 bits.
 TARGET_LENGTH: Final = constants.MAX_UPDATE / 4
+# In a coarser unit, GELU's many small negative values round to 0, which costs more than the loss
+# of headroom does (journal/model-families.md).
+MAX_HIDDEN_STEP: Final = 2.0**-8
 MAX_MULTIPLIER: Final = 65_000
 # A channel is divided by this power of its range, and its weights are multiplied by it, so that
 # a few large channels do not take all levels of a token.
@@ -122,7 +125,11 @@ class Quantizer:
 
     def _quantize_hidden(self, index: int, expand: Affine) -> Encoding:
         values = self._take_values(f"{index}.inner")
-        min_step = max(values.max() / TARGET_VALUE, _compute_min_steps(expand).max())
+        min_step = max(
+            min(values.max() / TARGET_VALUE, MAX_HIDDEN_STEP),
+            values.max() / constants.MAX_VALUE,
+            _compute_min_steps(expand).max(),
+        )
         shift = max(1, int(np.ceil(np.log2(min_step))) + constants.MAX_GELU_SHIFT)
         step = 2.0 ** (shift - constants.MAX_GELU_SHIFT)
         self._store_linear(f"{index}.expand", expand, step)
@@ -145,6 +152,9 @@ class Quantizer:
         )
         gains = np.ceil(product_steps.max(axis=1) * gain_factor)
         self._store_tensor(f"{index}.head_gains", gains)
+        if (position_bias := self._checkpoint.position_bias) is not None:
+            unit = 2**constants.SCORE_FRACTION_BITS
+            self._store_tensor(f"{index}.position_bias", position_bias * unit)
         query_steps = gains[:, None] / gain_factor / key_steps
         value_steps = np.maximum(
             _compute_smoothed_steps(value_radii) * 2**constants.CONTEXT_BITS, min_value_steps

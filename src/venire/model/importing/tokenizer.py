@@ -1,10 +1,6 @@
-"""Extraction of a tokenizer's character tables, by running `tokenizers` on every code point."""
+"""Loads a checkpoint's tokenizer as `transformers` configures it."""
 
-import itertools
 import re
-import sys
-import unicodedata
-from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Final
 
@@ -20,25 +16,12 @@ from venire.model.importing.options import (
     read_sentence_settings,
 )
 from venire.model.transformer.architecture import MAX_TOKEN_COUNT
-from venire.model.transformer.tokenizer import CONTINUATION_PREFIX, MAX_WORD_LENGTH, TokenizerTables
+from venire.model.transformer.tokenizers.unigram import WORD_PREFIX
 from venire.protocol.manifest import CONTROL_TOKEN_COUNT
 
-# A word character that normalization neither changes nor produces from another character.
-SEPARATOR: Final = "0"
-SURROGATES: Final = range(0xD800, 0xE000)
-# The library takes hundreds of bytes per character.
-CODE_POINTS_PER_CHUNK: Final = 1 << 14
-REQUIRED_SETTINGS: Final = {
-    ("normalizer", "type"): "BertNormalizer",
-    ("normalizer", "clean_text"): True,
-    ("pre_tokenizer", "type"): "BertPreTokenizer",
-    ("model", "type"): "WordPiece",
-    ("model", "continuing_subword_prefix"): CONTINUATION_PREFIX,
-    ("model", "max_input_chars_per_word"): MAX_WORD_LENGTH,
-}
-# With these classes, `transformers` builds the normalizer from tokenizer_config.json.
-BERT_CLASS_PATTERN: Final = re.compile("(Distil)?BertTokenizer(Fast)?")
-# With these, it uses that of tokenizer.json.
+# With these classes, `transformers` takes little more than the vocabulary from tokenizer.json.
+FAMILY_CLASS_PATTERN: Final = re.compile("((Distil)?Bert|MPNet|(XLM)?Roberta)Tokenizer(Fast)?")
+# With these, it uses all of that file.
 GENERIC_CLASSES: Final = ("PreTrainedTokenizerFast", "TokenizersBackend")
 TOKENIZER_OPTIONS: Final[dict[str, list[object]]] = {
     "auto_map": [],
@@ -47,7 +30,9 @@ TOKENIZER_OPTIONS: Final[dict[str, list[object]]] = {
     "split_special_tokens": [False],
     # Padding on the left makes a text's positions depend on its batch.
     "padding_side": ["right"],
+    "truncation_side": ["right"],
 }
+ROBERTA_TOKENS: Final = ("<s>", "<pad>", "</s>", "<unk>", "<mask>")
 
 
 class _TokenizerConfig(msgspec.Struct):
@@ -55,6 +40,7 @@ class _TokenizerConfig(msgspec.Struct):
     do_lower_case: bool = True
     strip_accents: bool | None = None
     tokenize_chinese_chars: bool = True
+    add_prefix_space: bool | None = None
     model_max_length: float | msgspec.UnsetType | None = msgspec.UNSET
     # The older name of `model_max_length`.
     max_len: float | None = None
@@ -74,52 +60,86 @@ def read_max_token_count(directory: Path) -> int:
 
 def load_source_tokenizer(directory: Path) -> Any:
     """Return the checkpoint's tokenizer as its library configures it, without truncation."""
-    json_path, options_path = directory / "tokenizer.json", directory / "tokenizer_config.json"
-    if not json_path.exists() and (directory / "added_tokens.json").exists():
-        raise UnsupportedModelError("added_tokens.json but no tokenizer.json")
+    options_path = directory / "tokenizer_config.json"
     check_options(options_path, TOKENIZER_OPTIONS)
     config = read_json(options_path, _TokenizerConfig)
     class_name = config.tokenizer_class or read_model_settings(directory).tokenizer_class
     is_generic = class_name in GENERIC_CLASSES
-    if class_name and not is_generic and not BERT_CLASS_PATTERN.fullmatch(class_name):
+    if class_name and not is_generic and not FAMILY_CLASS_PATTERN.fullmatch(class_name):
         raise UnsupportedModelError(f"tokenizer_class={class_name!r}")
-    tokenizer: Any
-    try:
-        if json_path.exists() or is_generic:
-            tokenizer = tokenizers.Tokenizer.from_str(json_path.read_text(encoding="utf-8-sig"))
-        else:
-            tokenizer = tokenizers.BertWordPieceTokenizer.from_file(str(directory / "vocab.txt"))
-    # The library raises the base class.
-    except Exception as error:
-        raise CheckpointError(
-            f"{directory} has no valid tokenizer.json or vocab.txt: {error}"
-        ) from error
+    has_json = is_generic or (directory / "tokenizer.json").exists()
+    if not has_json and read_json(directory / "added_tokens.json", dict[str, Any]):
+        raise UnsupportedModelError("added_tokens.json but no tokenizer.json")
+    tokenizer = _read_tokenizer(directory, has_json=has_json)
     tokenizer.no_truncation()
     tokenizer.no_padding()
-    # `extract_tables` rejects any other normalizer.
-    if isinstance(normalizer := tokenizer.normalizer, tokenizers.normalizers.BertNormalizer):
-        if not is_generic:
-            normalizer.lowercase = config.do_lower_case
-            normalizer.strip_accents = config.strip_accents
-            normalizer.handle_chinese_chars = config.tokenize_chinese_chars
-        if read_sentence_settings(directory).is_lowercased and not normalizer.lowercase:
+    if not is_generic:
+        _apply_config(tokenizer, config)
+    normalizer = tokenizer.normalizer
+    if read_sentence_settings(directory).is_lowercased:
+        if not isinstance(normalizer, tokenizers.normalizers.BertNormalizer):
+            raise UnsupportedModelError("do_lower_case=True and no BertNormalizer")
+        if not normalizer.lowercase:
             # The value None would follow `lowercase`.
             normalizer.strip_accents = bool(normalizer.strip_accents)
             normalizer.lowercase = True
-    _check_special_tokens(directory, tokenizer)
+    _check_special_tokens(directory, tokenizer, has_json=has_json)
     return tokenizer
 
 
-def _check_special_tokens(directory: Path, tokenizer: Any) -> None:
-    """Reject the tokens that `transformers` would add to `tokenizer`, or give another role."""
-    document = msgspec.json.decode(tokenizer.to_str())
-    literal_tokens = [token["content"] for token in document["added_tokens"]]
-    control_tokens = tokenizer.encode("").tokens
-    tokens_by_role = {
-        "cls_token": control_tokens[:1],
-        "sep_token": control_tokens[1:],
-        "unk_token": [document["model"].get("unk_token")],
-    }
+def _read_tokenizer(directory: Path, *, has_json: bool) -> Any:
+    stripping_tokens = [
+        token.get("content") for *_, token in _list_special_tokens(directory) if token.get("lstrip")
+    ]
+    try:
+        if has_json:
+            text = (directory / "tokenizer.json").read_text(encoding="utf-8-sig")
+            return tokenizers.Tokenizer.from_str(text)
+        if not (directory / "merges.txt").exists():
+            return tokenizers.BertWordPieceTokenizer.from_file(str(directory / "vocab.txt"))
+        paths = str(directory / "vocab.json"), str(directory / "merges.txt")
+        tokenizer: Any = tokenizers.Tokenizer(tokenizers.models.BPE.from_file(*paths))
+        tokenizer.add_special_tokens(
+            [
+                tokenizers.AddedToken(token, lstrip=token in stripping_tokens)
+                for token in ROBERTA_TOKENS
+            ]
+        )
+        end, start = ((token, tokenizer.token_to_id(token)) for token in ("</s>", "<s>"))
+        tokenizer.post_processor = tokenizers.processors.RobertaProcessing(end, start)
+    # The library raises the base class.
+    except Exception as error:
+        raise CheckpointError(
+            f"{directory} has no valid tokenizer.json or vocab.txt, nor vocab.json with "
+            f"merges.txt: {error}"
+        ) from error
+    return tokenizer
+
+
+def _apply_config(tokenizer: Any, config: _TokenizerConfig) -> None:
+    """Set what the tokenizer's class sets. `extract_tables` rejects what remains unusual."""
+    normalizers, pre_tokenizers = tokenizers.normalizers, tokenizers.pre_tokenizers
+    normalizer = tokenizer.normalizer
+    if isinstance(normalizer, normalizers.BertNormalizer):
+        normalizer.lowercase = config.do_lower_case
+        normalizer.strip_accents = config.strip_accents
+        normalizer.handle_chinese_chars = config.tokenize_chinese_chars
+    elif isinstance(tokenizer.model, tokenizers.models.BPE):
+        tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(bool(config.add_prefix_space))
+    elif isinstance(tokenizer.model, tokenizers.models.Unigram):
+        steps: Any = normalizer if isinstance(normalizer, normalizers.Sequence) else ()
+        for step in steps:
+            if isinstance(step, normalizers.Precompiled):
+                tokenizer.normalizer = step
+        scheme = "never" if config.add_prefix_space is False else "always"
+        tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
+            [pre_tokenizers.WhitespaceSplit(), pre_tokenizers.Metaspace(WORD_PREFIX, scheme)]
+        )
+
+
+def _list_special_tokens(directory: Path) -> list[tuple[str, str, dict[str, Any]]]:
+    """Return each token of the configuration files, after its file's and its member's name."""
+    tokens = []
     for file_name in ("tokenizer_config.json", "special_tokens_map.json"):
         for name, value in read_json(directory / file_name, dict[str, Any]).items():
             if name.endswith("_token") and isinstance(value, str | dict):
@@ -128,75 +148,30 @@ def _check_special_tokens(directory: Path, tokenizer: Any) -> None:
                 value = list(value.values())
             elif not name.endswith("_special_tokens") or not isinstance(value, list):
                 continue
-            for item in value:
-                token = item if isinstance(item, dict) else {"content": item}
-                if token.get("content") not in tokens_by_role.get(name, literal_tokens) or (
-                    token.get("normalized") or token.get("single_word")
-                ):
-                    raise UnsupportedModelError(f"the token {item!r:.80} as {name} in {file_name}")
+            tokens += [
+                (file_name, name, item if isinstance(item, dict) else {"content": item})
+                for item in value
+            ]
+    return tokens
 
 
-def extract_tables(tokenizer: Any) -> TokenizerTables:
+def _check_special_tokens(directory: Path, tokenizer: Any, *, has_json: bool) -> None:
+    """Reject the tokens that `transformers` would add to `tokenizer`, or give another role."""
     document = msgspec.json.decode(tokenizer.to_str())
-    for (component, name), expected in REQUIRED_SETTINGS.items():
-        if (value := (document[component] or {}).get(name)) != expected:
-            raise UnsupportedModelError(f"the tokenizer setting {component}.{name}={value!r}")
-    for token in document["added_tokens"]:
-        is_in_vocabulary = token["content"] in document["model"]["vocab"]
-        if token["normalized"] or token["single_word"] or not is_in_vocabulary:
-            raise UnsupportedModelError(f"the added token {token['content']!r}")
-    if len(control_tokens := tokenizer.encode("").tokens) != 2:
-        raise UnsupportedModelError(f"the control tokens {control_tokens}")
-    tokens = {index: token for token, index in document["model"]["vocab"].items()}
-    _check_combining_marks(tokenizer, set("".join(tokens.values())))
-
-    deleted, isolated, replacements = [], [], {}
-    for character, result in _normalize_characters(tokenizer):
-        if not result:
-            deleted.append(ord(character))
-        elif result == f" {character} ":
-            isolated.append(ord(character))
-        elif result != character:
-            replacements[ord(character)] = result
-    return TokenizerTables(
-        # A duplicate line of vocab.txt leaves an ID without a token.
-        vocabulary=tuple(tokens.get(index, "") for index in range(max(tokens) + 1)),
-        start_token=control_tokens[0],
-        end_token=control_tokens[1],
-        unknown_token=document["model"]["unk_token"],
-        literal_tokens=tuple(token["content"] for token in document["added_tokens"]),
-        deleted_ranges=_collect_ranges(deleted),
-        replacements=replacements,
-        isolated_ranges=_collect_ranges(isolated),
-    )
-
-
-def _normalize_characters(tokenizer: Any) -> Iterator[tuple[str, str]]:
-    """Yield every character with its normalized form, in which spaces separate words."""
-    for start in range(0, sys.maxunicode + 1, CODE_POINTS_PER_CHUNK):
-        characters = [
-            chr(code_point)
-            for code_point in range(start, start + CODE_POINTS_PER_CHUNK)
-            if code_point not in SURROGATES and code_point != ord(SEPARATOR)
-        ]
-        normalized = tokenizer.normalizer.normalize_str(SEPARATOR.join(["", *characters, ""]))
-        words = (word for word, _ in tokenizer.pre_tokenizer.pre_tokenize_str(normalized))
-        yield from zip(characters, " ".join(words).split(SEPARATOR)[1:-1], strict=True)
-
-
-def _check_combining_marks(tokenizer: Any, characters: Iterable[str]) -> None:
-    """Refuse a vocabulary that depends on the reordering of marks, which the tables omit."""
-    normalize_text = tokenizer.normalizer.normalize_str
-    marks = [mark for mark in characters if unicodedata.combining(mark)]
-    retained_marks = [mark for mark in marks if normalize_text(mark) == mark]
-    for pair in map("".join, itertools.permutations(sorted(retained_marks), 2)):
-        if normalize_text(pair) != pair:
-            raise UnsupportedModelError(f"a tokenizer that reorders the marks {pair!a}")
-
-
-def _collect_ranges(code_points: Iterable[int]) -> tuple[tuple[int, int], ...]:
-    ranges: list[tuple[int, int]] = []
-    for code_point in code_points:
-        first = ranges.pop()[0] if ranges and ranges[-1][1] == code_point - 1 else code_point
-        ranges.append((first, code_point))
-    return tuple(ranges)
+    literal_tokens = {token["content"]: token for token in document["added_tokens"]}
+    control_tokens = tokenizer.encode("").tokens
+    tokens_by_role = {"cls_token": control_tokens[:1], "sep_token": control_tokens[1:]}
+    if unknown_token := document["model"].get("unk_token"):
+        tokens_by_role["unk_token"] = [unknown_token]
+    flags = ["single_word", *(["normalized"] if tokenizer.normalizer else ["lstrip", "rstrip"])]
+    for file_name, name, token in _list_special_tokens(directory):
+        content = token.get("content")
+        # Only `added_tokens_decoder` overrides the flags of tokenizer.json.
+        has_priority = name.endswith("_decoder") or not has_json
+        if content not in tokens_by_role.get(name, list(literal_tokens)) or any(
+            has_priority
+            and bool(token.get(flag)) != bool(literal_tokens.get(content, {}).get(flag))
+            for flag in flags
+            if flag in token
+        ):
+            raise UnsupportedModelError(f"the token {content!r:.80} as {name} in {file_name}")

@@ -18,6 +18,7 @@ class Dimensions(NamedTuple):
     channel_count: int
     state_width: int
     head_width: int
+    max_token_count: int
 
 
 class Buffers(NamedTuple):
@@ -41,9 +42,11 @@ class PackedBlock(NamedTuple):
     inner_width: int
     max_output_count: int
     gelu_shift: int
-    # The remaining fields are addresses. A feed-forward block has 0 for `head_gains`.
+    # The remaining fields are addresses. A feed-forward block has 0 for `head_gains`, and
+    # `position_bias` is 0 if there is none.
     expand: int
     head_gains: int
+    position_bias: int
     project: int
     residual_gains: int
     norm: int
@@ -54,6 +57,7 @@ BLOCK_TABLE: Final = types.Array(types.int64, 2, "C")
 
 @cache
 def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
+    add_position_bias = define_subroutine(quantization.add_position_bias, backend)
     add_residuals = define_subroutine(states.add_residuals, backend)
     apply_gelu = define_subroutine(quantization.apply_gelu, backend)
     apply_softmax = define_subroutine(quantization.apply_softmax, backend)
@@ -80,7 +84,7 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
 
         If `embedding_norm` is not 0, the input is the embedded tokens in `updates` instead.
         """
-        channel_count, width, head_width = dimensions
+        channel_count, width, head_width, max_token_count = dimensions
         state, updates, expanded = buffers.state, buffers.updates, buffers.expanded
         operands, parameters = buffers.operands, buffers.row_parameters
         if embedding_norm:
@@ -88,7 +92,9 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
         else:
             decode_state(buffers.activation, token_count, width, state)
 
-        def apply_attention(gains: int, stride: int, inner_width: int, count: int) -> None:
+        def apply_attention(
+            gains: int, bias: int, stride: int, inner_width: int, count: int
+        ) -> None:
             """Replace the first `count` queries in `expanded` with their contexts."""
             part_size = 2 * inner_width
             scales, matrix, scores = buffers.column_parameters, buffers.head_matrix, buffers.scores
@@ -105,6 +111,10 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
                 pack_keys(contexts + part_size, stride, token_count, head_width, gain, matrix)
                 left = operands + operand_size_bytes * channel, inner_width, parameters, count
                 multiply_to_int16(*left, matrix, head_width, key_count, scores, key_count)
+                if bias:
+                    distance_count = 2 * max_token_count + WIDTH_MULTIPLE
+                    origin = bias + 2 * (head_index * distance_count + max_token_count - 1)
+                    add_position_bias(origin, token_count, scores, key_count, count)
                 apply_softmax(
                     token_count, scores, key_count, count, key_count, weights, weight_parameters
                 )
@@ -122,6 +132,7 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
                 gelu_shift,
                 expand,
                 gains,
+                bias,
                 project,
                 residual_gains,
                 norm,
@@ -133,7 +144,7 @@ def compile_encoder_kernel(backend: type[Backend]) -> Callable[..., None]:
             if not gains:
                 apply_gelu(gelu_shift, expanded, stride, count, stride, operands, parameters)
             else:
-                apply_attention(gains, stride, inner_width, count)
+                apply_attention(gains, bias, stride, inner_width, count)
                 quantize_rows(expanded, stride, count, inner_width, operands, parameters)
             left = operands, inner_width, parameters, count
             multiply_to_int32(*left, project, inner_width, width, updates, width)

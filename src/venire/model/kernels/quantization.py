@@ -65,8 +65,30 @@ def apply_gelu(backend: Backend, shift: ir.Value, *arguments: ir.Value) -> None:
     _emit_quantization(backend, Rows(*arguments), transform_vector)
 
 
+def add_position_bias(
+    backend: Backend,
+    bias: ir.Value,
+    token_count: ir.Value,
+    scores: ir.Value,
+    width: ir.Value,
+    row_count: ir.Value,
+) -> None:
+    """`bias` points to the distance 0. The scores beyond `token_count` become the lowest value."""
+    builder, lowest = backend.builder, SHORT_VECTOR(-MAX_VALUE)
+    with backend.emit_loop(row_count) as row_index:
+        row = backend.select_row(scores, row_index, width, 2)
+        row_bias = backend.offset_pointer(bias, builder.neg(row_index), 2)
+        with backend.emit_loop(backend.count_groups(width, SHORT_LANE_COUNT)) as index:
+            addends = (backend.load_vector(item, index, SHORT_VECTOR) for item in (row, row_bias))
+            sums = backend.clamp_vector(
+                backend.call_generic("sadd.sat", *addends), -MAX_VALUE, MAX_VALUE
+            )
+            masked = backend.mask_lanes(builder.sub(sums, lowest), index, token_count)
+            backend.store_vector(builder.add(masked, lowest), row, index)
+
+
 def apply_softmax(backend: Backend, token_count: ir.Value, *arguments: ir.Value) -> None:
-    """The scores beyond `token_count` must repeat an earlier score of their row."""
+    """The scores beyond `token_count` must not exceed the largest other score of their row."""
     builder, rows = backend.builder, Rows(*arguments)
     shift = constants.EXPONENTIAL_ARGUMENT_SHIFT
     vector_count = backend.count_groups(rows.width, SHORT_LANE_COUNT)

@@ -1,7 +1,7 @@
 """The dimensions, fixed-point formats and cost of an encoder.
 
 An encoder is a sequence of blocks: attention at even indices, and feed-forward at odd indices.
-Changing a constant changes the arithmetic and requires a new `ARITHMETIC_VERSION`.
+Changing a constant changes the arithmetic and requires a new arithmetic version.
 """
 
 from itertools import accumulate
@@ -13,7 +13,8 @@ from venire.protocol.encoding import Record
 from venire.protocol.limits import MAX_LABEL_COUNT, SEGMENT_COUNT
 from venire.protocol.manifest import CONTROL_TOKEN_COUNT
 
-ARITHMETIC_VERSION: Final = 1
+# A model states version 2 only if its description sets a field that version 1 lacks.
+ARITHMETIC_VERSIONS: Final = (1, 2)
 ARCHITECTURE: Final = "bert-encoder"
 
 MAX_TOKEN_COUNT: Final = 512
@@ -74,7 +75,7 @@ def pad_width(count: int) -> int:
     return count + -count % WIDTH_MULTIPLE
 
 
-class EncoderConfig(Record, frozen=True, kw_only=True):
+class EncoderConfig(Record, frozen=True, kw_only=True, omit_defaults=True):
     layer_count: Annotated[int, Meta(ge=1, le=1024)]
     channel_count: Annotated[int, Meta(ge=2, le=MAX_CHANNEL_COUNT)]
     head_count: Annotated[int, Meta(ge=1, le=32)]
@@ -84,6 +85,9 @@ class EncoderConfig(Record, frozen=True, kw_only=True):
     # An embedding's pooling, or the nonlinearity of a classifier of the first token.
     head_kind: HeadKind
     label_count: Annotated[int, Meta(ge=0, le=MAX_LABEL_COUNT)]
+    # The remaining fields require arithmetic version 2.
+    # Whether attention adds to each score a value that depends on the distance of its tokens.
+    has_position_bias: bool = False
 
     def __post_init__(self) -> None:
         if self.head_kind.endswith("embedding") != (self.label_count == 0):

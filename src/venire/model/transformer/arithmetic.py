@@ -105,7 +105,14 @@ def apply_softmax(scores: Tensor) -> tuple[Tensor, Tensor]:
     return levels, divide_rounded(constants.SOFTMAX_NUMERATOR, levels.sum(axis=1, keepdims=True))
 
 
-def apply_attention(expanded: Tensor, head_gains: Tensor) -> Tensor:
+def expand_position_bias(head_bias: Tensor, token_count: int) -> Tensor:
+    """Return the bias [query, key] of one head."""
+    indices = np.arange(token_count)
+    max_token_count = (len(head_bias) - constants.WIDTH_MULTIPLE) // 2
+    return np.asarray(head_bias[indices - indices[:, None] + max_token_count - 1])
+
+
+def apply_attention(expanded: Tensor, head_gains: Tensor, position_bias: Tensor | None) -> Tensor:
     queries, keys, values = np.split(expanded, 3, axis=1)
     # A center of the keys adds the same amount to every score of a query, which softmax ignores.
     keys, key_scales, _ = quantize_columns(keys)
@@ -116,6 +123,8 @@ def apply_attention(expanded: Tensor, head_gains: Tensor) -> Tensor:
     for index, gain in enumerate(head_gains):
         head = slice(index * head_width, (index + 1) * head_width)
         scores = multiply_levels(queries[:, head], query_scales, keys[:, head].T, gain)
+        if position_bias is not None:
+            scores = saturate_values(scores) + expand_position_bias(position_bias[index], len(keys))
         levels, scales = apply_softmax(saturate_values(scores))
         contexts[:, head] += multiply_levels(levels, scales, values[:, head], value_scales[head])
     return saturate_values(contexts)
@@ -127,7 +136,8 @@ def run_block(weights: EncoderWeights, index: int, state: Tensor) -> Tensor:
     if index % 2:
         inner = apply_gelu(expanded, tensors[f"{index}.gelu_shift"].item())
     else:
-        inner = apply_attention(expanded, tensors[f"{index}.head_gains"])
+        bias = tensors[f"{index}.position_bias"] if weights.config.has_position_bias else None
+        inner = apply_attention(expanded, tensors[f"{index}.head_gains"], bias)
     updates = saturate_values(
         apply_linear(weights, f"{index}.project", inner), constants.MAX_UPDATE
     )

@@ -30,7 +30,9 @@ class TunedEncoder(ReferenceEncoder):
         super().__init__(model.manifest, weights)
         config = weights.config
         self._run_kernel = compile_encoder_kernel(backend)  # type: ignore[arg-type]
-        self._dimensions = Dimensions(config.channel_count, config.state_width, config.head_width)
+        self._dimensions = Dimensions(
+            config.channel_count, config.state_width, config.head_width, config.max_token_count
+        )
         self._cache, self._scratch_bytes = cache, _compute_scratch_size(config)
         self._segments = [
             MappedSegment(_pack_tensors(weights, names, backend), directory)
@@ -86,12 +88,14 @@ class TunedEncoder(ReferenceEncoder):
         def get_address(name: str) -> int:
             return self._weights.tensors[f"{index}.{name}"].ctypes.data
 
+        has_position_bias = config.has_position_bias and index % 2 == 0
         return PackedBlock(
             *config.get_inner_widths(index),
             max_output_count=config.get_output_token_count(index, config.max_token_count),
             gelu_shift=source.tensors[f"{index}.gelu_shift"].item() if index % 2 else 0,
             expand=get_address("expand"),
             head_gains=0 if index % 2 else get_address("head_gains"),
+            position_bias=get_address("position_bias") if has_position_bias else 0,
             project=get_address("project"),
             residual_gains=get_address("residual_gains"),
             norm=get_address("norm"),
@@ -110,7 +114,8 @@ def estimate_encoder_footprint(outline: Outline, config: EncoderConfig) -> Footp
         sum(map(estimate_packed_size, names)) + VECTOR_SIZE_BYTES
         for names in _list_segment_tensors(outline, config)
     ]
-    tokenizer_size = estimate_tokenizer_size(outline.description_data)
+    assert outline.description is not None
+    tokenizer_size = estimate_tokenizer_size(outline.description, outline.description_data)
     disk_size = sum(sizes) + outline.formats["words"].size_bytes
     return Footprint(tokenizer_size, max(sizes) + _compute_scratch_size(config), disk_size)
 

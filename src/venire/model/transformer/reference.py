@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
-from venire.model.transformer.tokenizer import Tokenizer
+from venire.model.transformer.tokenizers.factory import create_tokenizer
 from venire.model.transformer.weights import EncoderWeights
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.manifest import TOKEN_COUNT_SIZE_BYTES, ModelManifest
@@ -14,7 +14,7 @@ class ReferenceEncoder:
     def __init__(self, manifest: ModelManifest, weights: EncoderWeights) -> None:
         self._weights = weights
         self._output_size_bytes = manifest.output_size_bytes
-        self._tokenizer = Tokenizer(weights.tokenizer)
+        self._tokenizer = create_tokenizer(weights.tokenizer)
         self._segment_blocks = weights.config.list_segment_blocks()
 
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:

@@ -16,22 +16,29 @@ from venire.model.transformer.architecture import (
     MAX_BIAS,
     MAX_GELU_SHIFT,
     TANH_TABLE_SIZE,
+    WIDTH_MULTIPLE,
     EncoderConfig,
 )
-from venire.model.transformer.tokenizer import TokenizerTables
-from venire.protocol.encoding import Record
+from venire.model.transformer.tokenizers.tables import TokenizerTables
+from venire.protocol.encoding import Record, is_extended
 from venire.protocol.manifest import ModelProfile, OutputKind
 
 LENGTH_SIZE_BYTES: Final = 4
-# Multilingual BERT, with 119,547 tokens, needs 1.3 MB.
-MAX_DESCRIPTION_SIZE_BYTES: Final = 4 << 20
+# XLM-R, with 250,002 tokens, needs 5.7 MB.
+MAX_DESCRIPTION_SIZE_BYTES: Final = 8 << 20
 # A bound on the size of the tokenizer's Python objects, per byte of JSON.
 TOKENIZER_EXPANSION: Final = 48
+# A Unigram token has a score, so its JSON is larger beside the same objects.
+UNIGRAM_EXPANSION: Final = 16
 
 
 class Description(Record, frozen=True):
     config: EncoderConfig
     tokenizer: TokenizerTables
+
+    @property
+    def arithmetic_version(self) -> int:
+        return 2 if is_extended(self.config) or is_extended(self.tokenizer) else 1
 
     def describe_tensors(self) -> dict[str, TensorFormat]:
         return describe_encoder_tensors(self.config, len(self.tokenizer.vocabulary))
@@ -75,6 +82,10 @@ def describe_encoder_tensors(
             add_tensor(f"{index}.gelu_shift", "u2", 1, limit=MAX_GELU_SHIFT)
         else:
             add_tensor(f"{index}.head_gains", "u2", config.head_count)
+            if config.has_position_bias:
+                # A key's index less its query's, from `1 - max_token_count` on, and padding.
+                distance_count = 2 * config.max_token_count + WIDTH_MULTIPLE
+                add_tensor(f"{index}.position_bias", "i2", config.head_count, distance_count)
         add_linear(f"{index}.project", inner_width, width)
         add_tensor(f"{index}.residual_gains", "u2", width)
         add_affine(f"{index}.norm")
@@ -108,8 +119,9 @@ def read_description(file: BinaryIO) -> tuple[Description, bytes]:
         raise InvalidModelError(f"invalid model description: {error}") from error
 
 
-def estimate_tokenizer_size(description_data: bytes) -> int:
-    return TOKENIZER_EXPANSION * (len(description_data) - LENGTH_SIZE_BYTES)
+def estimate_tokenizer_size(description: Description, description_data: bytes) -> int:
+    expansion = UNIGRAM_EXPANSION if description.tokenizer.unigram else TOKENIZER_EXPANSION
+    return expansion * (len(description_data) - LENGTH_SIZE_BYTES)
 
 
 def compute_profile(
@@ -125,7 +137,7 @@ def compute_profile(
     segments = config.list_segment_blocks()
     weight_counts = [sum(map(config.count_block_weights, blocks)) for blocks in segments]
     attention_count = max(sum(index % 2 == 0 for index in blocks) for blocks in segments)
-    tokenizer_size = estimate_tokenizer_size(description_data)
+    tokenizer_size = estimate_tokenizer_size(description, description_data)
     scratch_size = sum(config.compute_scratch_sizes(config.max_token_count).values())
     return ModelProfile(
         output_kind=output_kind,
