@@ -13,18 +13,15 @@ from pathlib import Path
 
 import numpy as np
 
+from venire.cluster.bench.roofline import compile_dot_products
 from venire.model.architecture import LAYERS_PER_SEGMENT, MACS_PER_LAYER
 from venire.model.datasets import TextRecord, read_records
 from venire.model.engine import Engine
-from venire.model.kernels.backends import Avx2Backend, Avx2ByteBackend
-from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
-from venire.model.kernels.vectors import INT16, INT32, LANE_COUNT, VECTOR_SIZE_BYTES
 from venire.model.known_answers import check_known_answers
 from venire.model.weights import load_model
 
 BATCH_SIZES = (1, 8, 64)
 SEGMENT_INDICES = (0, 1, 5)
-ROOFLINE_ITERATION_COUNT = 10_000
 # Larger than the last-level cache, so that reading it evicts code, weights and TLB entries.
 EVICTION_SIZE_BYTES = 128 << 20
 
@@ -44,36 +41,8 @@ def measure_median_us(function, create_arguments, repeat_count, eviction_buffer=
 
 def measure_peak_macs_per_s(backend_type, repeat_count):
     """Return the rate of the back end's dot product instructions on register operands."""
-    # With AVX2, the limit is `vpmaddubsw` and an int16 addition, as if no sum had to be widened.
-    has_byte_sums = backend_type is Avx2Backend
-    backend_type = Avx2ByteBackend if has_byte_sums else backend_type
-    tile_size = min(backend_type.tile_size, 16)
-
-    @define_intrinsic
-    def repeat_dot_products(builder, buffer):
-        backend = backend_type(builder)
-        vectors = [backend.load_vector(buffer, index) for index in range(tile_size)]
-        totals = [backend.allocate_variable(vector) for vector in vectors]
-        weights = [backend.broadcast_word(buffer, index % 8) for index in range(tile_size)]
-        with backend.emit_loop(ROOFLINE_ITERATION_COUNT) as iteration:
-            operands = backend.load_vector(buffer, builder.and_(iteration, iteration.type(1)))
-            for total, weight in zip(totals, weights, strict=True):
-                if has_byte_sums:
-                    sums = backend.cast_lanes(builder.load(total), INT16)
-                    sums = builder.add(sums, backend.multiply_bytes(operands, weight))
-                    result = backend.cast_lanes(sums, INT32)
-                else:
-                    result = backend.accumulate_dot(builder.load(total), operands, weight)
-                builder.store(result, total)
-        for index, total in enumerate(totals):
-            backend.store_vector(builder.load(total), buffer, index)
-
-    kernel = compile_kernel(lambda buffer: repeat_dot_products(buffer), OUTPUT_BUFFER)
-    duration_us = measure_median_us(
-        kernel, lambda: [bytearray(tile_size * VECTOR_SIZE_BYTES)], repeat_count
-    )
-    mac_count = ROOFLINE_ITERATION_COUNT * tile_size * LANE_COUNT * backend_type.group_size
-    return mac_count / duration_us * 1e6
+    run_dot_products = compile_dot_products(backend_type)
+    return run_dot_products() / measure_median_us(run_dot_products, tuple, repeat_count) * 1e6
 
 
 def measure_segment_us(engine, texts, segment_index, batch_size, repeat_count, eviction_buffer):

@@ -61,14 +61,6 @@ def monitor_machine(
     return rows
 
 
-def format_mean_rates(rows: Sequence[dict[str, float]]) -> str:
-    return ", ".join(
-        f"{name} {sum(row.get(name, 0) for row in rows) / len(rows):.2f}"
-        for name in rows[0]
-        if name not in _STATUS_FIELDS
-    )
-
-
 def _fetch_own_statuses(cluster: LocalCluster, machine: Machine) -> list[GatewayStatus]:
     client, statuses = load_client_config(cluster.config_path), {}
     if urls := [client.gateway_urls[index] for index in machine.list_indices("gateway")]:

@@ -7,12 +7,13 @@ from pathlib import Path
 from benchmarks.distributed.topology import Machine, list_hosts
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.layout import Layout, ProcessSpec
-from venire.cluster.provisioning import Provisioner
+from venire.cluster.provisioning import Provisioner, load_named_models
 from venire.cluster.settings import NetworkSettings, count_light_gateways
 from venire.config import load_config, write_config
 from venire.files import write_json
 from venire.gateway.config import GatewayConfig
 from venire.log.config import LogMemberConfig
+from venire.model.weights import install_model
 from venire.tenancy.tenants import generate_api_key
 from venire.transport.dialing import parse_address
 
@@ -31,7 +32,11 @@ class DistributedProvisioner(Provisioner):
         log_overrides: tuple[str, ...],
         cache_share: float,
         segments_per_committee: int,
+        model_paths: Sequence[Path],
+        segment_ms: float,
     ) -> None:
+        self._models = load_named_models(model_paths)
+        self._segment_ms = segment_ms
         self._machines = machines
         self._log_overrides = log_overrides
         self._cache_share = cache_share
@@ -56,12 +61,14 @@ class DistributedProvisioner(Provisioner):
 
     def create_network(self) -> None:
         self._layout.directory.mkdir(parents=True)
-        write_json(self._layout.genesis_path, self.create_genesis(), is_public=True)
+        write_json(self._layout.genesis_path, self.create_genesis(self._models), is_public=True)
         for spec in self.configure_roles():
             if spec.role == "log":
                 path = self._layout.get_config_path(spec.name)
                 write_config(path, load_config(LogMemberConfig, path, self._log_overrides))
         self._api_key_path.write_text(generate_api_key())
+        # Each machine installs the models from its own files, which spares copying them.
+        shutil.rmtree(self._layout.model_directory)
 
     def register_processes(self, cluster: LocalCluster, machine: Machine) -> None:
         cluster.create_fleet(
@@ -71,8 +78,12 @@ class DistributedProvisioner(Provisioner):
             ca_path=self._layout.operator_directory / "ca.pem",
             operator_directory=self._layout.operator_directory,
             cache_addresses=machine.list_cache_addresses(self._cache_share),
+            segment_ms=self._segment_ms,
             starts_honest=True,
         )
+        self._layout.model_directory.mkdir()
+        for model in self._models.values():
+            install_model(model, self._layout.model_directory)
         shutil.copytree(self._layout.directory, cluster.directory, dirs_exist_ok=True)
         for name in machine.process_names:
             if (role := name.split("-")[0]) != "load":

@@ -122,10 +122,29 @@ def test_failover_scenario_starts_and_stops_its_own_cluster(tmp_path):
     assert not any(process.pid for process in LocalCluster(tmp_path / "cluster").list_processes())
 
 
+@pytest.mark.parametrize("call_size", [0, 5])
+def test_table_of_tenants_on_an_emulated_pool(call_size):
+    report = json.loads(
+        run_bench(
+            "--nodes 10 --gateways 1 --signers 1 --log embedded --dishonest 0 --paused 0 --churn 0 "
+            "--segment-ms 1 --tenants 30 --tenant-rate-limit 10000 --rate 1200 --duration 5 "
+            f"--warm-up 0 --call-size {call_size} --json"
+        )
+    )
+    (phase,) = report["phases"]
+    assert phase["requests"]["certified_share"] == 1
+    assert phase["limit"]["emulated_rate"] == pytest.approx(10 * 1.13 * 60_000 / 204, rel=0.1)
+    assert min(phase["limit"]["answer_cost_ms"].values()) > 0
+    assert sum(phase["machines"][0]["shares"].values()) == pytest.approx(1)
+    assert phase["traces"]["all"]["means"]["tasks_per_committee"]["signers"] >= 3
+    assert phase["excluded_members"]["dishonest"] == 0
+
+
 @pytest.mark.parametrize(
     ("options", "expected_message"),
     [
         ("--scenario idle --rate 60 --rate 120", "takes one rate"),
+        ("--call-size 5 --polls 60", "cannot be used with --call-size"),
         ("--dir . --nodes 5", "--nodes configures a new cluster"),
         ("--dir .", "holds no cluster"),
         ("--texts empty.jsonl", "holds no text"),

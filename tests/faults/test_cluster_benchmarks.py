@@ -54,7 +54,8 @@ def test_distributed_benchmark_runs_on_one_machine(tmp_path):
         f"benchmarks.distributed --host 127.0.0.1 --dir {tmp_path}/run --rate 300 --duration 3 "
         "--warm-up 5 --strategy withhold 127.0.0.1=log,log,log,signer,gateway,load,20"
     )
-    assert "127.0.0.1 (20 nodes)" in output
+    for expected in ("limit per minute", "slowest tenth", "    127.0.0.1 ", "Mbit/s", "passed"):
+        assert expected in output
     assert "ready" in run_module(f"benchmarks.distributed.timeline {tmp_path}/run")
 
 

@@ -1,147 +1,44 @@
 """`venire bench`."""
 
 import sys
-from collections.abc import Callable
-from dataclasses import fields
-from functools import reduce
 from pathlib import Path
 from threading import Event
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import TYPE_CHECKING, Any
 
 import click
 import msgspec
 from click.core import ParameterSource
 
+from venire.cli._bench_options import (
+    add_fault_options,
+    add_load_options,
+    add_network_options,
+    add_schedule_options,
+    add_tenant_options,
+    add_texts_option,
+    combine_options,
+    pop_fault_config,
+    pop_workload,
+)
 from venire.cli._cluster_options import (
     add_cache_count_option,
     add_gateway_count_option,
-    add_gateway_overrides_option,
-    add_model_option,
-    add_segment_time_option,
     add_signer_count_option,
-    add_span_option,
-    add_strategy_option,
 )
 from venire.cli._signals import interrupt_on_termination
 from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, FiniteFloatRange
-from venire.cluster.bench.scenarios import SCENARIO_DEFAULTS, Workload
+from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.settings import MAX_LOCAL_NODE_COUNT
-from venire.protocol.limits import MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 
 if TYPE_CHECKING:
-    from venire.cluster.bench.faults import FaultConfig
     from venire.cluster.bench.report import Report
 
-_Decorator: TypeAlias = Callable[[Callable[..., None]], Callable[..., None]]
-
-
-def _combine_options(*options: _Decorator) -> _Decorator:
-    return lambda callback: reduce(lambda result, add: add(result), reversed(options), callback)
-
-
-_add_schedule_options = _combine_options(
-    click.option("--scenario", type=click.Choice(SCENARIO_DEFAULTS), default="steady"),
-    click.option(
-        "--rate",
-        "rates_per_minute",
-        multiple=True,
-        type=FiniteFloatRange(1, 10_000_000),
-        help="Requests per minute. Repeat it to run several rates in turn.",
-    ),
-    click.option(
-        "--duration", "duration_s", type=FiniteFloatRange(1, 3600), help="Seconds per timed phase."
-    ),
-    click.option(
-        "--warm-up",
-        "warm_up_s",
-        type=FiniteFloatRange(0, 3600),
-        default=Workload.warm_up_s,
-        help="Untimed seconds before each rate.",
-    ),
-)
-_add_load_options = _combine_options(
-    click.option(
-        "--texts",
-        "texts_path",
-        type=EXISTING_FILE,
-        show_default="generated clauses",
-        help='JSON Lines with a "text" member.',
-    ),
-    click.option(
-        "--bulk-size",
-        "bulk_request_count",
-        type=click.IntRange(1, 1_000_000),
-        default=Workload.bulk_request_count,
-        help="Clauses in the scenarios bulk and burst.",
-    ),
-    click.option(
-        "--polls",
-        "polls_per_minute",
-        type=FiniteFloatRange(0, 600_000),
-        default=0,
-        help="GET calls per minute for the newest request IDs.",
-    ),
-    click.option(
-        "--background-rate",
-        "background_rate_per_minute",
-        type=FiniteFloatRange(1, 10_000_000),
-        default=Workload.background_rate_per_minute,
-        help="The noisy tenant's requests per minute.",
-    ),
-    click.option(
-        "--background-text-size",
-        "background_text_size_bytes",
-        type=click.IntRange(32, MAX_TEXT_SIZE_BYTES),
-        help="Bytes per text of the noisy tenant or the burst.",
-    ),
-    click.option(
-        "--background-deadline-ms",
-        type=click.IntRange(1, MAX_DEADLINE_MS),
-        help="The deadline of the noisy tenant or the burst.",
-    ),
-    click.option(
-        "--processes",
-        "process_count",
-        type=click.IntRange(1, 256),
-        show_default="from the rate",
-        help="Load generator processes.",
-    ),
-    click.option(
-        "--connections",
-        "connection_count",
-        type=click.IntRange(0, 1_000_000),
-        show_default="1 s of the peak rate, 10 s of an overload, none for step",
-        help="Connections that the load, or the noisy tenant, opens before the run.",
-    ),
-)
-_add_fault_options = _combine_options(
-    click.option(
-        "--paused",
-        "paused_share",
-        type=FiniteFloatRange(0, 1),
-        show_default="0.05",
-        help="The share of nodes that is paused at any moment.",
-    ),
-    click.option(
-        "--churn",
-        "churn_per_minute",
-        type=FiniteFloatRange(0, 100_000),
-        show_default="5% of the nodes",
-        help="Joins plus leaves per minute.",
-    ),
-    click.option(
-        "--varied",
-        "is_varied",
-        is_flag=True,
-        help="Pauses last 0.1 to 60 s, and a third of a new cluster's nodes are 5 times slower.",
-    ),
-)
-_add_report_options = _combine_options(
+_add_report_options = combine_options(
     click.option("--json", "is_json", is_flag=True, help="Print JSON, with null for infinity."),
     click.option("--timeline", "include_timeline", is_flag=True, help="Print a row per second."),
 )
-_add_part_options = _combine_options(
+_add_part_options = combine_options(
     click.option(
         "--start-at",
         "start_time_s",
@@ -167,15 +64,10 @@ _add_client_config = click.option(
 
 
 @click.group(invoke_without_command=True)
-@_add_schedule_options
-@_add_load_options
-@_add_fault_options
-@click.option(
-    "--other-tenant",
-    "is_other_tenant",
-    is_flag=True,
-    help="Another tenant sends the bulk or burst.",
-)
+@add_schedule_options
+@add_load_options
+@add_fault_options
+@add_tenant_options
 @click.option(
     "--dir",
     "cluster_directory",
@@ -186,26 +78,8 @@ _add_client_config = click.option(
 @add_gateway_count_option
 @add_signer_count_option
 @click.option("--log", "log_backend", type=click.Choice(["embedded", "etcd"]), default="etcd")
-@click.option(
-    "--dishonest",
-    "dishonest_share",
-    type=FiniteFloatRange(0, 1),
-    show_default="0.2",
-    help="The share of nodes that is dishonest.",
-)
-@add_strategy_option
-@add_model_option
-@add_span_option
-@add_segment_time_option
+@add_network_options
 @add_cache_count_option
-@add_gateway_overrides_option
-@click.option(
-    "--set-signer",
-    "signer_overrides",
-    multiple=True,
-    metavar="KEY=VALUE",
-    help="Override a signer setting.",
-)
 @click.option(
     "--output",
     "output_directory",
@@ -249,12 +123,10 @@ def command(
     from venire.cluster.bench.local import run_benchmark
 
     is_varied = options["is_varied"]
-    workload = _pop_workload(options)
-    faults = _pop_fault_config(options, workload)
+    workload = pop_workload(options)
+    faults = pop_fault_config(options, workload)
     if cluster_directory:
         _reject_options(options, "configures a new cluster, so it cannot be used with --dir")
-    if options["dishonest_share"] is None:
-        options["dishonest_share"] = 0.0 if workload.scenario == "idle" else 0.2
     report = run_benchmark(
         workload,
         faults,
@@ -268,8 +140,8 @@ def command(
 @command.command("load")
 @_add_client_config
 @_add_part_options
-@_add_schedule_options
-@_add_load_options
+@add_schedule_options
+@add_load_options
 def offer_load(
     config_path: Path, start_time_s: float, output_directory: Path, **options: Any
 ) -> None:
@@ -278,7 +150,7 @@ def offer_load(
     from venire.cluster.bench.load import run_load
     from venire.cluster.bench.texts import load_texts
 
-    workload = _pop_workload(options)
+    workload = pop_workload(options)
     load_texts(workload.texts_path)
     schedule = _build_schedule(workload, start_time_s)
     run_load(load_client_config(config_path), workload, schedule, output_directory, Event())
@@ -287,20 +159,24 @@ def offer_load(
 @command.command("faults")
 @click.option("--dir", "cluster_directory", required=True, type=EXISTING_DIRECTORY)
 @_add_part_options
-@_add_schedule_options
-@_add_fault_options
+@add_schedule_options
+@add_texts_option
+@add_fault_options
 def inject_faults(
     cluster_directory: Path, start_time_s: float, output_directory: Path, **options: Any
 ) -> None:
     """Apply the fault mix to this machine's nodes, and measure its processes."""
     from venire.cluster.bench.host import HostRun
+    from venire.cluster.bench.results import save_result
     from venire.cluster.launcher import LocalCluster
 
-    workload = _pop_workload(options)
-    faults = _pop_fault_config(options, workload)
+    workload = pop_workload(options)
+    faults = pop_fault_config(options, workload)
     schedule = _build_schedule(workload, start_time_s)
     host_run = HostRun(LocalCluster(cluster_directory), faults, scenario=workload.scenario)
     host_run.run(schedule, output_directory, Event())
+    if costs := host_run.measure_costs(workload.texts_path):
+        save_result(output_directory, costs)
 
 
 @command.command("check")
@@ -341,20 +217,6 @@ def _reject_options(options: dict[str, Any], reason: str) -> None:
         name = parameter.name or ""
         if name in options and context.get_parameter_source(name) is ParameterSource.COMMANDLINE:
             raise click.UsageError(f"{parameter.opts[0]} {reason}")
-
-
-def _pop_workload(options: dict[str, Any]) -> Workload:
-    names = options.keys() & {field.name for field in fields(Workload)}
-    return Workload(**{name: options.pop(name) for name in names})
-
-
-def _pop_fault_config(options: dict[str, Any], workload: Workload) -> "FaultConfig":
-    from venire.cluster.bench.faults import FaultConfig
-
-    values = {field.name: options.pop(field.name) for field in fields(FaultConfig)}
-    if workload.scenario == "idle":
-        values = {name: value or 0.0 for name, value in values.items()}
-    return FaultConfig(**{name: value for name, value in values.items() if value is not None})
 
 
 def _build_schedule(workload: Workload, start_time_s: float) -> Schedule:

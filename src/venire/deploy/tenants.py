@@ -75,6 +75,22 @@ class TenantAdministrator:
 
         return self._edit_tenants(add_key)[0]
 
+    def create_tenants(self, names: list[str], *, requests_per_minute: int | None) -> list[str]:
+        """Add new tenants in one change, and return a key of each."""
+        api_keys = [generate_api_key() for _ in names]
+        added = [
+            Tenant(name, parse_tenant_id(key), [_build_key_record(key)], requests_per_minute)
+            for name, key in zip(names, api_keys, strict=True)
+        ]
+
+        def add_tenants(tenants: list[Tenant]) -> None:
+            if used_names := {tenant.name for tenant in tenants}.intersection(names):
+                raise TenantsError(f"the network already has a tenant named {min(used_names)!r}")
+            tenants += added
+
+        self._edit_tenants(add_tenants)
+        return api_keys
+
     def add_first_tenant(self, tenant_name: str, api_key: str) -> None:
         """Register a key that was generated before the network ran, if it never had a tenant."""
         if not self._had_files and self._network.fetch_tenants() is None:

@@ -25,9 +25,9 @@ def submit_bulk(
     start_s = schedule.compute_timed_offset(START_FRACTION)
 
     async def submit_texts() -> None:
-        network = config.client
+        network, api_key = config.client, config.create_key_selector().select_key(id_prefix)
         async with AsyncClient(
-            network.gateway_urls, network.api_key, network.genesis_path, ca_path=network.ca_path
+            network.gateway_urls, api_key, network.genesis_path, ca_path=network.ca_path
         ) as client:
             await asyncio.sleep(schedule.measure_delay(start_s))
             replies = await client.infer_many(

@@ -55,7 +55,7 @@ def check_results(
     directory: Path,
     model_paths: Sequence[Path],
     *,
-    other_api_key: str | None = None,
+    other_api_keys: Sequence[str] = (),
 ) -> CheckResult:
     """Check the replies and the nodes that `directory` describes, and save the result there."""
     reply_directories = results.list_reply_directories(directory)
@@ -83,7 +83,7 @@ def check_results(
             _load_checker,
             log_directories[longest_url],
             client.genesis_path,
-            frozenset(map(parse_tenant_id, filter(None, (client.api_key, other_api_key)))),
+            frozenset(map(parse_tenant_id, filter(None, (client.api_key, *other_api_keys)))),
             *model_paths,
         )
         findings = list(executor.map(partial(_check_replies, load_checker), reply_directories))
@@ -97,12 +97,16 @@ def check_results(
         counts.update(finding.counts)
     violations = [violation for finding in findings for violation in finding.violations]
     last_round = max((finding.last_round for finding in findings), default=0)
+    indices = logs[longest_url].invite_indices
     result = CheckResult(
         counts=dict(counts),
         violations=violations[:_MAX_LISTED_REPLY_VIOLATION_COUNT]
         + check_log_agreement(logs, last_round=last_round)
         + sanctions.violations,
         unevicted_names=sanctions.unevicted_names,
+        invite_indices={
+            key: indices[key] for key in indices.keys() & {node.public_key for node in nodes}
+        },
     )
     results.save_result(directory, result, file_stem="all")
     return result

@@ -154,11 +154,12 @@ class ConnectionPool:
         self._url = url = urlsplit(gateway_url)
         self._connector = connector
         self._path = f"{url.path.rstrip('/')}/v1/requests".encode()
+        self._api_key = api_key
         self._head = (
             f"HTTP/1.1\r\nHost: {url.netloc}\r\n"
-            f"Authorization: Bearer {api_key}\r\nContent-Type: application/json\r\n"
+            "Content-Type: application/json\r\nAuthorization: Bearer "
         ).encode()
-        self._probe = b"GET %b/healthz %b\r\n" % (url.path.rstrip("/").encode(), self._head)
+        self._probe = self._build_get(url.path.rstrip("/").encode() + b"/healthz", api_key)
         self._idle_times_s: OrderedDict[_Connection, float] = OrderedDict()
         self._unopened_count = initial_size
         self._max_size = max_size
@@ -167,14 +168,21 @@ class ConnectionPool:
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._open_connections()
 
-    def post_request(self, body: bytes, handle_response: ResponseHandler) -> Exchange:
-        fields = (self._path, self._head, len(body), body)
-        message = b"POST %b %bContent-Length: %d\r\n\r\n%b" % fields
+    def post_request(
+        self, body: bytes, handle_response: ResponseHandler, api_key: str | None = None
+    ) -> Exchange:
+        fields = (self._path, self._head, (api_key or self._api_key).encode(), len(body), body)
+        message = b"POST %b %b%b\r\nContent-Length: %d\r\n\r\n%b" % fields
         return self._start_exchange(Exchange(message, handle_response))
 
-    def get_request(self, encoded_id: bytes, handle_response: ResponseHandler) -> Exchange:
-        message = b"GET %b/%b %b\r\n" % (self._path, encoded_id, self._head)
+    def get_request(
+        self, encoded_id: bytes, handle_response: ResponseHandler, api_key: str
+    ) -> Exchange:
+        message = self._build_get(b"%b/%b" % (self._path, encoded_id), api_key)
         return self._start_exchange(Exchange(message, handle_response))
+
+    def _build_get(self, path: bytes, api_key: str) -> bytes:
+        return b"GET %b %b%b\r\n\r\n" % (path, self._head, api_key.encode())
 
     def _start_exchange(self, exchange: Exchange) -> Exchange:
         while self._idle_times_s:

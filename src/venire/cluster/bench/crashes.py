@@ -1,9 +1,8 @@
 """Kills one process of each operator role at once, including the leader of the log."""
 
 import asyncio
-import random
 import signal
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from threading import Event
 from typing import Final
 
@@ -21,10 +20,8 @@ _STATUS_TIMEOUT_S: Final = 2.0
 
 def check_redundancy(cluster: LocalCluster) -> None:
     network = cluster.settings.network
-    if network is None or (
-        min(network.gateway_count, network.signer_count, network.log_member_count) < 3
-    ):
-        raise BenchError("failover needs a local network with etcd, 3 gateways and 3 signers")
+    if network and min(network.gateway_count, network.signer_count, network.log_member_count) < 3:
+        raise BenchError("failover needs a network with etcd, 3 gateways and 3 signers")
 
 
 def open_member_channel(cluster: LocalCluster, name: str) -> MemberChannel:
@@ -43,18 +40,19 @@ async def find_log_leader(cluster: LocalCluster, names: list[str]) -> str:
 
 
 def crash_operator_processes(cluster: LocalCluster, schedule: Schedule, stop: Event) -> FaultCounts:
-    """The processes stay dead: `venire cluster start` restarts them."""
+    """Kill whichever of gateway-0, signer-0 and the log's leader `cluster` runs. They stay dead."""
     processes = [process for process in cluster.list_processes() if process.pid]
-    gateways, signers, members = (
-        [process.name for process in processes if process.role == role]
-        for role in ("gateway", "signer", "log")
-    )
-    if stop.wait(schedule.measure_delay(schedule.compute_timed_offset(_CRASH_FRACTION))):
+    names = [process.name for process in processes if process.name in ("gateway-0", "signer-0")]
+    members = [process.name for process in processes if process.role == "log"]
+    offset_s = schedule.compute_timed_offset(_CRASH_FRACTION)
+    # Every machine looks for the leader before any machine kills it.
+    stop.wait(schedule.measure_delay(offset_s - _STATUS_TIMEOUT_S))
+    # In a fleet, another machine may run the leader.
+    with nullcontext() if cluster.settings.network else suppress(BenchError):
+        names.append(asyncio.run(find_log_leader(cluster, members)))
+    if stop.wait(schedule.measure_delay(offset_s)):
         return FaultCounts(counts={})
-    leader = asyncio.run(find_log_leader(cluster, members))
+    send_signal = cluster.processes.send_signal
     return FaultCounts(
-        counts={
-            f"kills_of_{name}": int(cluster.processes.send_signal(name, signal.SIGKILL))
-            for name in (random.choice(gateways), random.choice(signers), leader)
-        }
+        counts={f"kills_of_{name}": int(send_signal(name, signal.SIGKILL)) for name in names}
     )

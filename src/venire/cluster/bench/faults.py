@@ -2,7 +2,7 @@
 
 import math
 import signal
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -66,6 +66,8 @@ class FaultMix:
         )
         self._replacements_per_s = _REPLACEMENT_SHARE_PER_MINUTE * len(self._nodes) / 60
         self._counts = dict.fromkeys(("pauses", "leaves", "joins", "eviction_replacements"), 0)
+        # By node name: the offsets of each pause's start and end.
+        self.pauses_s = defaultdict[str, list[tuple[float, float]]](list)
 
     def run(self, schedule: Schedule, stop: Event) -> FaultCounts:
         """Inject faults until `schedule` ends or `stop` is set. No node stays paused."""
@@ -92,6 +94,7 @@ class FaultMix:
                     if name not in resume_offsets_s and send_signal(name, signal.SIGSTOP):
                         resume_offsets_s[name] = now_s + self._config.draw_pause_s(self._random)
                         self._counts["pauses"] += 1
+                        self.pauses_s[name].append((now_s, resume_offsets_s[name]))
                 for name in due_names:
                     send_signal(name, signal.SIGCONT)
                     del resume_offsets_s[name]

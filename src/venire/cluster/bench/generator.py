@@ -10,7 +10,7 @@ from functools import partial
 from heapq import heappop, heappush
 from pathlib import Path
 from random import Random
-from typing import Final
+from typing import Final, Protocol
 
 import msgspec
 import uvloop
@@ -21,6 +21,7 @@ from venire.client.hedge_policy import HEDGE_DELAY_S, SILENCE_TIMEOUT_S, HedgePo
 from venire.cluster.bench.connections import CONNECTION_ERROR, ConnectionPool, Connector, Exchange
 from venire.cluster.bench.results import Outcome, Samples, save_replies, save_result
 from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.tenants import KeySelector
 from venire.cluster.bench.texts import derive_text, load_texts
 from venire.protocol.api import Submission
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
@@ -49,6 +50,9 @@ def generate_id_prefix() -> str:
 @dataclass(frozen=True, kw_only=True)
 class LoadConfig:
     client: ClientConfig
+    # The tenants that share the load in place of the client's, busiest first.
+    api_keys: tuple[str, ...] = ()
+    call_size: int = 0  # The items per call of a `BulkLoadGenerator`.
     texts_path: Path | None = None
     # If set, each text is repeated or cut to this size.
     text_size_bytes: int | None = None
@@ -62,10 +66,21 @@ class LoadConfig:
     hedge_delay_s: float = HEDGE_DELAY_S
     request_timeout_s: float = DEFAULT_DEADLINE_MS / 1000 + 3
 
+    def create_key_selector(self) -> KeySelector:
+        return KeySelector(self.api_keys or [self.client.api_key])
+
 
 def list_arrivals(config: LoadConfig, schedule: Schedule, rate_share: float) -> list[float]:
     """The ID prefix is the seed, so that another process can derive the same offsets."""
     return schedule.generate_arrivals(Random(config.id_prefix), rate_share=rate_share)
+
+
+class Generator(Protocol):
+    def __init__(self, config: LoadConfig, schedule: Schedule, *, rate_share: float) -> None: ...
+
+    async def run(self) -> None: ...
+
+    def save_results(self, directory: Path) -> None: ...
 
 
 class _Status(msgspec.Struct):
@@ -77,6 +92,7 @@ class LoadGenerator:
         self._config = config
         self._schedule = schedule
         self._texts = load_texts(config.texts_path)
+        self._key_selector = config.create_key_selector()
         client = config.client
         connector = Connector(client)
         pool_size = round(config.connection_count * rate_share / len(client.gateway_urls))
@@ -170,7 +186,8 @@ class LoadGenerator:
         request_id, text = self._build_request(index)
         body = msgspec.json.encode(Submission(request_id, text, self._config.deadline_ms))
         handle_response = partial(self._handle_response, index, gateway_index)
-        exchange = self._pools[gateway_index].post_request(body, handle_response)
+        api_key = self._key_selector.select_key(request_id)
+        exchange = self._pools[gateway_index].post_request(body, handle_response, api_key)
         attempts.append((gateway_index, exchange))
         due_s = now_s + self._config.silence_timeout_s
         heappush(self._retry_timers, (due_s, index, len(attempts)))
@@ -245,10 +262,14 @@ def _read_outcome(body: bytes) -> Outcome:
 
 
 def generate_load(
-    config: LoadConfig, schedule: Schedule, rate_share: float, directory: Path
+    config: LoadConfig,
+    schedule: Schedule,
+    rate_share: float,
+    directory: Path,
+    generator_type: type[Generator] = LoadGenerator,
 ) -> None:
-    async def run_generator() -> LoadGenerator:
-        generator = LoadGenerator(config, schedule, rate_share=rate_share)
+    async def run_generator() -> Generator:
+        generator = generator_type(config, schedule, rate_share=rate_share)
         await generator.run()
         return generator
 

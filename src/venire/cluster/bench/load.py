@@ -12,13 +12,21 @@ import msgspec
 
 from venire.client.config import ClientConfig
 from venire.cluster.bench.bulk import START_FRACTION, submit_bulk
+from venire.cluster.bench.bulk_generator import BulkLoadGenerator
 from venire.cluster.bench.concurrency import run_process, run_threads
 from venire.cluster.bench.counters import record_counters
-from venire.cluster.bench.generator import LoadConfig, generate_id_prefix, generate_load
+from venire.cluster.bench.generator import (
+    LoadConfig,
+    LoadGenerator,
+    generate_id_prefix,
+    generate_load,
+)
 from venire.cluster.bench.polling import poll_requests
 from venire.cluster.bench.results import save_result
 from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Phase, Schedule
+from venire.cluster.bench.tenants import NO_TENANT_KEYS, TenantKeys
+from venire.cluster.bench.tracing import record_traces
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 
 # If every request lasts until its timeout, a process then stays below 20,000 open files.
@@ -34,10 +42,13 @@ def run_load(
     directory: Path,
     stop: Event,
     *,
-    other_api_key: str | None = None,
+    keys: TenantKeys = NO_TENANT_KEYS,
+    records_gateways: bool = True,
 ) -> None:
     config = LoadConfig(
         client=client,
+        api_keys=keys.timed,
+        call_size=workload.call_size,
         texts_path=workload.texts_path,
         connection_count=workload.count_connections(is_background=False),
     )
@@ -45,11 +56,14 @@ def run_load(
     jobs = _list_generator_jobs(configs, schedule, directory)
     if workload.polls_per_minute:
         jobs.append(partial(poll_requests, configs, schedule, workload.polls_per_minute, directory))
-    if other_api_key:
-        config = replace(config, client=msgspec.structs.replace(client, api_key=other_api_key))
+    if keys.background:
+        client_as_other = msgspec.structs.replace(client, api_key=keys.background)
+        config = replace(config, client=client_as_other, api_keys=())
     jobs += _list_background_jobs(config, workload, schedule, directory)
     parts: list[Callable[[Event], None]] = [partial(run_process, job) for job in jobs]
-    parts.append(lambda stop: save_result(directory, record_counters(client, schedule, stop)))
+    if records_gateways:
+        parts.append(lambda stop: save_result(directory, record_counters(client, schedule, stop)))
+        parts.append(lambda stop: save_result(directory, record_traces(client, schedule, stop)))
     run_threads(parts, stop)
 
 
@@ -64,8 +78,10 @@ def _split_load(
 def _list_generator_jobs(
     configs: list[LoadConfig], schedule: Schedule, directory: Path
 ) -> list[Callable[[], None]]:
+    generator_type = BulkLoadGenerator if configs[0].call_size else LoadGenerator
     return [
-        partial(generate_load, config, schedule, 1 / len(configs), directory) for config in configs
+        partial(generate_load, config, schedule, 1 / len(configs), directory, generator_type)
+        for config in configs
     ]
 
 
@@ -76,6 +92,7 @@ def _list_background_jobs(
     config = replace(
         config,
         is_background=True,
+        call_size=0,
         connection_count=workload.count_connections(is_background=True),
         text_size_bytes=workload.background_text_size_bytes,
         deadline_ms=workload.background_deadline_ms,

@@ -18,9 +18,10 @@ from venire.cluster.bench.faults import FaultConfig
 from venire.cluster.bench.host import HostRun
 from venire.cluster.bench.load import run_load
 from venire.cluster.bench.report import Report, build_report
-from venire.cluster.bench.results import BenchError
+from venire.cluster.bench.results import BenchError, save_result
 from venire.cluster.bench.scenarios import Workload
 from venire.cluster.bench.schedule import Schedule
+from venire.cluster.bench.tenants import create_tenants
 from venire.cluster.bench.texts import load_texts
 from venire.cluster.launcher import LocalCluster
 from venire.model.weights import DEFAULT_MODEL_PATH
@@ -34,7 +35,7 @@ _CONNECTIONS_PER_PROCESS: Final = 15_000
 _CORES_PER_PROCESS: Final = 6
 
 
-def _estimate_start_delay_s(workload: Workload) -> float:
+def estimate_start_delay_s(workload: Workload) -> float:
     count = sum(workload.count_connections(is_background=value) for value in (False, True))
     core_count = _CORES_PER_PROCESS * max(count / _CONNECTIONS_PER_PROCESS, 1)
     core_count = min(core_count, len(os.sched_getaffinity(0)))
@@ -74,14 +75,12 @@ def run_benchmark(
         model_path = shutil.copyfile(DEFAULT_MODEL_PATH, directory / DEFAULT_MODEL_PATH.name)
         host_run = HostRun(cluster, faults, scenario=workload.scenario)
         client = load_client_config(cluster.config_path)
-        other_api_key = None
-        if workload.is_other_tenant or workload.scenario == "noisy-tenant":
-            other_api_key = cluster.tenants.create_api_key("background")
+        keys = create_tenants(cluster, workload)
         schedule = Schedule(
-            start_time_s=time.time() + _estimate_start_delay_s(workload), phases=phases
+            start_time_s=time.time() + estimate_start_delay_s(workload), phases=phases
         )
         parts = [
-            partial(run_load, client, workload, schedule, directory, other_api_key=other_api_key),
+            partial(run_load, client, workload, schedule, directory, keys=keys),
             partial(host_run.run, schedule, directory, start_duration_s=start_duration_s),
         ]
         run_threads(parts, Event())
@@ -89,6 +88,10 @@ def run_benchmark(
             client,
             directory,
             [model_path, *cluster.layout.model_directory.glob("*.model")],
-            other_api_key=other_api_key,
+            other_api_keys=keys.list_keys(),
         )
+        if cluster_directory is None:
+            cluster.down()
+        if costs := host_run.measure_costs(workload.texts_path):
+            save_result(directory, costs)
         return build_report([directory])

@@ -28,6 +28,7 @@ def poll_requests(
     """Read the requests of the first generator of `configs`, and count the responses by status."""
     client, random, counts = configs[0].client, Random(), Counter[str]()
     offsets_s = list_arrivals(configs[0], schedule, 1 / len(configs))
+    key_selector = configs[0].create_key_selector()
 
     def count_response(status: int, body: bytes) -> None:
         counts[f"polls_with_status_{status}"] += 1
@@ -43,7 +44,8 @@ def poll_requests(
             while poll_count < now_s * polls_per_minute / 60:
                 index = bisect(offsets_s, now_s - random.uniform(0, _MAX_AGE_S))
                 request_id = f"{configs[0].id_prefix}-{index}"
-                random.choice(pools).get_request(request_id.encode(), count_response)
+                api_key = key_selector.select_key(request_id)
+                random.choice(pools).get_request(request_id.encode(), count_response, api_key)
                 poll_count += 1
             await asyncio.sleep(_INTERVAL_S)
         save_result(directory, FaultCounts(counts=dict(counts)))

@@ -20,6 +20,7 @@ class LogSummary:
     epoch_hashes: list[bytes] = field(default_factory=list)
     settled_inputs: set[tuple[int, bytes]] = field(default_factory=set)
     evicted_keys: set[bytes] = field(default_factory=set)
+    invite_indices: dict[bytes, int] = field(default_factory=dict)  # By public key.
 
 
 def _hash_record(record: PublicRound | EpochRecord) -> bytes:
@@ -27,7 +28,10 @@ def _hash_record(record: PublicRound | EpochRecord) -> bytes:
 
 
 def summarize_log(rounds: Iterable[PublicRound], epochs: Iterable[EpochRecord]) -> LogSummary:
-    summary = LogSummary(epoch_hashes=list(map(_hash_record, epochs)))
+    summary = LogSummary()
+    for record in epochs:
+        summary.epoch_hashes.append(_hash_record(record))
+        summary.invite_indices.update(zip(record.added_keys, record.added_indices, strict=False))
     for public_round in rounds:
         summary.round_hashes.append(_hash_record(public_round))
         for entry in (logged.entry for logged in public_round.entries if logged.is_valid):

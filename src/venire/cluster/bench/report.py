@@ -3,7 +3,8 @@
 import math
 import operator
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from statistics import fmean, pstdev
 from typing import TypeVar
@@ -12,10 +13,13 @@ from msgspec import Struct
 
 from venire.cluster.bench import results
 from venire.cluster.bench.counters import STAGE_PREFIX, sum_phase_counters
+from venire.cluster.bench.limit import LimitReport, build_limit_report
+from venire.cluster.bench.machines import MachineReport, build_machine_report, compute_cores
 from venire.cluster.bench.results import BenchError, iterate_results
 from venire.cluster.bench.scenarios import OVERLOAD_PHASE_NAMES
 from venire.cluster.bench.schedule import Schedule
 from venire.cluster.bench.statistics import SampleTable, WindowStatistics
+from venire.cluster.bench.tracing import TraceSummary, count_excluded_members, summarize_traces
 from venire.cluster.bench.usage import BENCH_ROLE
 
 Number = TypeVar("Number", int, float)
@@ -24,6 +28,7 @@ Number = TypeVar("Number", int, float)
 class BatchStatistics(Struct, kw_only=True):
     """Means over the gateways that ran for the whole phase."""
 
+    batch_count: int
     batches_per_second: float
     batch_size: float
     commits_per_batch: float
@@ -47,6 +52,12 @@ class PhaseReport(Struct, kw_only=True):
     cpu_ms_per_answer: dict[str, float]
     role_cores: dict[str, float]
     machine_cores: dict[str, float]
+    machines: list[MachineReport]
+    # None unless every machine has measured the model and the span of every batch.
+    limit: LimitReport | None
+    traces: dict[str, TraceSummary]
+    # Means over samples of the gateways' commits.
+    excluded_members: dict[str, float]
 
 
 class BulkReport(Struct, kw_only=True):
@@ -104,14 +115,20 @@ def build_report(directories: Sequence[Path]) -> Report:
         raise BenchError("the directories hold runs with different start times or durations")
     table = SampleTable(samples)
     submissions = list(iterate_results(directories, results.BulkResult))
+    checks = list(iterate_results(directories, results.CheckResult))
+    activities = list(iterate_results(directories, results.NodeActivity))
     phases = _build_phase_reports(
         directories,
         samples[0].schedule,
         table,
         SampleTable(background) if background else None,
         submissions,
+        partial(
+            count_excluded_members,
+            nodes=[node for activity in activities for node in activity.nodes],
+            indices={key: index for check in checks for key, index in check.invite_indices.items()},
+        ),
     )
-    checks = list(iterate_results(directories, results.CheckResult))
     check_counts = Counter(_sum_by_key(check.counts for check in checks))
     violations = [violation for check in checks for violation in check.violations]
     reply_count = sum(submission.request_count for submission in submissions) + sum(
@@ -141,7 +158,7 @@ def build_report(directories: Sequence[Path]) -> Report:
         ],
         overload=_build_overload_report(phases, table),
         retry_count=sum(part.retry_count for part in samples),
-        nodes=_build_node_report(list(iterate_results(directories, results.NodeActivity))),
+        nodes=_build_node_report(activities),
         fault_counts=_sum_by_key(part.counts for part in faults),
         mean_certificate_size_bytes=certificate_bytes / max(check_counts["verified_answers"], 1),
         check_counts=dict(check_counts),
@@ -192,13 +209,7 @@ def _compute_cores(
     series: Iterable[list[dict[str, float]]], phase_index: int, duration_s: float
 ) -> dict[str, float]:
     """Return the mean cores used in one phase, from each machine's cumulative CPU times."""
-    return _sum_by_key(
-        {
-            key: (time_s - snapshots[phase_index].get(key, 0)) / duration_s
-            for key, time_s in sorted(snapshots[phase_index + 1].items())
-        }
-        for snapshots in series
-    )
+    return _sum_by_key(compute_cores(snapshots, phase_index, duration_s) for snapshots in series)
 
 
 def _build_phase_reports(
@@ -207,10 +218,16 @@ def _build_phase_reports(
     table: SampleTable,
     background: SampleTable | None,
     submissions: Sequence[results.BulkResult],
+    count_excluded: Callable[[list[results.ExcludedSample]], dict[str, float]],
 ) -> list[PhaseReport]:
-    usages = list(iterate_results(directories, results.MachineUsage))
+    usages = sorted(
+        iterate_results(directories, results.MachineUsage), key=lambda usage: usage.name
+    )
+    costs = {item.name: item for item in iterate_results(directories, results.MachineCosts)}
     # Every load machine records the same gateways.
     counters = next(iterate_results(directories, results.GatewayCounters), None)
+    no_traces = results.GatewayTraces(traces=[], excluded_samples=[])
+    recorded = next(iterate_results(directories, results.GatewayTraces), no_traces)
     if any(len(usage.role_cpu_s) != len(schedule.phases) + 1 for usage in usages):
         raise BenchError("the faults and the load ran with different numbers of phases")
     reports = []
@@ -228,13 +245,23 @@ def _build_phase_reports(
             cores["network"] = sum(cores.values()) - cores[BENCH_ROLE]
             cores["operator"] = cores["network"] - cores.get("node", 0)
         totals = sum_phase_counters(counters, index) if counters else {}
+        machines = [
+            build_machine_report(usage, costs.get(usage.name), index, phase.duration_s)
+            for usage in usages
+        ]
+        goodput_per_minute = 60 * answer_count / phase.duration_s
+        traces = [
+            trace
+            for trace in recorded.traces
+            if start_s <= trace.time_ms / 1000 - schedule.start_time_s < end_s
+        ]
         report = PhaseReport(
             name=phase.name,
             requests=requests,
             timeline=table.build_timeline(start_s, end_s),
             slowest_window=table.find_slowest_window(start_s, end_s),
             background=background.summarize_window(start_s, end_s) if background else None,
-            goodput_per_minute=60 * answer_count / phase.duration_s,
+            goodput_per_minute=goodput_per_minute,
             batches=_build_batch_statistics(totals, phase.duration_s) if totals else None,
             cpu_ms_per_answer={
                 role: 1000 * core_count * phase.duration_s / max(answer_count, 1)
@@ -244,6 +271,12 @@ def _build_phase_reports(
             machine_cores=_compute_cores(
                 (usage.machine_cpu_s for usage in usages), index, phase.duration_s
             ),
+            machines=machines,
+            limit=build_limit_report(machines, costs, traces, goodput_per_minute),
+            traces=summarize_traces(traces),
+            excluded_members=count_excluded(
+                [item for item in recorded.excluded_samples if start_s <= item.offset_s < end_s]
+            ),
         )
         reports.append(report)
     return reports
@@ -251,6 +284,7 @@ def _build_phase_reports(
 
 def _build_batch_statistics(totals: Mapping[str, float], duration_s: float) -> BatchStatistics:
     return BatchStatistics(
+        batch_count=int(totals["batches"]),
         batches_per_second=totals["batches"] / duration_s,
         batch_size=totals["requests"] / totals["batches"],
         commits_per_batch=totals["commits"] / totals["batches"],
@@ -287,12 +321,9 @@ def _build_overload_report(phases: list[PhaseReport], table: SampleTable) -> Ove
 
 
 def _build_node_report(activities: Sequence[results.NodeActivity]) -> NodeReport | None:
-    nodes = [node for activity in activities for node in activity.nodes]
-    if not nodes:
+    if not any(activity.nodes for activity in activities):
         return None
-    vote_counts = [
-        node.vote_count for node in nodes if node.vote_count is not None and not node.strategy
-    ] or [0]
+    vote_counts = [count for item in activities for count in item.list_honest_vote_counts()] or [0]
     pss_sizes_bytes = [size for activity in activities for size in activity.pss_sizes_bytes] or [0]
     return NodeReport(
         start_duration_s=activities[0].start_duration_s,

@@ -5,13 +5,14 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from venire.cluster.bench.schedule import Schedule
 from venire.errors import VenireError
+from venire.gateway.monitoring.traces import BatchTrace
 
 
 class BenchError(VenireError):
@@ -41,7 +42,7 @@ class Samples(Result, kw_only=True):
     outcomes: bytes
     retry_count: int
     is_background: bool = False
-    # The part of each lag before the request had to wait for a connection. Absent in 0.2.0.
+    # The part of each lag before the request had to wait for a connection. Empty for bulk calls.
     loop_lags_s: list[float] = []
 
 
@@ -62,10 +63,49 @@ class GatewayCounters(Result, kw_only=True):
     snapshots: list[dict[str, dict[str, float]]]
 
 
+class ExcludedSample(NamedTuple):
+    offset_s: float  # Of the commit.
+    bitmap: bytes
+
+
+class GatewayTraces(Result, kw_only=True):
+    traces: list[BatchTrace]
+    excluded_samples: list[ExcludedSample]
+
+
 class MachineUsage(Result, kw_only=True):
     # Cumulative CPU seconds at each phase boundary, by role and by state of the machine.
     role_cpu_s: list[dict[str, float]]
     machine_cpu_s: list[dict[str, float]]
+    name: str = ""
+    roles: tuple[str, ...] = ()  # Except "node".
+    node_count: int = 0
+    mean_vote_count: float = 0.0  # Of the honest nodes that ran throughout.
+    core_count: int = 0
+    # What the honest nodes of an emulated pool can run, without the paused share.
+    emulated_segments_per_s: float = 0.0
+
+
+class UnitCosts(Struct, kw_only=True):
+    """CPU times with all cores busy, and the mean sizes of one request."""
+
+    # Of one segment of one request.
+    dot_products_s: float
+    kernel_s: float
+    root_s: float
+    decryption_s_per_byte: float
+    transfer_s_per_byte: float  # At both ends.
+    signature_s: float
+    verification_s: float  # Of all signatures of a batch.
+    text_size_bytes: float
+    activation_size_bytes: float  # Compressed.
+
+
+class MachineCosts(Result, kw_only=True):
+    name: str
+    model_id: bytes
+    span: int
+    units: UnitCosts
 
 
 class NodeSummary(Struct, kw_only=True):
@@ -76,12 +116,17 @@ class NodeSummary(Struct, kw_only=True):
     vote_count: int | None
     # Each (segment index, input root) for which it signed a wrong output.
     forgeries: set[tuple[int, bytes]]
+    pauses_s: list[tuple[float, float]] = []  # The offsets of each pause's start and end.
 
 
 class NodeActivity(Result, kw_only=True):
     nodes: list[NodeSummary]
     pss_sizes_bytes: list[int]
     start_duration_s: float | None
+
+    def list_honest_vote_counts(self) -> list[int]:
+        counts = (node.vote_count for node in self.nodes if not node.strategy)
+        return [count for count in counts if count is not None]
 
 
 class FaultCounts(Result, kw_only=True):
@@ -92,6 +137,7 @@ class CheckResult(Result, kw_only=True):
     counts: dict[str, int]
     violations: list[str]
     unevicted_names: list[str]
+    invite_indices: dict[bytes, int] = {}  # Of the directory's nodes, by public key.
 
 
 ResultT = TypeVar("ResultT", bound=Result)

@@ -1,6 +1,7 @@
 """The workloads that the benchmark can run."""
 
-from dataclasses import dataclass
+import dataclasses
+import math
 from pathlib import Path
 from typing import Final
 
@@ -32,7 +33,7 @@ _OVERLOAD_WAIT_S: Final = DEFAULT_DEADLINE_MS / 1000
 _MAX_DEFAULT_CONNECTION_COUNT: Final = 75_000
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclasses.dataclass(frozen=True, kw_only=True)
 class Workload:
     scenario: str = "steady"
     rates_per_minute: tuple[float, ...] = ()
@@ -43,15 +44,32 @@ class Workload:
     process_count: int | None = None
     connection_count: int | None = None
     polls_per_minute: float = 0
+    # Unless 0, the timed load consists of calls to /v1/bulk with this many items.
+    call_size: int = 0
+    # Of the timed load. The limit is each tenant's, in requests per minute.
+    tenant_count: int = 1
+    tenant_rate_limit: int | None = None
     # Of the load beside the timed one, in the scenarios bulk, burst and noisy-tenant.
     is_other_tenant: bool = False
     background_rate_per_minute: float = 1_000_000
     background_text_size_bytes: int | None = None
     background_deadline_ms: int | None = None
 
+    def split_load(self, part_count: int) -> "Workload":
+        """Return what each of `part_count` load generators offers."""
+        rates = self.rates_per_minute or SCENARIO_DEFAULTS[self.scenario][:1]
+        return dataclasses.replace(
+            self,
+            rates_per_minute=tuple(rate / part_count for rate in rates),
+            bulk_request_count=math.ceil(self.bulk_request_count / part_count),
+            connection_count=self.connection_count and self.connection_count // part_count,
+            polls_per_minute=self.polls_per_minute / part_count,
+            background_rate_per_minute=self.background_rate_per_minute / part_count,
+        )
+
     def count_connections(self, *, is_background: bool) -> int:
         """Return how many connections a load opens in advance, like a long-running service."""
-        if is_background and self.scenario != "noisy-tenant":
+        if self.scenario != "noisy-tenant" if is_background else self.call_size:
             return 0
         is_overload = is_background or self.scenario == "overload"
         if self.connection_count is not None and (is_overload or self.scenario != "noisy-tenant"):
@@ -67,6 +85,8 @@ class Workload:
         default_rate, default_duration_s = SCENARIO_DEFAULTS[self.scenario]
         if len(self.rates_per_minute) > 1 and self.scenario != "steady":
             raise BenchError(f"scenario {self.scenario!r} takes one rate; 'steady' takes several")
+        if self.call_size and self.polls_per_minute:
+            raise BenchError("--polls reads single requests, so it cannot be used with --call-size")
         phases = []
         for rate in self.rates_per_minute or [default_rate]:
             phase = Phase(

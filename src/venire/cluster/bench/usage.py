@@ -3,7 +3,8 @@
 import os
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from threading import Event
 from typing import Final
 
@@ -24,8 +25,30 @@ def _read_cpu_time_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)
 
 
+def list_cores(processes: Iterable[ProcessStatus]) -> list[int]:
+    """Return the cores on which this process or any of `processes` may run."""
+    cores = os.sched_getaffinity(0)
+    for pid in filter(None, (process.pid for process in processes)):
+        with suppress(ProcessLookupError):
+            cores |= os.sched_getaffinity(pid)
+    return sorted(cores)
+
+
+def read_machine_times_s(cores: Sequence[int]) -> dict[str, float]:
+    all_times = psutil.cpu_times(percpu=True)
+    rows = [all_times[core] for core in cores]
+    return {
+        "user": sum(times.user + times.nice for times in rows),
+        "system": sum(times.system + times.irq + times.softirq for times in rows),
+        "iowait": sum(times.iowait for times in rows),
+        "idle": sum(times.idle for times in rows),
+        "steal": sum(times.steal for times in rows),
+    }
+
+
 class CpuMonitor:
-    def __init__(self, processes: Iterable[ProcessStatus]) -> None:
+    def __init__(self, processes: Sequence[ProcessStatus]) -> None:
+        self.cores = list_cores(processes)
         self._roles = {os.getpid(): BENCH_ROLE}
         for process in processes:
             self.add_process(process)
@@ -36,8 +59,8 @@ class CpuMonitor:
         if process.pid is not None:
             self._roles[process.pid] = process.role
 
-    def run(self, schedule: Schedule, stop: Event) -> MachineUsage:
-        usage = MachineUsage(role_cpu_s=[], machine_cpu_s=[])
+    def run(self, usage: MachineUsage, schedule: Schedule, stop: Event) -> MachineUsage:
+        """Append a snapshot to `usage` at each phase boundary, and return it."""
         stop.wait(schedule.measure_delay(-_SAMPLE_INTERVAL_S))
         self._add_children()
         for boundary_s in schedule.list_boundaries():
@@ -48,7 +71,7 @@ class CpuMonitor:
             stop.wait(delay_s)
             self._sample_processes()
             usage.role_cpu_s.append(dict(self._totals_s))
-            usage.machine_cpu_s.append(_read_machine_times_s())
+            usage.machine_cpu_s.append(read_machine_times_s(self.cores))
         return usage
 
     def _add_children(self) -> None:
@@ -67,13 +90,3 @@ class CpuMonitor:
                 del self._roles[pid]
             else:
                 self._totals_s[role] += self._cpu_times_s[pid] - previous_s
-
-
-def _read_machine_times_s() -> dict[str, float]:
-    times = psutil.cpu_times()
-    return {
-        "user": times.user + times.nice,
-        "system": times.system + times.irq + times.softirq,
-        "idle": times.idle + times.iowait,
-        "steal": times.steal,
-    }
