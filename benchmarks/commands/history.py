@@ -121,8 +121,8 @@ class BatchFactory:
                 data,
             )
             for data in (
-                keyring.encrypt_inputs([self._tenant_id] * len(keys), texts, rules_version=2),
-                keyring.encrypt_outputs(keys, salts, outputs, rules_version=2),
+                keyring.encrypt_inputs([self._tenant_id] * len(keys), texts),
+                keyring.encrypt_outputs(keys, salts, outputs),
             )
         ]
         return *records, replace(evidence, worker_signatures=signatures)

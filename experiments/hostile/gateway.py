@@ -31,7 +31,7 @@ from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Draw, Evidence, compute_commitment
-from venire.protocol.limits import MAX_DEADLINE_MS, RULES_VERSION, SEGMENT_COUNT
+from venire.protocol.limits import MAX_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.payloads import hash_items
 from venire.protocol.policy import decode_genesis
 from venire.protocol.verifier import Verifier
@@ -152,9 +152,7 @@ class HostileGateway:
         return Request(tenant_id, request_id, text, key, salt, commitment, tree.root)
 
     async def bind_request(self, request, model_id=None):
-        payload = self._keyring.encrypt_inputs(
-            [request.tenant_id], [request.text], rules_version=RULES_VERSION
-        )
+        payload = self._keyring.encrypt_inputs([request.tenant_id], [request.text])
         accept = entries.Accept(
             gateway=HOSTILE_GATEWAY_NAME,
             model_id=model_id or self.model_id,
@@ -268,9 +266,7 @@ class HostileGateway:
 
         results = await asyncio.gather(*map(collect_votes, range(SEGMENT_COUNT)))
         bitmaps, aggregates = zip(*results, strict=True)
-        payload = self._keyring.encrypt_outputs(
-            [request.key], [request.salt], attempt.values[-1], rules_version=RULES_VERSION
-        )
+        payload = self._keyring.encrypt_outputs([request.key], [request.salt], attempt.values[-1])
         evidence = Evidence(
             nonce=attempt.nonce,
             model_id=attempt.model_id,

@@ -2,6 +2,7 @@
 
 import shutil
 
+from tests.api.harness import Caller
 from tests.system.helpers import (
     certify_clause,
     finish_command,
@@ -24,7 +25,12 @@ def check_upgrade(directory, request, check_stored_data, *, rules_version):
         run_command(f"admin restore {role} {role}-backup --config cluster/{role}-0.toml")
     cluster.up()
     check_stored_data(cluster, directory)
-    assert certify_clause(cluster.config_path).certificate.version == rules_version
+    if rules_version == 1:
+        response = Caller(cluster.gateway_urls[0], cluster.api_key).submit_text("new")
+        assert response.status == 503
+        assert "venire admin policy upgrade" in response.decode_json()["detail"]
+    else:
+        assert certify_clause(cluster.config_path).certificate.version == rules_version
 
     options = "--issued-invites 1" if rules_version == 1 else ""
     run_command(f"admin policy upgrade {options} {CONFIG} --operator cluster/operator")

@@ -255,6 +255,7 @@ def test_secret_is_rotated_only_after_every_lost_gateway_is_unlisted(tmp_path, m
     plan, administrator = plan_rollout(tmp_path, monkeypatch, applied, inventory), MagicMock()
     policy = SimpleNamespace(gateways=applied.list_gateway_specs(), signers=(), rules_version=3)
     administrator.network.fetch_policy.return_value = policy
+    administrator.fetch_upgraded_policy.return_value = policy
     administrator.network.fetch_statuses.return_value = [
         SimpleNamespace(
             name="gateway-0", is_ready=True, serving_node_count=4, roster_size=4, member_count=4
@@ -265,8 +266,7 @@ def test_secret_is_rotated_only_after_every_lost_gateway_is_unlisted(tmp_path, m
     monkeypatch.setattr(plan, "_create_administrator", lambda: administrator)
     # A rotation needs a certificate of the new CA for each listed gateway.
     recipient_counts = []
-    monkeypatch.setattr(changes, "replace", MagicMock())
-    monkeypatch.setattr(changes, "check_secret_rotation", MagicMock())
+    monkeypatch.setattr(changes, "load_checked_keyring", MagicMock())
     monkeypatch.setattr(
         changes, "rotate_gateway_secret", lambda _: recipient_counts.append(len(policy.gateways))
     )

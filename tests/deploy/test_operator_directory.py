@@ -30,7 +30,7 @@ def test_new_secret_is_sealed_to_each_unrevoked_key(tmp_path, monkeypatch):
     revoked = x509.load_pem_x509_certificate(chains[0].encode())
     administrator.network.fetch_revoked_serial_numbers.return_value = [revoked.serial_number]
     administrator.network.fetch_statuses.return_value = []
-    administrator.network.fetch_policy.return_value = SimpleNamespace(
+    administrator.fetch_upgraded_policy.return_value = SimpleNamespace(
         rules_version=3, secret_generation=0, gateways=[SimpleNamespace(name="first")]
     )
     monkeypatch.setattr(rotation, "load_checked_keyring", MagicMock())

@@ -14,28 +14,10 @@ def test_rotation_never_activates_a_secret_that_another_directory_delivered(tmp_
     administrator.operator.create_keys()
     gateway = SimpleNamespace(name="gateway-0", secret_count=2, time_ms=0)
     administrator.network.fetch_statuses.return_value = [gateway]
-    administrator.network.fetch_policy.return_value = SimpleNamespace(
+    administrator.fetch_upgraded_policy.return_value = SimpleNamespace(
         rules_version=3, secret_generation=0, gateways=[gateway]
     )
     with pytest.raises(DeploymentError, match="lacks generation 1"):
-        rotate_gateway_secret(administrator)
-    administrator.change_policy.assert_not_called()
-    assert len(read_secrets(administrator.operator.gateway_secret_path)) == 1
-
-
-def test_secret_is_not_rotated_while_a_gateway_cannot_read_the_new_file(tmp_path):
-    administrator = MagicMock(operator=OperatorDirectory(tmp_path))
-    administrator.operator.create_keys()
-    versions = {"gateway-0": 3, "gateway-1": 2}
-    gateways = [
-        SimpleNamespace(name=name, secret_count=1, replica_rules_versions=versions)
-        for name in versions
-    ]
-    administrator.network.fetch_statuses.return_value = gateways
-    administrator.network.fetch_policy.return_value = SimpleNamespace(
-        rules_version=2, secret_generation=0, gateways=gateways, has_gateway=versions.__contains__
-    )
-    with pytest.raises(DeploymentError, match="gateway-1 runs a release before"):
         rotate_gateway_secret(administrator)
     administrator.change_policy.assert_not_called()
     assert len(read_secrets(administrator.operator.gateway_secret_path)) == 1

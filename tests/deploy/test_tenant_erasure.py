@@ -45,7 +45,7 @@ def test_erasure_covers_requests_that_its_first_cutoff_makes_gateways_bind(tmp_p
         wait_out_leases=wait_out_leases,
         fetch_progress=fetch_progress,
     )
-    monkeypatch.setattr("venire.deploy.tenants.load_record_keyring", lambda *_: keyring)
+    monkeypatch.setattr("venire.deploy.tenants.load_checked_keyring", lambda *_: keyring)
     monkeypatch.setattr("venire.deploy.tenants._POLL_INTERVAL_S", 0)
     monkeypatch.setattr("venire.deploy.tenants.time", SimpleNamespace(sleep=advance_time))
     TenantAdministrator(operator, network).erase_tenant("acme")

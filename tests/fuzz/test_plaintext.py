@@ -16,6 +16,7 @@ from tests.gateway.test_tenant_directory import (
     store_tenant,
 )
 from tests.simulation.clients import TENANT
+from tests.support.keyrings import encrypt_items
 from venire.feed.calls import GetUsage
 from venire.feed.records import RateRecord, TokenHold, UsageRecord
 from venire.tenancy.compression import compress_item
@@ -84,7 +85,7 @@ def test_mutated_payloads_stop_no_gateway(seed):
                 payload = encrypt_encoded_items(keyring, items, tenants)
             else:
                 plaintext = mutate_message(msgspec.msgpack.encode(texts), random)
-                payload = keyring.encrypt_items(msgspec.Raw(plaintext))
+                payload = encrypt_items(keyring, msgspec.Raw(plaintext))
             # The repeated ID drops an item, so a payload that is not itemized is resealed.
             request_ids = [f"{step}-{index % 2}" for index in range(3)]
             append_accept(cluster, request_ids, texts, payload, is_itemized=step % 3 < 2)

@@ -1,7 +1,6 @@
 """Deletions and appends that take effect after their 503. gateway-2 is a light gateway."""
 
 import pytest
-from msgspec.structs import replace
 
 from tests.gateway import test_tombstones
 from tests.gateway.test_light import call_gateway
@@ -70,32 +69,6 @@ def test_deletion_that_got_503_may_erase_an_earlier_request(network, monkeypatch
     assert call_gateway(clients, cluster.machines["gateway-0"], "id", "text").has_outcome()
     fail_deletion(cluster, monkeypatch, gateway, passed_count=1)()
     assert_tombstone(network, "id")
-
-
-def test_source_of_an_earlier_release_erases_with_one_call(network, monkeypatch):
-    def handle_as_earlier_release(service, caller, call):
-        if is_ledger_erasure(service, call):
-            calls.append(call)
-            call = replace(call, operation=EraseRequest(call.operation.request_key))
-        handle_call(service, caller, call)
-
-    (cluster, clients), handle_call = network, OperationService.handle_call
-    calls = []
-    assert call_gateway(clients, cluster.machines["gateway-0"], "id", "text").has_outcome()
-    monkeypatch.setattr(OperationService, "handle_call", handle_as_earlier_release)
-    assert delete_requests(cluster, ["id"], "gateway-2") == {None: 1}
-    assert len(calls) == 1
-    assert_tombstone(network, "id")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 ignores keeps_bound_request")
-def test_deletion_that_got_503_from_an_earlier_source_erases_no_later_request(network, monkeypatch):
-    async def erase_as_earlier_release(operations, operation):
-        return await erase_request(operations, EraseRequest(operation.request_key))
-
-    erase_request = LedgerOperations._erase_request
-    monkeypatch.setattr(LedgerOperations, "_erase_request", erase_as_earlier_release)
-    test_deletion_that_got_503_erases_no_later_request(network, monkeypatch, "gateway-2")
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
+from tests.support.keyrings import VersionedKeyring
 from venire.config import ConfigError
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.protocol.merkle import MerkleTree
@@ -20,9 +21,10 @@ OUTPUTS = [b"aaaa", b"bbbb", b"cccc"]
 
 @pytest.mark.parametrize("rules_version", [1, 2])
 def test_payloads_records_and_salts_of_an_old_generation_stay_valid(rules_version):
-    keyring, request = Keyring(bytes(32)), {"request_key": KEYS[0], "text": b"text"}
-    inputs = keyring.encrypt_inputs(TENANT_IDS, TEXTS, rules_version=rules_version)
-    outputs = keyring.encrypt_outputs(KEYS, SALTS, OUTPUTS, rules_version=rules_version)
+    keyring = VersionedKeyring(bytes(32), bytes, rules_version)
+    request = {"request_key": KEYS[0], "text": b"text"}
+    inputs = keyring.encrypt_inputs(TENANT_IDS, TEXTS)
+    outputs = keyring.encrypt_outputs(KEYS, SALTS, OUTPUTS)
     record, record_key = keyring.encrypt_record(b"value"), keyring.derive_record_key(b"label")
     salt = keyring.derive_salt(**request)
     commitment = compute_input_commitment(salt=salt, text=b"text")
@@ -47,7 +49,7 @@ def test_old_secret_reads_nothing_of_a_new_generation():
     new.add_secret(1, b"\x01" * 32)
     new.activate_generation(1)
     with pytest.raises(UnreadablePayloadError, match="generation=1"):
-        old.open_inputs(new.encrypt_inputs(TENANT_IDS, TEXTS, rules_version=2))
+        old.open_inputs(new.encrypt_inputs(TENANT_IDS, TEXTS))
     old.add_secret(1, bytes(32))
     with pytest.raises(UnreadablePayloadError, match="cannot decrypt"):
         old.decrypt_record(new.encrypt_record(b"value"))
@@ -55,7 +57,7 @@ def test_old_secret_reads_nothing_of_a_new_generation():
 
 def test_erasing_an_item_keeps_the_others_and_the_items_hash():
     keyring = Keyring(bytes(32))
-    payload = keyring.encrypt_inputs(TENANT_IDS, TEXTS, rules_version=2)
+    payload = keyring.encrypt_inputs(TENANT_IDS, TEXTS)
     itemized = decode_itemized_payload(payload)
     erased = itemized.erase_items(0b010).erase_items(0b010).encode()
     opened = keyring.open_inputs(erased)
@@ -69,7 +71,7 @@ def test_erasing_an_item_keeps_the_others_and_the_items_hash():
 
 
 def test_every_other_change_of_a_payload_changes_the_items_hash():
-    payload = Keyring(bytes(32)).encrypt_inputs(TENANT_IDS, TEXTS, rules_version=2)
+    payload = Keyring(bytes(32)).encrypt_inputs(TENANT_IDS, TEXTS)
     itemized = decode_itemized_payload(payload).erase_items(0b011)
     first, second, third = itemized.items
     for changes in [

@@ -11,10 +11,9 @@ from tests.gateway import test_light
 from tests.gateway.test_light import call_gateway
 from tests.gateway.test_tenant_directory import change_policy, store_tenant
 from tests.simulation.clients import TENANT
-from venire.archive.feed_server import _FeedConnection
 from venire.feed import calls as messages
 from venire.feed.errors import UnavailableError
-from venire.feed.messages import BoundKeys, LedgerHeartbeat, LookUpKeys
+from venire.feed.messages import BoundKeys
 from venire.gateway.frontend.operations import OperationRoutes
 from venire.protocol.api import GatewayStatus, LogHead
 from venire.protocol.messages import Task
@@ -64,20 +63,6 @@ def test_repeated_erasure_does_not_report_an_unused_id(cluster, clients, light, 
     erasure = cluster.frontends[light.process].erase_request(TENANT, "id")
     with nullcontext() if is_bound else pytest.raises(UnavailableError, match="former source"):
         await_result(cluster, light, erasure)
-
-
-def test_source_of_an_earlier_release_gets_no_lookup(cluster, clients, light, monkeypatch):
-    def send_old_heartbeat(connection, message):
-        if isinstance(message, LedgerHeartbeat):
-            message = replace(message, supports_lookups=False)
-        return send_message(connection, message)
-
-    send_message = _FeedConnection.send_message
-    monkeypatch.setattr(_FeedConnection, "send_message", send_old_heartbeat)
-    cluster.loop.run_for(1)
-    lookups = cluster.loop.record_messages(LookUpKeys, light.name)
-    assert call_gateway(clients, light, "id", "text").get_status() == "certified"
-    assert lookups == []
 
 
 def test_public_log_and_status_are_served_while_the_beacon_is_down(cluster, clients, light):

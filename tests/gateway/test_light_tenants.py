@@ -1,7 +1,5 @@
 """Which tenants a light gateway accepts from its source, in the simulator."""
 
-import asyncio
-
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -20,7 +18,6 @@ from tests.gateway.test_tenant_directory import (
 from tests.simulation.clients import TENANT
 from venire.archive.feed_server import _FeedConnection
 from venire.feed.messages import TenantsProof
-from venire.feed.tenant_directory import TenantDirectory
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol import ed25519
 from venire.protocol.authorization import sign_tenants
@@ -175,9 +172,8 @@ def test_invalid_proofs_of_one_ledger_gateway_do_not_stop_a_light_gateway(monkey
         assert list_accepted_keys(cluster, "gateway-2") == ["first"]
 
 
-@pytest.mark.parametrize("silent_names", [(), ("gateway-0",), ("gateway-0", "gateway-1")])
+@pytest.mark.parametrize("silent_names", [(), ("gateway-1",)])
 def test_changes_of_the_tenants_do_not_interrupt_a_light_gateway(monkeypatch, silent_names):
-    """Ledger gateways of 0.3.0 send no proof."""
     with start_network(3) as (cluster, _):
         alter_proofs(monkeypatch, lambda _: None, names=silent_names)
         store_tenant(cluster, keys=[FIRST])
@@ -225,12 +221,8 @@ def get_tenants_row(cluster):
     return gateway.follower.get_records()[TENANTS_RECORD_KEY]
 
 
-@pytest.mark.parametrize("silent_names", [(), ("gateway-0", "gateway-1")])
-def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed(
-    monkeypatch, silent_names
-):
+def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed():
     with start_network(3) as (cluster, _):
-        alter_proofs(monkeypatch, lambda _: None, names=silent_names)
         store_tenant(cluster, keys=[FIRST])
         change_policy(cluster, operator_key=ed25519.derive_public_key(b"\1" * 32))
         restart_gateway(cluster, "gateway-2")
@@ -238,19 +230,15 @@ def test_light_gateway_keeps_the_tenants_that_an_earlier_operator_key_signed(
 
 
 def test_light_gateway_confirms_a_change_only_once_it_has_the_proof(monkeypatch):
-    async def fetch_proof_slowly(*arguments):
-        await asyncio.sleep(2)
-        return await fetch_proof(*arguments)
-
     with start_network(3) as (cluster, _):
         store_tenant(cluster, keys=[FIRST])
-        fetch_proof = TenantDirectory._fetch_proof
-        monkeypatch.setattr(TenantDirectory, "_fetch_proof", fetch_proof_slowly)
-        alter_proofs(monkeypatch, lambda _: None, names=("gateway-0", "gateway-1"))
-        change_keys(cluster, [FIRST, SECOND])  # It follows the proven change, so it needs no proof.
-        change_keys(cluster, [SECOND])
         gateway = cluster.gateways[cluster.machines["gateway-2"].process]
+        with monkeypatch.context() as patch:
+            alter_proofs(patch, lambda _: None, names=("gateway-0", "gateway-1"))
+            change_keys(cluster, [SECOND])
         round_number = get_tenants_row(cluster).version
+        assert gateway._get_progress().round < round_number
+        change_keys(cluster, [SECOND])
         assert cluster.loop.run_until(
             lambda: gateway._get_progress().round >= round_number, timeout_s=5
         )

@@ -1,7 +1,6 @@
 """Usage counts that a gateway recovers from another gateway, in the simulator."""
 
 import pytest
-from msgspec.structs import replace
 
 from tests.gateway import test_usage
 from tests.gateway.test_light import call_gateway
@@ -10,26 +9,8 @@ from tests.gateway.test_usage import erase_request, read_request_count, read_tot
 from tests.simulation.clients import Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import DiskStore
-from venire.feed.records import UsageRecord
 
 network = test_usage.network
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 ignores witnessed_totals")
-def test_earlier_gateway_reports_recovered_counts(network, monkeypatch):
-    def iterate_as_earlier_release():
-        for stored in iterate_values():
-            if isinstance(stored.value, UsageRecord):
-                yield stored._replace(value=replace(stored.value, witnessed_totals={}))
-
-    cluster, _ = network
-    expected = test_usage.erase_request_during_disk_loss(network)
-    if read_totals(cluster, "gateway-1") != expected:
-        pytest.fail("an upgraded gateway does not report the recovered count")
-    records = cluster.gateways[cluster.machines["gateway-1"].process]._usage._records
-    iterate_values = records.iterate_values
-    monkeypatch.setattr(records, "iterate_values", iterate_as_earlier_release)
-    assert read_totals(cluster, "gateway-1") == expected
 
 
 @pytest.mark.parametrize(

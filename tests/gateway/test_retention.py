@@ -32,7 +32,7 @@ def bind_requests(cluster, tenants):
     """Append one `Accept` with a request of each of `tenants`, and return its position."""
     count, prefix = len(tenants), cluster.log.get_end_position().to_bytes(16)
     payload = Keyring(cluster.keys.gateway_secret, bytes).encrypt_inputs(
-        [tenant.tenant_id for tenant in tenants], [b"text"] * count, rules_version=2
+        [tenant.tenant_id for tenant in tenants], [b"text"] * count
     )
     entry = Accept(
         gateway="gateway-1",

@@ -44,7 +44,9 @@ def parts(gateway, monkeypatch):
     )
     parts = MagicMock()
     policy = SimpleNamespace(
-        signers=[SimpleNamespace(name="signer")], gateways=[GatewaySpec("own", "", "a:7006")]
+        signers=[SimpleNamespace(name="signer")],
+        gateways=[GatewaySpec("own", "", "a:7006")],
+        rules_version=3,
     )
     parts.store.get_epoch.return_value = SimpleNamespace(
         policy=policy, manifests={b"model": None}, roster=range(24), reference_size=24

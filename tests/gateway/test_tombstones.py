@@ -3,7 +3,6 @@
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
 from tests.gateway.test_admission import block_tasks, count_statuses, start_bulk_call, start_call
 from tests.gateway.test_light import call_gateway
@@ -12,12 +11,10 @@ from tests.gateway.test_usage import read_request_count
 from tests.simulation.clients import TENANT
 from tests.simulation.storage import LogConnection
 from venire.archive.erasure import unbound_keys
-from venire.archive.reads import answers
 from venire.feed.errors import OverloadedError, PrunedError, UnknownRequestError
-from venire.feed.messages import LightHeartbeat, LookUpKeys
+from venire.feed.messages import LookUpKeys
 from venire.log.interface import LogUnavailableError
 from venire.protocol.entries import Accept, decode_record
-from venire.replica.messages import FindUnboundKeys, Status
 
 
 @pytest.fixture
@@ -136,19 +133,6 @@ def test_deletion_reaches_a_request_at_a_paused_gateway(network, holder):
     assert_tombstone(network, "id")
 
 
-@pytest.mark.parametrize("message_type", [Status, LightHeartbeat])
-def test_gateway_of_an_earlier_release_gets_no_query(network, message_type):
-    cluster, _ = network
-    cluster.loop.intercept_messages(
-        message_type, lambda _, __, message: [replace(message, supports_queries=False)]
-    )
-    cluster.loop.run_for(0.5)
-    queries = cluster.loop.record_messages(FindUnboundKeys, "gateway-1")
-    assert delete_requests(cluster, ["id"]) == {None: 1}
-    assert len(queries) == 1
-    assert_tombstone(network, "id")
-
-
 def test_gateway_catches_up_with_tombstones_and_bills_none(network):
     cluster, _ = network
     store_tenant(cluster)
@@ -177,19 +161,6 @@ def test_deletions_do_not_queue_for_queries_while_a_gateway_is_down(network, mon
     start_time_s = cluster.loop.now_s
     assert delete_requests(cluster, range(12)) == {None: 12}
     assert cluster.loop.now_s - start_time_s < 8
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.3.0 takes a tombstone for another text's binding"
-)
-def test_waiting_request_at_an_earlier_release_gets_410_from_a_tombstone(network, monkeypatch):
-    cluster, _ = network
-    monkeypatch.setattr(answers, "is_tombstone", lambda _: False)  # As in 0.3.0.
-    block_tasks(cluster)
-    call = start_call(cluster, ["id"], deadline_ms=20_000)
-    cluster.loop.run_for(0.1)
-    delete_requests(cluster, ["id"])
-    assert count_statuses(cluster, call) == {410: 1}
 
 
 def test_deletion_behind_a_query_to_a_hung_gateway_takes_at_most_7_s(network):

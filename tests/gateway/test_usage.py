@@ -13,14 +13,13 @@ from tests.gateway.test_tenant_directory import change_policy, start_network, st
 from tests.simulation.clients import TENANT, Clients
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.storage import LOG_NAME, DiskStore, LogConnection
-from venire.archive.usage import UsageMeter, compute_shard
+from venire.archive.usage import UsageMeter
 from venire.archive.usage_counter import UnpublishedUsage
 from venire.feed.calls import GetUsage
 from venire.feed.records import UsageRecord
 from venire.log.interface import LogUnavailableError
-from venire.protocol.entries import Accept, decode_record, encode_record
+from venire.protocol.entries import Accept, decode_record
 from venire.replica.messages import ErasedUsage
-from venire.tenancy.keyring import Keyring
 
 
 @pytest.fixture
@@ -153,48 +152,6 @@ def test_erased_request_of_a_crashed_gateway_counts_before_and_after_its_restart
     for name in ("gateway-0", "gateway-1"):
         assert read_totals(cluster, name) == expected
         assert not list(cluster.read_tables(name).unpublished_usage.scan())
-
-
-def test_requests_of_rules_version_1_count_after_a_crash():
-    with SimulatedCluster(gateway_count=1, rules_version=1) as cluster:
-        for _ in range(10):
-            cluster.add_node()
-        clients = Clients(cluster)
-        assert clients.wait_for_service(timeout_s=30)
-        machine = cluster.machines["gateway-0"]
-        first_count, first_size_bytes = read_totals(cluster, "gateway-0")
-        for request_id in "abb":
-            assert call_gateway(clients, machine, request_id, "text").has_outcome()
-        machine.process.crash()
-        cluster.loop.run_for(0.1)
-        cluster.start_machine(machine)
-        cluster.loop.run_for(5)
-        assert read_totals(cluster, "gateway-0") == (first_count + 2, first_size_bytes + 8)
-
-
-@pytest.mark.parametrize("delay_s", [0, 0.5])
-def test_crash_while_leaving_rules_version_1_counts_no_request_twice(delay_s):
-    with SimulatedCluster(gateway_count=2, rules_version=1) as cluster:
-        for _ in range(10):
-            cluster.add_node()
-        clients = Clients(cluster)
-        assert clients.wait_for_service(timeout_s=30)
-        machine, run_for = cluster.machines["gateway-0"], cluster.loop.run_for
-        for request_id in "abc":
-            assert call_gateway(clients, machine, request_id, "text").has_outcome()
-        run_for(2 + delay_s)
-        expected = read_totals(cluster, "gateway-0")
-        usage = cluster.gateways[machine.process]._usage._unpublished
-        policy = replace(cluster.keys.genesis.policy, sequence=1, rules_version=3)
-        cluster.log.append_record(encode_record(cluster.keys.sign_policy(policy)))
-        assert cluster.loop.run_until(
-            lambda: any(usage._ledger.tables.unpublished_usage.scan()), timeout_s=5
-        )
-        machine.process.crash()
-        run_for(0.1)
-        cluster.start_machine(machine)
-        run_for(15)
-        assert read_totals(cluster, "gateway-0") == read_totals(cluster, "gateway-1") == expected
 
 
 def test_request_that_is_bound_and_erased_while_its_gateway_is_down_counts(network, monkeypatch):
@@ -393,35 +350,6 @@ def test_count_with_invalid_witnesses_is_ignored(network, witness):
     cluster.loop.intercept_messages(ErasedUsage, forge_rows)
     expected = erase_request_during_disk_loss(network)
     assert read_totals(cluster, "gateway-0") == expected
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a record of 0.3.0 holds totals, but no request IDs"
-)
-def test_id_that_two_gateways_of_an_earlier_release_billed_counts_once(network, monkeypatch):
-    def omit_billing(*arguments, billing_month=None, **options):
-        return encrypt_inputs(*arguments, **options)
-
-    async def publish_as_earlier_release(name):
-        records = cluster.gateways[cluster.machines[name].process]._records
-        label = f"usage/{name}/{month}/{compute_shard(TENANT.tenant_id)}"
-        record = UsageRecord(month, {TENANT.tenant_id: (1, len("text"))})
-        key = records.derive_key(label.encode(), owner=name)
-        await records.put_value(key, record, previous_version=0)
-
-    (cluster, clients), encrypt_inputs = network, Keyring.encrypt_inputs
-    first_count, names = read_request_count(cluster), ["gateway-0", "gateway-1"]
-    month = read_usage(cluster, "gateway-1")[0].month
-    with monkeypatch.context() as patch:
-        patch.setattr(Keyring, "encrypt_inputs", omit_billing)
-        for name in names:
-            clients.start_operation(cluster.machines[name], "id", "text")
-        clients.wait_for_calls(timeout_s=10)
-    if read_request_count(cluster) != first_count:
-        pytest.fail("an upgraded gateway counted the entry of 0.3.0")
-    for name in names:
-        cluster.machines[name].process.start_task(publish_as_earlier_release(name))
-    assert read_request_count(cluster) == first_count + 1
 
 
 def restart_with_paused_scan(network, monkeypatch):

@@ -181,9 +181,7 @@ class FaultInjector:
             for machine in self._list_nodes():
                 if departures.get(machine.node_keys.public_key):
                     self._retired_nodes.add(machine)
-                    has_indices = self._cluster.keys.genesis.policy.rules_version > 1
-                    replaced = machine.node_keys if has_indices else None
-                    self._cluster.add_node(machine.strategy, replaced=replaced)
+                    self._cluster.add_node(machine.strategy, replaced=machine.node_keys)
 
     def _list_nodes(self):
         nodes = self._cluster.list_machines("node")

@@ -74,8 +74,8 @@ def generate_scenario(seed, *, is_real=False):
         fault_names=tuple(random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES)))),
         faults_per_second=random.choice((0.2, 1.0) if is_long else (1.0, 2.0, 5.0)),
         mean_fault_duration_s=random.choice((1.0, 12.0) if is_long else (0.05, 0.3, 1.5)),
-        rules_version=(rules_version := random.choice((1, 2, RULES_VERSION, RULES_VERSION))),
-        light_gateway_count=random.choice((0, 0, 1, 2)) if rules_version > 1 else 0,
+        rules_version=(2, 2, RULES_VERSION, RULES_VERSION)[variant_index := random.randrange(4)],
+        light_gateway_count=random.choice((0, 0, 1, 2)) if variant_index else 0,
     )
 
 

@@ -12,12 +12,13 @@ from random import Random
 
 import msgspec
 
+from tests.support.keyrings import VersionedKeyring
 from tests.support.keys import NetworkKeys
 from tests.support.signed_log import SignedLog
 from venire.archive.reads.answers import AnswerReader
 from venire.cluster.dishonest.forgeries import forge_result
 from venire.feed.calls import Read
-from venire.gateway.admission import binder
+from venire.gateway.admission.binder import build_accept
 from venire.gateway.executor import effects
 from venire.gateway.executor.batch import GatewayIdentity
 from venire.gateway.executor.executor import Executor, RoundSummary
@@ -31,16 +32,10 @@ from venire.protocol.header import SignedHeader
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, SEGMENT_COUNT
 from venire.protocol.requests import compute_input_commitment, compute_request_key
 from venire.protocol.verifier import Verifier
-from venire.tenancy.keyring import Keyring
 
 TENANT_ID = bytes(range(16))
 _TIMER_INTERVAL_MS = 5
 _TICK_INTERVAL_MS = 200
-
-
-def build_accept(requests, keyring, *, gateway="gateway-0", rules_version=1):
-    """Return the `Accept` entry of `requests` and its payload."""
-    return binder.build_accept(requests, keyring, gateway=gateway, rules_version=rules_version)
 
 
 class InMemoryNetwork:
@@ -51,7 +46,11 @@ class InMemoryNetwork:
         self.genesis = self.keys.genesis
         self.log = SignedLog(self.keys, store=store)
         self.ledger = self.log.ledger
-        self.keyring = Keyring(self.keys.gateway_secret, Random(seed).randbytes)
+        self.keyring = VersionedKeyring(
+            self.keys.gateway_secret,
+            Random(seed).randbytes,
+            self.ledger.header.rules_version,
+        )
         self.reader = AnswerReader(self.ledger, self.keyring)
         self.now_ms = 1_000
         self.executor = Executor(
@@ -133,8 +132,7 @@ class InMemoryNetwork:
         )
 
     def bind_requests(self, requests):
-        version = self.ledger.header.rules_version
-        assert self.log.append_entry(*build_accept(requests, self.keyring, rules_version=version))
+        assert self.log.append_entry(*build_accept(requests, self.keyring, gateway="gateway-0"))
 
     def submit(self, text, request_id=None, *, is_scheduled=True, **options):
         """Bind a request without running anything, and return its ID."""
@@ -212,6 +210,7 @@ class InMemoryNetwork:
         self.pending_effects += self.executor.handle_reply(public_key, reply, now_ms=self.now_ms)
 
     def _handle_round(self, completed, signature):
+        self.keyring.rules_version = completed.header.rules_version
         summary = RoundSummary(
             SignedHeader(completed.header, signature),
             self.ledger.membership.epoch,

@@ -183,8 +183,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         # Of the latest message in this subscription.
         self._epoch: Epoch | None = None
         self._time_ms = 0
-        # That of the latest `TenantsProof`, or None while the subscriber would reject one.
-        self._tenants_round: int | None = None
+        self._tenants_round = 0  # That of the latest `TenantsProof`.
 
     def handle_open(self) -> None:
         self._follower.peers.revocations.admit_connection(self)
@@ -215,9 +214,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         else:
             self._follower.light_statuses[self._name] = message
             server.takeover.abandon_accepts(self._name, message.abandoned_positions)
-            if message.supports_proofs and self._tenants_round is None:
-                self._tenants_round = 0
-                self._send_tenants_proof()
+            self._send_tenants_proof()
 
     def send_result(self, result: Result) -> None:
         if not self._sender.add_item(result, Results):
@@ -265,7 +262,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
             self._follower.get_records().get(TENANTS_RECORD_KEY),
             self._follower.ledger.tables,
         )
-        if row is None or self._tenants_round is None or not self.is_open:
+        if row is None or not self.is_open:
             return
         if self._tenants_round < row.version <= self._follower.signed_header.round:
             self._tenants_round = row.version

@@ -18,6 +18,7 @@ from venire.feed.interface import OutcomeCounts, RoundUpdate
 from venire.feed.lease import LEASE_WAIT_S, Lease
 from venire.feed.messages import LightHeartbeat
 from venire.feed.peer_errors import SignerMonitor, find_gateway_errors
+from venire.feed.upgrades import OLD_PEER_DETAIL, has_old_rules
 from venire.gateway.config import GatewayConfig
 from venire.ledger.freshness import ReadingBaseline
 from venire.ledger.history import MAX_ROUND_ENTRY_COUNT
@@ -92,6 +93,10 @@ class Follower(Replica):
         is_time_advancing = self._loop.time() - self._log_second_time_s < _LOG_TIME_TIMEOUT_S
         return super().is_current() and is_time_advancing
 
+    def can_write(self) -> bool:
+        """Return whether this gateway may execute, count and erase requests."""
+        return self.is_current() and not has_old_rules(self.get_epoch().policy)
+
     def get_epoch(self) -> Epoch:
         return self.ledger.membership.epoch
 
@@ -132,7 +137,12 @@ class Follower(Replica):
             is_current=self.is_current(),
         )
         serving_reports = self.get_serving_reports() | {self.name: self.is_serving}
-        return signer_errors | find_gateway_errors(self.get_epoch().policy, serving_reports)
+        reports = self._get_gateway_reports().items()
+        return (
+            signer_errors
+            | find_gateway_errors(self.get_epoch().policy, serving_reports)
+            | {name: OLD_PEER_DETAIL for name, report in reports if not report.supports_queries}
+        )
 
     def get_outcome_counts(self) -> OutcomeCounts | None:
         counters = self.ledger.counters

@@ -13,7 +13,8 @@ from venire.archive.reads.public_log import PublicLog
 from venire.archive.usage import UsageMeter
 from venire.cpu_budget import CpuBudget
 from venire.feed import calls as messages
-from venire.feed.errors import ForbiddenError, UnavailableError
+from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
+from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
 from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
 from venire.tenancy.tenants import Tenant
@@ -63,6 +64,7 @@ class LedgerOperations:
                 async with cpu_slice:
                     return self._merge_revocations(operation.pem)
             case messages.GetUsage():
+                self._require_later_rules()
                 await self._usage.wait_for_scan()
                 await self._usage.recover_erased_rows()
                 async with self._usage_budget.acquire_slice(is_busy=True):
@@ -71,6 +73,7 @@ class LedgerOperations:
                         [item for item in tenants if operation.tenant_id in (None, item.tenant_id)]
                     )
             case messages.ListUsageWrites():
+                self._require_later_rules()
                 await self._usage.recover_erased_rows()
                 async with cpu_slice:
                     return msgspec.msgpack.encode(self._usage.list_writes(operation.gateway))
@@ -89,8 +92,16 @@ class LedgerOperations:
                     check_operator_signature(self._follower.ledger, operation.entry)
                 return await apply_operator_entry(self._follower, operation.entry)
 
+    def _require_later_rules(self) -> None:
+        if has_old_rules(self._follower.get_epoch().policy):
+            # A gateway that is catching up may not have reached the upgrade yet.
+            if not self._follower.is_current():
+                raise UnavailableError("the gateway is catching up")
+            raise ConflictError(OLD_RULES_DETAIL)
+
     async def _erase_request(self, operation: messages.EraseRequest) -> bytes:
         await self._follower.wait_for_barrier()
+        self._require_later_rules()
         get_state = self._follower.ledger.requests.get_state
         if get_state(operation.request_key) is None:
             if await self._may_be_held(operation.request_key):

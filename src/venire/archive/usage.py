@@ -36,7 +36,7 @@ class UsageWrite(NamedTuple):
 
 
 def derive_usage_key(records: SharedRecords, gateway: str, month: str, shard: int) -> bytes:
-    """Releases up to 0.3.0 use the label `usage/`, and would drop the record's position."""
+    """Stored records under the label `usage/` have no position, so they are only read."""
     return records.derive_key(f"usage-2/{gateway}/{month}/{shard}".encode(), owner=gateway)
 
 
@@ -165,8 +165,6 @@ class UsagePublisher:
             await self.publish_usage()
 
     async def publish_usage(self) -> None:
-        if not self._records.is_shared():
-            return
         with suppress(RequestError, msgspec.DecodeError, UnicodeError):
             body = await self._operations.perform_operation(
                 ListUsageWrites(self._gateway_name), is_authenticated=True

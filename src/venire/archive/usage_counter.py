@@ -13,6 +13,7 @@ from venire.archive.follower import Follower
 from venire.cpu_budget import CpuBudget
 from venire.feed.interface import RoundUpdate
 from venire.feed.records import WITNESS_SEPARATOR, UsageRecord
+from venire.feed.upgrades import has_old_rules
 from venire.ledger.ledger import Ledger
 from venire.protocol.entries import Accept, LoggedEntry
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -93,8 +94,6 @@ class UnpublishedUsage:
         self._answered_names: set[str] = set()
         self._recovery_end_s = math.inf
         follower.list_erased_usage = self._list_erased_rows
-        # By gateway and month: the row that sums the entries of rules version 1.
-        self._version_1_positions: dict[tuple[str, str], int] = {}
         for key, data in self._ledger.tables.unpublished_usage.scan():
             with suppress(UnreadablePayloadError):
                 row = msgspec.msgpack.decode(keyring.decrypt_record(data), type=EntryUsage)
@@ -109,7 +108,7 @@ class UnpublishedUsage:
         ):
             self._catch_up_position = self._header.log_position
             self._invalidate_answers()
-        if not update.is_single_round or self._ledger.header.rules_version == 1:
+        if not update.is_single_round or has_old_rules(update.epoch.policy):
             return
         for logged in update.completed.entries:
             self._count_entry(logged)
@@ -149,6 +148,10 @@ class UnpublishedUsage:
 
     async def run(self) -> None:
         budget, ledger = CpuBudget(), self._ledger
+        # A header of rules version 1 would cover the stored rows.
+        await self._follower.wait_until(
+            lambda: not has_old_rules(self._follower.get_epoch().policy)
+        )
         while True:
             await asyncio.sleep(_SCAN_INTERVAL_S)
             while self._follower.is_current():
@@ -156,14 +159,11 @@ class UnpublishedUsage:
                     if self.scan_entries():
                         break
             await self.recover_erased_rows()
-            if ledger.header.rules_version > 1:
-                for position in [
-                    key for key, row in self.rows.items() if self._is_published(key, row)
-                ]:
-                    del self.rows[position], ledger.tables.unpublished_usage[position]
-                    self._unstored_positions.discard(position)
-                self._store_rows()
-                ledger.tables.cursors[_CURSOR_NAME] = self.position
+            for position in [key for key, row in self.rows.items() if self._is_published(key, row)]:
+                del self.rows[position], ledger.tables.unpublished_usage[position]
+                self._unstored_positions.discard(position)
+            self._store_rows()
+            ledger.tables.cursors[_CURSOR_NAME] = self.position
 
     def _is_payload_missing(self, logged: LoggedEntry) -> bool:
         """An `Accept` that has bound no request loses its payload at once, and has no usage."""
@@ -213,8 +213,6 @@ class UnpublishedUsage:
         if (live_peer := self._follower.peers.get_live_peers().get(name)) is None:
             return False
         peer, status = live_peer
-        if not status.supports_queries:
-            return True
         response = await peer.send_query(ListErasedUsage(), timeout_s=RECONNECT_TIMEOUT_S)
         if not isinstance(response, ErasedUsage):
             return False
@@ -243,7 +241,7 @@ class UnpublishedUsage:
             logged
             and logged.is_valid
             and isinstance(logged.entry, Accept)
-            and logged.entry.items_hash  # The entries of rules version 1 share a row.
+            and logged.entry.items_hash  # A stored row may sum the entries of rules version 1.
             and position not in self.rows
             and tables.payloads.get(position) is None
             and all(len(tenant_id) == TENANT_ID_SIZE_BYTES for tenant_id in record.totals)
@@ -261,16 +259,12 @@ class UnpublishedUsage:
         row = count_bindings(self._ledger, self._keyring, logged)
         if row is None or self._is_published(position, row):
             return
-        if self._ledger.header.rules_version == 1:  # Nothing is published, so rows would pile up.
-            position = self._version_1_positions.setdefault((row.gateway, row.month), position)
-        add_totals(self.rows.setdefault(position, row._replace(totals={})).totals, row.totals)
+        self.rows[position] = row
         self._unstored_positions.add(position)
 
     def _store_rows(self) -> None:
-        """The next round writes them. A header of rules version 1 would cover them."""
-        while self._unstored_positions and self._ledger.header.rules_version > 1:
+        """The next round writes them."""
+        while self._unstored_positions:
             position = self._unstored_positions.pop()
             data = self._keyring.encrypt_record(msgspec.msgpack.encode(self.rows[position]))
             self._ledger.tables.unpublished_usage[position] = data
-            # A row of rules version 1 includes later entries, which no restart may count again.
-            self._ledger.tables.cursors[_CURSOR_NAME] = self.position

@@ -7,6 +7,7 @@ from typing import Final
 from venire.client.config import ClientConfig, load_client_config
 from venire.cluster.layout import ClusterError, Layout
 from venire.cluster.processes import ProcessTable
+from venire.feed.upgrades import OLD_RULES_DETAIL
 from venire.node.status import read_status
 from venire.protocol.api import GatewayStatus
 from venire.runtime import run_in_new_loop
@@ -69,7 +70,8 @@ def _find_gateway_error(config: ClientConfig, node_count: int) -> str | None:
     for url, status in statuses.items():
         if not isinstance(status, GatewayStatus):
             return str(status)
-        if not status.is_ready:
+        # Only a running network can leave rules version 1.
+        if not (status.is_ready or status.readiness_error == OLD_RULES_DETAIL):
             return f"{url} is not ready: {status.readiness_error}"
         if status.serving_node_count < node_count:
             return f"{url} has {status.serving_node_count} serving nodes, expected {node_count}"

@@ -20,10 +20,12 @@ from venire.clock import MAX_ROUND_TIME_LAG_MS
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.errors import DeploymentError
 from venire.deploy.invites import issue_invites
+from venire.deploy.keyrings import load_checked_keyring
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory, build_policy
-from venire.deploy.rotation import check_secret_rotation, rotate_gateway_secret
+from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.tenants import TenantAdministrator
+from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.files import sync_directory, write_file_atomically
 from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
@@ -55,6 +57,12 @@ class Administrator:
     def tenants(self) -> TenantAdministrator:
         return TenantAdministrator(self.operator, self.network)
 
+    def fetch_upgraded_policy(self) -> Policy:
+        """Return the policy, or raise DeploymentError if its rules version is 1."""
+        if has_old_rules(policy := self.network.fetch_policy()):
+            raise DeploymentError(OLD_RULES_DETAIL)
+        return policy
+
     @contextmanager
     def issue_invites(
         self, count: int, *, validity_s: float, replaced_invites: Sequence[str] = ()
@@ -64,14 +72,10 @@ class Administrator:
         Until the block completes, the invites are on disk, and an equal call provides the same,
         except those that have been revoked since.
         """
-        policy = self.network.fetch_policy()
+        policy = self.fetch_upgraded_policy()
         replaced_keys = list(map(self._decode_invite_key, replaced_invites))
         if len(set(replaced_keys)) < len(replaced_keys):
             raise DeploymentError("an invite is listed twice")
-        if replaced_keys and policy.rules_version == 1:
-            raise DeploymentError(
-                "reissuing needs rules version 2; run `venire admin policy upgrade`"
-            )
         # An invite that was stored before a rotation of the operator key may have leaked with it.
         arguments = msgspec.msgpack.encode([count, validity_s, replaced_keys, policy.operator_key])
         path = self.operator.pending_invites_directory / f"{sha256(arguments).hexdigest()}.txt"
@@ -92,7 +96,7 @@ class Administrator:
             for invite in (invites if ended_keys else ())
             if decode_invitation(invite).invite.invite_key in ended_keys
         }
-        logged_invites = self._log_invites(invites, path) if policy.rules_version > 1 else invites
+        logged_invites = self._log_invites(invites, path)
         try:
             yield (invite for invite in logged_invites if invite not in ended_invites)
         except ConflictError:
@@ -255,7 +259,7 @@ class Administrator:
 
         All are unlisted before the secret is rotated, so none of them receives the new one.
         """
-        policy = self.network.fetch_policy()
+        policy = self.fetch_upgraded_policy()
         gateways = {gateway.name: gateway for gateway in policy.gateways}
         for name in names:
             if not (name in gateways or self.operator.is_known_process(role="gateway", name=name)):
@@ -274,12 +278,12 @@ class Administrator:
                 f"no gateway other than {', '.join(names)} is ready with a ledger and half of the "
                 "nodes"
             )
-        if is_listed and policy.rules_version > 1:
-            check_secret_rotation(self, replace(policy, gateways=tuple(gateways.values())))
+        if is_listed:  # Otherwise the rotation could fail after the policy has changed.
+            load_checked_keyring(self.operator.gateway_secret_path, self.network, policy)
         policy = self.change_policy(policy, gateways=tuple(gateways.values()))
         for name in names:
             self.revoke_removed_process(role="gateway", name=name)
-        return rotate_gateway_secret(self) if policy.rules_version > 1 else policy
+        return rotate_gateway_secret(self)
 
     def replace_signers(self, ceremony: Ceremony, *, is_forced: bool = False) -> Policy:
         policy, transcript = self.network.fetch_policy(), ceremony.read_confirmed_transcript()

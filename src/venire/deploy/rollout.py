@@ -604,7 +604,7 @@ class Rollout:
         for role, name, _, _ in self._removed_processes:
             if name not in names and self._operator.is_known_process(role=role, name=name):
                 administrator.revoke_removed_process(role=role, name=name)
-                if role == "gateway" and policy.rules_version > 1:
+                if role == "gateway":
                     rotate_gateway_secret(administrator)
 
     def _broadcast_file(self, file_name: str, content: bytes) -> None:

@@ -23,7 +23,7 @@ def rotate_operator_key(administrator: "Administrator") -> Policy:
 
     The key of an interrupted call may have leaked with the directory, so it is replaced in turn.
     """
-    operator, policy = administrator.operator, _fetch_rotatable_policy(administrator)
+    operator, policy = administrator.operator, administrator.fetch_upgraded_policy()
     if operator.next_secret_path.exists():
         policy = _switch_to_next_key(administrator, policy)
     write_file_atomically(operator.next_secret_path, ed25519.generate_secret_key())
@@ -45,7 +45,7 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
     A gateway that is down finds it in the policy when it returns.
     """
     operator, network = administrator.operator, administrator.network
-    policy, path = _fetch_rotatable_policy(administrator), operator.gateway_secret_path
+    policy, path = administrator.fetch_upgraded_policy(), operator.gateway_secret_path
     generations = [*read_secrets(path), secrets.token_bytes(SECRET_SIZE_BYTES)]
     generation = len(generations) - 1
     names = {spec.name for spec in policy.gateways}
@@ -53,7 +53,7 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
     counts = [status.secret_count for status in network.fetch_statuses() if status.name in names]
     if generation < max([policy.secret_generation + 1, *counts]):
         raise DeploymentError(f"{path} lacks generation {generation}; copy it from a gateway first")
-    check_secret_rotation(administrator, policy)
+    load_checked_keyring(path, network, policy)
     revoked_numbers = network.fetch_revoked_serial_numbers(operator.ca_path)
     certificates = []
     for name in sorted(names):
@@ -75,23 +75,3 @@ def rotate_gateway_secret(administrator: "Administrator") -> Policy:
                 "see that gateway's log, and repeat `venire admin rotate gateway-secret`"
             )
     return administrator.change_policy(policy, secret_generation=generation)
-
-
-def check_secret_rotation(administrator: "Administrator", policy: Policy) -> None:
-    """Raise an error if a rotation would deliver a wrong secret, or write an unreadable file."""
-    network = administrator.network
-    for status in network.fetch_statuses() if policy.rules_version < 3 else ():
-        for name, version in status.replica_rules_versions.items():
-            if policy.has_gateway(status.name) and policy.has_gateway(name) and version < 3:
-                raise DeploymentError(
-                    f"{name} runs a release before 0.3.0, which cannot read the gateway.secret "
-                    "that a rotation writes; upgrade every gateway first"
-                )
-    load_checked_keyring(administrator.operator.gateway_secret_path, network, policy)
-
-
-def _fetch_rotatable_policy(administrator: "Administrator") -> Policy:
-    policy = administrator.network.fetch_policy()
-    if policy.rules_version == 1:
-        raise DeploymentError("rotation needs rules version 2; run `venire admin policy upgrade`")
-    return policy

@@ -11,12 +11,7 @@ import msgspec
 
 from venire.client.errors import ConflictError
 from venire.deploy.errors import DeploymentError
-from venire.deploy.keyrings import (
-    UNCHECKED_SECRET_ERROR,
-    load_checked_keyring,
-    load_keyring,
-    load_record_keyring,
-)
+from venire.deploy.keyrings import load_checked_keyring, load_keyring
 from venire.deploy.network import RemoteNetwork
 from venire.deploy.operator import OperatorDirectory
 from venire.errors import VenireError
@@ -188,14 +183,9 @@ class TenantAdministrator:
         """Return the result of `edit`, and the round that holds the change."""
         for _ in range(_MAX_ATTEMPT_COUNT):
             previous = self._network.fetch_tenants()
-            policy = self._network.fetch_policy()
-            keyring = load_record_keyring(self._secret_path, self._network, policy)
+            keyring = self._load_checked_keyring()
             tenants = self._decrypt_tenants(previous, keyring)
-            previous_count, result = len(tenants), edit(tenants)
-            # A retired gateway has the earlier generations, and must learn of no new tenant.
-            is_replaced_secret = keyring.active_generation < policy.secret_generation
-            if is_replaced_secret and len(tenants) > previous_count:
-                raise DeploymentError(UNCHECKED_SECRET_ERROR)
+            result = edit(tenants)
             with suppress(ConflictError):
                 return result, self._store_tenants(
                     tenants, previous, keyring, waits_for_leases=waits_for_leases

@@ -118,7 +118,6 @@ class EraseRequest(Message, frozen=True):
     unused_keys: tuple[bytes, ...] = ()  # Ignored. It keeps the positions of the later fields.
     tenant_id: bytes = b""
     # If true, only a tombstone is erased, and a bound request gives a nonempty result instead.
-    # Releases up to 0.3.0 ignore it, erase the request, and give an empty result.
     keeps_bound_request: bool = False
 
 

@@ -35,9 +35,9 @@ class LightHeartbeat(Message, frozen=True):
     # The sender's `Accept` entries that have pending requests which it does not execute.
     abandoned_positions: Annotated[list[Uint], Meta(max_length=1024)]
     api_port: Uint = 0  # As in `Status`.
-    # Releases up to 0.3.0 close the connection on `TenantsProof`.
+    # Release 0.4.0 needs both to be true. Only an earlier release omits them.
     supports_proofs: bool = False
-    supports_queries: bool = False  # As in `Status`.
+    supports_queries: bool = False
 
 
 class Subscribe(Message, frozen=True):
@@ -74,7 +74,7 @@ class LedgerHeartbeat(Message, frozen=True):
         default_factory=dict
     )
     outcome_counts: OutcomeCounts | None = None
-    # Releases up to 0.3.0 close the connection on `LookUpKeys`.
+    # Release 0.4.0 needs it to be true. Only an earlier release omits it.
     supports_lookups: bool = False
     erased_round: Uint | None = None  # As in `GatewayProgress`.
     api_ports: dict[str, Uint] = field(default_factory=dict)

@@ -56,7 +56,7 @@ class UsageRecord(Message, frozen=True, tag="usage/1"):
 
     month: Month
     totals: dict[bytes, tuple[Uint, Uint]]
-    position: Uint = 0  # The log position through which `totals` counts. Up to 0.3.0 it is absent.
+    position: Uint = 0  # The log position through which `totals` counts. Stored ones may lack it.
     # By their witnesses: further totals that only other gateways could count, before their erasure.
     witnessed_totals: dict[_Witnesses, dict[bytes, tuple[Uint, Uint]]] = msgspec.field(
         default_factory=dict
@@ -75,17 +75,11 @@ class VersionedValue(NamedTuple):
 
 
 class SharedRecords:
-    """Rules version 1 has no records, so under it the values are local to this process."""
-
     def __init__(self, store: Store, keyring: Keyring) -> None:
         self._store = store
         self._keyring = keyring
-        self._local_values: dict[bytes, VersionedValue] = {}
         self._decoded_rows: dict[bytes, tuple[SharedRecord, VersionedValue]] = {}
         self._verdicts: dict[PutRecord, asyncio.Future[bool]] = {}
-
-    def is_shared(self) -> bool:
-        return self._store.get_epoch().policy.rules_version > 1
 
     def derive_key(self, label: bytes, *, owner: str = "") -> bytes:
         """Once the gateway `owner` has written the record, no other one can replace it."""
@@ -95,8 +89,7 @@ class SharedRecords:
     def get_value(self, key: bytes) -> VersionedValue:
         if row := self._store.get_records().get(key):
             return self._decode_row(key, row)
-        local_value = None if self.is_shared() else self._local_values.get(key)
-        return local_value or VersionedValue(0, None)
+        return VersionedValue(0, None)
 
     def iterate_values(self) -> Iterator[VersionedValue]:
         rows = self._store.get_records().items()
@@ -104,9 +97,6 @@ class SharedRecords:
 
     async def put_value(self, key: bytes, value: RecordValue, *, previous_version: int) -> bool:
         """Return False if another write followed `previous_version` first."""
-        if not self.is_shared():
-            self._local_values[key] = VersionedValue(0, value, self._store.name)
-            return True
         data = self._keyring.encrypt_record(msgspec.msgpack.encode(value))
         entry = PutRecord(
             gateway=self._store.name, key=key, version=previous_version + 1, value=data

@@ -1,22 +1,18 @@
 """The network's tenants, which only entries with the operator's signature change."""
 
-import asyncio
 import logging
 from pathlib import Path
-from typing import Final
 
 import msgspec
 from msgspec.structs import replace
 
 from venire.errors import VenireError
-from venire.feed.calls import ReadLog
-from venire.feed.interface import Operations, Store
+from venire.feed.interface import Store
 from venire.feed.messages import TenantsProof
 from venire.feed.records import SharedRecords
 from venire.ledger.schema import TENANTS_RECORD_KEY, SharedRecord
 from venire.protocol.api import StoredTenants
-from venire.protocol.authorization import verify_entry_signatures
-from venire.protocol.entries import ChangeTenants, PublicRound, hash_payload
+from venire.protocol.entries import ChangeTenants
 from venire.protocol.errors import VerificationError
 from venire.protocol.inclusion import has_valid_entry, is_signed_round
 from venire.protocol.policy import Genesis
@@ -31,8 +27,6 @@ from venire.tenancy.tenants_file import (
 )
 
 logger = logging.getLogger(__name__)
-
-_PROOF_INTERVAL_S: Final = 0.2
 
 
 class TenantDirectory:
@@ -66,8 +60,7 @@ class TenantDirectory:
         self.rate_limits: dict[bytes, int] = {}  # Of the tenants that have one, by ID.
         self._source: object = None
         self._unreadable_row: SharedRecord | None = None
-        # The source's latest row that needs a proof, and the latest that a signed round holds.
-        self._unproven_row: SharedRecord | None = None
+        # Without a ledger: the latest row that a signed round is proven to hold.
         self._proven_row: SharedRecord | None = None
 
     def update(self) -> bool:
@@ -79,11 +72,10 @@ class TenantDirectory:
         if source == self._source:
             return True
         if isinstance(source, SharedRecord):
+            if not (self._has_ledger or source == self._proven_row):
+                return False  # An honest source sends the proof first.
             try:
                 entry = msgspec.msgpack.decode(source.value, type=ChangeTenants)
-                if not (source == self._proven_row or self._is_authorized(entry)):
-                    self._unproven_row = source
-                    return False
                 self._entry_round, self._entry = source.version, entry
                 self.tenants = decrypt_tenants(entry.value, self._keyring)
             except (VenireError, msgspec.DecodeError, UnicodeError) as error:
@@ -131,43 +123,6 @@ class TenantDirectory:
             )
         self._proven_row = SharedRecord(header.round, proof.entry.encode(), "")
         self._source = None
-
-    async def prove_entries(self, operations: Operations) -> None:
-        """Fetch the proof of a row from a source of 0.3.0, which sends none.
-
-        An earlier operator key's signature would not do, because that key may have leaked.
-        """
-        while True:
-            await asyncio.sleep(_PROOF_INTERVAL_S)
-            row, self._unproven_row = self._unproven_row, None
-            try:
-                if row:
-                    self.add_proof(await self._fetch_proof(row, operations))
-            except (VenireError, msgspec.DecodeError, UnicodeError) as error:
-                if row != self._unreadable_row:
-                    logger.error("cannot verify the tenants", extra={"error": error})
-                self._unreadable_row = row
-
-    async def _fetch_proof(self, row: SharedRecord, operations: Operations) -> TenantsProof:
-        async def fetch_round(round_number: int) -> PublicRound:
-            query = ReadLog("rounds", round_number, round_number + 1, is_redacted=True)
-            line = await operations.perform_operation(query, is_authenticated=True)
-            return msgspec.json.decode(line, type=PublicRound)
-
-        entry = msgspec.msgpack.decode(row.value, type=ChangeTenants)
-        previous = await fetch_round(max(row.version - 1, 0))
-        return TenantsProof(entry, await fetch_round(row.version), previous.header)
-
-    def _is_authorized(self, entry: ChangeTenants) -> bool:
-        """A ledger has checked the entry itself, but a light gateway has it from its source.
-
-        The round in the source's row is unproven, so only `previous_hash` shows that it is later.
-        """
-        if self._proven_row and entry.previous_hash != hash_payload(self._proven_row.value):
-            return False
-        operator_key = self._store.get_epoch().policy.operator_key or self._genesis.operator_key
-        network_id = self._genesis.compute_network_id()
-        return self._has_ledger or verify_entry_signatures(entry, network_id, operator_key)
 
     def _list_published_files(self) -> list[tuple[TenantsRecord, bool]]:
         """Return each record, and whether the policy lists the gateway that wrote it."""

@@ -18,7 +18,7 @@ class GatewayConfig(ReplicaConfig, frozen=True, kw_only=True):
     # Where clients connect. Without `https`, it must be a loopback address.
     api_listen_address: str
     https: HttpsFiles | None = None
-    # The tenants file of releases up to 0.2.0. It is ignored once the log holds the tenants.
+    # The tenants file of a network under rules version 2. It is ignored once the log has tenants.
     tenants_path: Path | None = None
     # Where nodes connect.
     node_listen_address: str

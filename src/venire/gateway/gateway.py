@@ -329,7 +329,7 @@ class LedgerGateway(Gateway):
     async def _adopt_requests(self) -> None:
         while True:
             await asyncio.sleep(_HEALTH_INTERVAL_S)
-            if self.follower.is_current():
+            if self.follower.can_write():
                 for request in self._takeover.adopt_requests(
                     self.driver.requests,
                     serving_reports=self.follower.get_serving_reports(),

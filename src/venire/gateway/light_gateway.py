@@ -78,7 +78,6 @@ class LightGateway(Gateway):
             self._peers.run(),
             self._maintain_requests(),
             self._delete_former_stores(),
-            self.tenant_directory.prove_entries(self._calls),
         ]
 
     def _handle_store_round(self, update: RoundUpdate) -> None:

@@ -37,7 +37,6 @@ SECRET_SIZE_BYTES: Final = 32
 # A generation and random bytes, from which a key is derived. Each payload or record has its own
 # key, so a counter is a safe nonce.
 _KEY_PREFIX: Final = struct.Struct(">I16s")
-_VERSION_1_PREFIX: Final = b"\x01"
 _VERSION_1_KEY_PREFIX_SIZE_BYTES: Final = 33
 _NONCE_SIZE_BYTES: Final = 12
 _FINGERPRINT_SIZE_BYTES: Final = 8
@@ -48,8 +47,7 @@ _ITEMS_DECODER: Final = msgspec.msgpack.Decoder(list[bytes])
 _TENANTS_DECODER: Final = msgspec.msgpack.Decoder(dict[bytes, bytes])
 
 Month: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9]{4}-[0-9]{2}$")]
-# Beside the tenants' IDs, this key holds the month and the size of each text. Releases up to 0.3.0
-# read it as an unknown tenant.
+# Beside the tenants' IDs, this key holds the month and the size of each text.
 _BILLING_KEY: Final = b""
 _TextSize: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_TEXT_SIZE_BYTES)]
 _BILLING_DECODER: Final = msgspec.msgpack.Decoder(tuple[Month, list[_TextSize]])
@@ -84,11 +82,6 @@ class _Keys(NamedTuple):
 def compute_fingerprint(secret: bytes) -> bytes:
     """Return a public value that distinguishes `secret` from a corrupt or unrelated one."""
     return hmac.digest(secret, encode_tag("secret-fingerprint"), "sha256")[:_FINGERPRINT_SIZE_BYTES]
-
-
-def read_record_generation(record: bytes) -> int:
-    """Return the generation that encrypted `record`, which `Keyring.decrypt_record` accepts."""
-    return int(_KEY_PREFIX.unpack_from(record)[0])
 
 
 class Keyring:
@@ -144,7 +137,6 @@ class Keyring:
         tenant_ids: Sequence[bytes],
         texts: Sequence[bytes],
         *,
-        rules_version: int,
         billing_month: str | None = None,
     ) -> bytes:
         """Return the payload of an `Accept`. `tenant_ids` is empty if the tenants are unknown."""
@@ -155,8 +147,6 @@ class Keyring:
         if billing_month:
             fields[_BILLING_KEY] = msgspec.msgpack.encode((billing_month, list(map(len, texts))))
         tenants = msgspec.msgpack.encode(fields)
-        if rules_version == 1:
-            return self.encrypt_items([*texts, tenants] if billing_month else texts)
         key_prefix, cipher = self._generate_cipher()
         preamble = key_prefix + cipher.encrypt(_FIRST_NONCE, tenants, None)
         return _encrypt_each_item(cipher, preamble, list(map(compress_item, texts)))
@@ -166,12 +156,8 @@ class Keyring:
         request_keys: Sequence[bytes],
         salts: Sequence[bytes],
         outputs: Sequence[bytes],
-        *,
-        rules_version: int,
     ) -> bytes:
-        """Return the payload of a `Settle`. Under rules version 1, `outputs` have one size."""
-        if rules_version == 1:
-            return self.encrypt_items([b"".join(outputs), *salts])
+        """Return the payload of a `Settle`."""
         return self.itemize_outputs(_compute_output_leaves(request_keys, salts, outputs), outputs)
 
     def itemize_outputs(self, leaves: Sequence[bytes], outputs: Sequence[bytes]) -> bytes:
@@ -228,15 +214,8 @@ class Keyring:
         ]
         return OpenedOutputs(leaves, lambda index: _decrypt_item(cipher, itemized, index))
 
-    def encrypt_items(self, items: Sequence[bytes]) -> bytes:
-        """Return a payload of rules version 1: one ciphertext, under generation 0."""
-        key_prefix = _VERSION_1_PREFIX + self.generate_bytes(32)
-        plaintext = msgspec.msgpack.encode(items)
-        return key_prefix + self._create_cipher(0, key_prefix).encrypt(
-            _FIRST_NONCE, plaintext, None
-        )
-
     def decrypt_items(self, payload: bytes) -> list[bytes]:
+        """Open a payload of rules version 1, which is one ciphertext under generation 0."""
         cipher = self._create_cipher(0, payload[:_VERSION_1_KEY_PREFIX_SIZE_BYTES])
         with _translate_errors():
             return _ITEMS_DECODER.decode(

@@ -39,7 +39,7 @@ class _Envelope(msgspec.Struct, array_like=True):
     version: Literal[1]
     wrapped_keys: list[bytes]
     ciphertext: bytes
-    # Releases up to 0.3.0 neither write nor read them.
+    # A stored policy of release 0.3.0 or earlier has none.
     fingerprints: list[bytes] = []
 
 
@@ -92,10 +92,10 @@ def read_fingerprints(sealed: bytes) -> list[bytes]:
         return []
 
 
-def check_fingerprints(path: Path, keyring: Keyring, expected: Sequence[bytes | None]) -> None:
+def check_fingerprints(path: Path, keyring: Keyring, expected: Sequence[bytes]) -> None:
     """Raise ConfigError if a generation of `keyring`, which was read from `path`, differs."""
     for generation, fingerprint in enumerate(expected):
-        if fingerprint and keyring.fingerprints.get(generation, fingerprint) != fingerprint:
+        if keyring.fingerprints.get(generation, fingerprint) != fingerprint:
             raise ConfigError(
                 f"{path} holds a wrong generation {generation}; move it aside and keep it, and "
                 "copy gateway.secret from a gateway that serves"

@@ -11,7 +11,7 @@ from typing import Final
 from venire.archive.erasure.tenant_sweep import PAYLOADS_PER_STEP, TenantSweep
 from venire.archive.erasure.tombstones import build_tombstones
 from venire.archive.follower import Follower
-from venire.feed.errors import ConflictError, UnavailableError, UnknownRequestError
+from venire.feed.errors import UnavailableError, UnknownRequestError
 from venire.feed.tenant_directory import TenantDirectory
 from venire.ledger.ledger import Ledger
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, RecordTooLargeError
@@ -40,13 +40,6 @@ _DELAY_PER_GATEWAY_S: Final = 3.0
 _RESEALS_PER_STEP: Final = 16
 # How long the erasure of one request lets others join its group.
 _GROUP_DELAY_S: Final = 0.005
-_UNSUPPORTED_DETAIL: Final = (
-    "erasure needs rules_version 2; the operator runs `venire admin policy upgrade`"
-)
-
-
-class ErasureUnsupportedError(ConflictError):
-    """The network still follows version 1 of the rules."""
 
 
 def build_reseal(
@@ -62,7 +55,7 @@ def build_reseal(
 
     if isinstance(entry, Accept):
         texts = read_items(keyring.open_inputs(old_payload).read_text)
-        payload = keyring.encrypt_inputs((), texts, rules_version=2)
+        payload = keyring.encrypt_inputs((), texts)
     else:
         outputs = keyring.open_outputs(old_payload, entry.request_keys)
         payload = keyring.itemize_outputs(outputs.leaves, read_items(outputs.read_output))
@@ -96,8 +89,6 @@ class Eraser:
 
     async def append_tombstone(self, request_key: bytes) -> None:
         """Return once a signed round binds `request_key`, to a tombstone or an earlier request."""
-        if self._follower.signed_header.rules_version == 1:
-            raise ErasureUnsupportedError(_UNSUPPORTED_DETAIL)
         if self._tombstone_group is None:
             self._tombstone_group = asyncio.create_task(self._append_tombstone_group())
         self._tombstone_keys.append(request_key)
@@ -117,12 +108,9 @@ class Eraser:
 
     async def erase_request(self, request_key: bytes) -> None:
         """Return once a signed round has erased the request, and no gateway can still serve it."""
-        follower, state = self._follower, self._ledger.requests.get_state(request_key)
+        state = self._ledger.requests.get_state(request_key)
         if state is None:
             raise UnknownRequestError("no request has been acknowledged under this ID")
-        masks = [(state.accept_position, 1 << state.accept_index)]
-        if follower.signed_header.rules_version == 1 and self._select_targets(masks):
-            raise ErasureUnsupportedError(_UNSUPPORTED_DETAIL)
         if self._group is None:
             self._group = asyncio.create_task(self._erase_group())
         self._group_masks[state.accept_position] |= 1 << state.accept_index
@@ -140,7 +128,7 @@ class Eraser:
     async def _wait_for_sweep(self) -> None:
         while True:
             await asyncio.sleep(_SWEEP_INTERVAL_S)
-            if self._follower.is_current() and self._follower.signed_header.rules_version > 1:
+            if self._follower.can_write():
                 return
 
     async def _wait_for_preceding_gateways(self) -> None:

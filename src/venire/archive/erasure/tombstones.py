@@ -16,7 +16,7 @@ def build_tombstones(
     request_keys: Sequence[bytes], keyring: Keyring, *, gateway: str
 ) -> tuple[Accept, bytes]:
     """Return an entry and its payload. Its deadlines have passed, so no key becomes pending."""
-    payload = keyring.encrypt_inputs((), [b""] * len(request_keys), rules_version=2)
+    payload = keyring.encrypt_inputs((), [b""] * len(request_keys))
     entry = Accept(
         gateway=gateway,
         model_id=ZERO_HASH,

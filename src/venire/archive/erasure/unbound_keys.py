@@ -66,12 +66,9 @@ class UnboundKeyFinder:
         return held_keys
 
     async def _query_gateway(self, name: str, query: FindUnboundKeys) -> object:
-        """Return None if the gateway does not answer. Releases up to 0.3.0 cannot."""
-        if heartbeat := self._follower.light_statuses.get(name):
-            if heartbeat.supports_queries:
-                return await self._feed.send_query(name, query, timeout_s=RECONNECT_TIMEOUT_S)
-        elif live_peer := self._follower.peers.get_live_peers().get(name):
-            peer, status = live_peer
-            if status.supports_queries:
-                return await peer.send_query(query, timeout_s=RECONNECT_TIMEOUT_S)
+        """Return None if the gateway does not answer."""
+        if name in self._follower.light_statuses:
+            return await self._feed.send_query(name, query, timeout_s=RECONNECT_TIMEOUT_S)
+        if live_peer := self._follower.peers.get_live_peers().get(name):
+            return await live_peer[0].send_query(query, timeout_s=RECONNECT_TIMEOUT_S)
         return None

@@ -26,14 +26,12 @@ def build_accept(
     keyring: Keyring,
     *,
     gateway: str,
-    rules_version: int,
     billing_month: str | None = None,
 ) -> tuple[Accept, bytes]:
     """Return the entry that binds `requests`, which have one model, and its payload."""
     payload = keyring.encrypt_inputs(
         [request.tenant_id for request in requests],
         [request.text for request in requests],
-        rules_version=rules_version,
         billing_month=billing_month,
     )
     entry = Accept(
@@ -124,7 +122,6 @@ class RequestBinder:
             requests,
             self._keyring,
             gateway=self._store.name,
-            rules_version=self._store.get_epoch().policy.rules_version,
             billing_month=f"{log_time:%Y-%m}",
         )
         is_durable = await self._store.append_entry(entry, payload)

@@ -42,7 +42,7 @@ class BindingLookups:
 
     def handle_call(self, caller: Caller, call: Call) -> None:
         source = self._sources.selected
-        if isinstance(call, Submit) and source and self._can_look_up(source, call.read.tenant_id):
+        if isinstance(call, Submit) and source and self._can_look_up(call.read.tenant_id):
             if not self._unsent:
                 self._loop.call_soon(self._send_lookups, source)
             self._delayed_calls[caller, call.read.call_id] = [call]
@@ -60,9 +60,8 @@ class BindingLookups:
             call.read.request_key for call in calls if isinstance(call, Submit)
         )
 
-    def _can_look_up(self, source: SourceConnection, tenant_id: bytes) -> bool:
-        bucket = self._buckets[tenant_id]
-        return source.heartbeat.supports_lookups and bucket.take_token(time.monotonic())
+    def _can_look_up(self, tenant_id: bytes) -> bool:
+        return self._buckets[tenant_id].take_token(time.monotonic())
 
     def _send_lookups(self, source: SourceConnection) -> None:
         unsent, self._unsent = self._unsent, []

@@ -21,6 +21,7 @@ from venire.feed.errors import OverloadedError, RequestError, UnavailableError
 from venire.feed.interface import Store
 from venire.feed.records import RateRecord, SharedRecords, TokenHold
 from venire.feed.tenant_directory import TenantDirectory
+from venire.feed.upgrades import has_old_rules
 from venire.gateway.admission.buckets import (
     CAPACITY_US,
     HOLD_DURATION_US,
@@ -186,7 +187,8 @@ class RateLimits:
             self._resolve_claims()
 
     def _is_active(self) -> bool:
-        return bool(self._tenant_directory.rate_limits) and self._store.is_current()
+        store, has_limits = self._store, bool(self._tenant_directory.rate_limits)
+        return has_limits and store.is_current() and not has_old_rules(store.get_epoch().policy)
 
     def _load_records(self) -> None:
         records, now_us = {}, self._read_time_us()

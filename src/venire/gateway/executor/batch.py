@@ -495,9 +495,7 @@ class Batch:
         )
         outputs = self._pipeline.get_inputs(SEGMENT_COUNT, commit.roots[-1])
         salts = [request.salt for request in self.requests]
-        payload = self._identity.keyring.encrypt_outputs(
-            self._request_keys, salts, outputs, rules_version=epoch.policy.rules_version
-        )
+        payload = self._identity.keyring.encrypt_outputs(self._request_keys, salts, outputs)
         entry = Settle(
             evidence=evidence,
             randomness=commit.randomness,

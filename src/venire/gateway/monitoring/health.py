@@ -5,6 +5,7 @@ from typing import Final, Protocol
 
 from venire.feed.interface import Store
 from venire.feed.lease import NO_LEASE_DETAIL
+from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.gateway.driver import Driver
 from venire.protocol.eligibility import compute_eligible_floor
 
@@ -56,7 +57,9 @@ class Health:
         }
         self._store.is_serving = bool(self.served_model_ids)
         # If no gateway can do better, requests are still bound, and end in provable refusals.
-        self._admits_while_not_serving = self._store.is_current() and not self._serving_peers
+        self._admits_while_not_serving = self._store.is_current() and not (
+            self._serving_peers or has_old_rules(self._store.get_epoch().policy)
+        )
         # A hung child diverts requests to the gateways that serve. Without one, they run here.
         self.degraded_model_ids = {
             model_id
@@ -96,6 +99,8 @@ class Health:
             return self._child_error
         if not self._store.is_current():
             return "the gateway is catching up, or cannot reach the log or enough signers"
+        if has_old_rules(self._store.get_epoch().policy):
+            return OLD_RULES_DETAIL
         if self.has_stalled_relay_or_verifier:
             return HUNG_CHILD_ERROR
         return self._find_quorum_error(model_id)

@@ -93,9 +93,6 @@ class RemoteCalls:
         if self._connection is None or (isinstance(call, Read) and not self._has_source):
             error = UnavailableError("no gateway with a current ledger is reachable")
             self._finish_call(messages.Failure.from_error(call.call_id, error))
-        elif _is_new_operation(call) and not self._connection.heartbeat.supports_lookups:
-            error = UnavailableError("the gateway with the ledger runs an earlier release")
-            self._finish_call(messages.Failure.from_error(call.call_id, error))
         else:
             self._send_call(call, is_appended=forwarded.is_appended)
 
@@ -131,11 +128,6 @@ def _is_resent_erasure(forwarded: _ForwardedCall) -> bool:
         and isinstance(call, Perform)
         and isinstance(call.operation, messages.EraseRequest)
     )
-
-
-def _is_new_operation(call: Read | Perform) -> bool:
-    """Releases up to 0.3.0 close the connection on such a call."""
-    return isinstance(call, Perform) and isinstance(call.operation, messages.ListUsageWrites)
 
 
 def _build_calls(calls: list[Read | Cancel | Perform]) -> Calls:

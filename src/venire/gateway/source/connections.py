@@ -1,6 +1,7 @@
 """A light gateway's connections to the ledger gateways, one of which is its source at a time."""
 
 import asyncio
+import logging
 from collections import OrderedDict
 from collections.abc import Callable, Collection
 from typing import Final
@@ -9,6 +10,7 @@ import msgspec
 
 from venire.feed import calls as messages
 from venire.feed import messages as feed
+from venire.feed.upgrades import OLD_PEER_DETAIL
 from venire.gateway.config import GatewayConfig
 from venire.gateway.source.addresses import SourceAddresses
 from venire.ledger.schema import SharedRecord
@@ -21,6 +23,8 @@ from venire.transport.batching import BatchSender
 from venire.transport.dialing import DialerSet
 from venire.transport.messaging import MessageConnection, PeerError
 from venire.transport.revocation import RevocationSet
+
+logger = logging.getLogger(__name__)
 
 # A source that sent a false round, or under which nothing advanced, is chosen last for this long.
 _PENALTY_S: Final = 60.0
@@ -61,6 +65,9 @@ class SourceConnection(MessageConnection[feed.LedgerMessage]):
     def handle_message(self, message: feed.LedgerMessage) -> None:
         self.silent_interval_count = 0
         if isinstance(message, feed.LedgerHeartbeat):
+            if not message.supports_lookups:
+                logger.error(f"the gateway {OLD_PEER_DETAIL}", extra={"source": self.name})
+                raise PeerError(f"{self.name} {OLD_PEER_DETAIL}")
             self.heartbeat = message
         elif isinstance(message, feed.BoundKeys):
             self._finish_lookup(message)
