@@ -16,6 +16,7 @@ WEB_DIRECTORY: Final = Path(__file__).resolve().parent
 # The page's inputs outside WEB_DIRECTORY, relative to the repository.
 SHARED_INPUT_PATHS: Final = (
     "src/venire/review/categories.json",
+    "src/venire/review/reasons.json",
     "src/venire/review/redaction/rules.json",
     "src/venire/review/redaction/vocabulary.json",
 )

@@ -1,6 +1,6 @@
 """Bundles certified by the in-memory network.
 
-`python -m tests.review.bundles` regenerates the version 4 vectors. Earlier ones are frozen.
+`python -m tests.review.bundles` regenerates the version 5 vectors. Earlier ones are frozen.
 """
 
 import json
@@ -24,21 +24,24 @@ VECTOR_DIRECTORY = Path(__file__).parents[1] / "vectors" / "bundles"
 V2_DIRECTORY = VECTOR_DIRECTORY / "v2"
 V3_DIRECTORY = VECTOR_DIRECTORY / "v3"
 V4_DIRECTORY = VECTOR_DIRECTORY / "v4"
+V5_DIRECTORY = VECTOR_DIRECTORY / "v5"
 NONCE = bytes(range(32))
+VERSIONS = (1, 2, 3, 4, 5)
 
 
-def certify_document(network, document, clauses=None, *, version=4):
+def certify_document(network, document, clauses=None, *, version=5):
     clauses = clauses or redact_texts(document.clauses)
     texts = [clause.redacted_text for clause in clauses]
     model_id, load_record = network.engine.model.model_id, network.ledger.tables.epochs.get
     fields = {"version": version, "clauses": tuple(clauses) * (version > 1)}
     fields["model_id"] = model_id if version >= 3 else None
+    fields["reading"] = document.reading if version >= 5 else None
     unbound_replies = tuple(Reply(request_id="", status="pending", text=text) for text in texts)
-    draft = build_bundle(document.identity, NONCE, model_id, clauses, unbound_replies, load_record)
+    draft = build_bundle(document, NONCE, model_id, clauses, unbound_replies, load_record)
     review_id = replace(draft, **fields).compute_review_id()
     request_ids = [format_request_id(review_id, index) for index in range(len(clauses))]
     replies = network.infer_many(texts, request_ids)
-    bundle = build_bundle(document.identity, NONCE, model_id, clauses, replies, load_record)
+    bundle = build_bundle(document, NONCE, model_id, clauses, replies, load_record)
     return replace(bundle, **fields)
 
 
@@ -47,7 +50,7 @@ def build_substituted_bundles():
     network = InMemoryNetwork(node_count=5)
     document = read_document(V3_DIRECTORY / "contract.txt")
     clauses = [Redaction(text, ()) for text in document.clauses]
-    bundles = [certify_document(network, document, clauses, version=item) for item in (1, 2, 3, 4)]
+    bundles = [certify_document(network, document, clauses, version=item) for item in VERSIONS]
     with TemporaryDirectory() as directory:
         model = import_checkpoint(write_checkpoint(Path(directory, "model"))).model
     assert network.log.change_policy(models=(*network.genesis.policy.models, model.manifest))
@@ -70,7 +73,7 @@ def build_substituted_bundles():
 # The review ID of versions 1 and 2 does not cover the model, which verifiers therefore show.
 SUBSTITUTION_STEPS = {
     (version, count): "model" if count == 1 or (count and version >= 3) else None
-    for version in (1, 2, 3, 4)
+    for version in VERSIONS
     for count in (0, 1, 4)
 }
 
@@ -124,13 +127,18 @@ def list_cases(network, other_network, bundle):
     yield "resubmitted clause", None, set_value("/replies/3", retry)
     yield "reordered epoch records", None, transfer_value("move", "/epochs/0", "/epochs/-")
 
-    yield "unknown version", "format", set_value("/version", 5)
-    yield "version 3", "binding", set_value("/version", 3)
-    version_1 = set_value("/version", 1) + remove_value("/model_id")
+    yield "unknown version", "format", set_value("/version", 6)
+    yield "version 4 with reading", "format", set_value("/version", 4)
+    yield "missing reading", "format", remove_value("/reading")
+    yield "version 4", "binding", set_value("/version", 4) + remove_value("/reading")
+    yield "missing guesses", "format", remove_value("/reading/guesses")
+    yield "unknown reason", "format", set_value("/reading/guesses/0/reason", "page_number")
+    for name in ("omissions", "guesses"):
+        patch = set_value(f"/reading/{name}/0/clause_index", 4)
+        yield f"{name} beyond the last clause", "format", patch
+    version_1 = set_value("/version", 1) + remove_value("/model_id") + remove_value("/reading")
     yield "version 1 with clauses", "format", version_1
-    yield "version 2 with model", "format", set_value("/version", 2)
     yield "missing model", "format", remove_value("/model_id")
-    yield "version 2", "binding", set_value("/version", 2) + remove_value("/model_id")
     yield "fewer clauses than replies", "format", remove_value("/clauses/0")
     yield "originals removed", "binding", version_1 + remove_value("/clauses")
     yield "missing format", "format", remove_value("/format")
@@ -153,6 +161,10 @@ def list_cases(network, other_network, bundle):
         ),
         "edited text": edit_both_arrays(lambda path: set_value(f"{path}/0/text", "LEASE")),
         "edited amount": set_value("/clauses/2/text", bundle.clauses[2].text.replace("5,", "9,")),
+        "dropped omission": remove_value("/reading/omissions/0"),
+        "edited omission": set_value("/reading/omissions/0/text", ""),
+        "dropped guess": remove_value("/reading/guesses/0"),
+        "moved guess": set_value("/reading/guesses/0/clause_index", 0),
         "other model": set_value("/model_id", bytes(32)),
         "other nonce": set_value("/nonce", bytes(32)),
     }
@@ -192,7 +204,7 @@ def write_vectors():
         InMemoryNetwork(seed=1, rules_version=2),
     )
     network.remove_nodes(network.nodes[:1])
-    bundle = certify_document(network, read_document(V4_DIRECTORY / "contract.txt"))
+    bundle = certify_document(network, read_document(V5_DIRECTORY / "contract.txt"))
     cases = [
         {"name": name, "genesis": "genesis.json", "failed_step": step, "patch": patch}
         for name, step, patch in list_cases(network, other_network, bundle)
@@ -213,7 +225,7 @@ def write_vectors():
     }
     for name, value in files.items():
         content = msgspec.json.format(msgspec.json.encode(value), indent=1)
-        (V4_DIRECTORY / name).write_bytes(content + b"\n")
+        (V5_DIRECTORY / name).write_bytes(content + b"\n")
 
 
 if __name__ == "__main__":

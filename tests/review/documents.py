@@ -2,6 +2,8 @@
 
 import textwrap
 
+from venire.review.extraction.clauses import extract_content
+
 # One list of expected clauses for each paragraph.
 _CONTRACT = [
     ["SERVICES AGREEMENT"],
@@ -37,6 +39,10 @@ _CONTRACT = [
 PARAGRAPHS = [" ".join(clauses) for clauses in _CONTRACT]
 CLAUSES = [clause for clauses in _CONTRACT for clause in clauses]
 TEXT = "\n\n".join(PARAGRAPHS) + "\n"
+
+
+def extract_clauses(content, *, suffix, encoding):
+    return extract_content(content, suffix=suffix, encoding=encoding).clauses
 
 
 def wrap_text(width):

@@ -16,9 +16,9 @@ from docx.oxml.ns import qn
 from lxml import etree
 
 from tests.review import pdf_files, word_files
+from tests.review.documents import extract_clauses
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.review.errors import DocumentError
-from venire.review.extraction.clauses import extract_clauses
 from venire.review.omissions import list_omissions
 from venire.review.sections import assign_sections
 

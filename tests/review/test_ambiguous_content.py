@@ -4,16 +4,16 @@ import pytest
 
 from tests.review.pdf_files import build_pdf, build_stream, draw_lines
 from tests.review.test_pdf_layout import draw_text, list_clauses
-from tests.review.test_pdf_tables import HEADER, NOTICE, read_rows
+from tests.review.test_pdf_tables import HEADER, read_rows
 from tests.review.test_text_files import extract_text_clauses
 from venire.review.redaction import redact_texts
 from venire.review.sections import assign_sections
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="page numbers have the same form")
-def test_values_that_equal_their_page_numbers_are_kept():
+def test_values_that_equal_their_page_numbers_are_listed(recorder):
     text = "The term in years is:\n1\n\fThe warranty in years is:\n2\n\fThe notice in days is:\n3\n"
-    assert " ".join(extract_text_clauses(text)).split() == text.split()
+    extract_text_clauses(text)
+    assert recorder.list_omissions() == [("page_number", page, str(page)) for page in (1, 2, 3)]
 
 
 def test_value_that_fits_the_outline_is_not_cited():
@@ -26,7 +26,6 @@ def test_reference_directly_under_an_article_is_not_cited():
     assert assign_sections(clauses)[-1] in ("", "ARTICLE IV")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="indented text has the same form")
 @pytest.mark.parametrize(
     "rows",
     [
@@ -34,15 +33,16 @@ def test_reference_directly_under_an_article_is_not_cited():
         pytest.param([HEADER, ["Tax", "Yes", "No"], ["", "", "Freight"]], id="single cell"),
     ],
 )
-def test_only_cell_of_a_row_without_rules_keeps_its_column_or_has_notice(rows):
-    text = read_rows(rows)
-    assert "[empty] Freight" in text or NOTICE in text
+def test_only_cell_of_a_row_without_rules_is_marked(recorder, rows):
+    read_rows(rows)
+    assert "table" in recorder.find_guess_reasons("Freight")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a strike has the same geometry")
-def test_name_across_a_signature_line_of_its_width_is_read():
+def test_name_across_a_signature_line_of_its_width_is_listed(recorder):
     signature = b"72 603 32 .6 re f " + draw_text(72, 600, "Smith")
-    assert "Smith" in list_clauses(build_pdf(build_stream(draw_lines("Fees apply.") + signature)))
+    list_clauses(build_pdf(build_stream(draw_lines("Fees apply.") + signature)))
+    assert recorder.list_omissions() == [("struck", 2, "Smith")]
+    assert "struck" in recorder.find_guess_reasons("Fees apply.")
 
 
 @pytest.mark.xfail(

@@ -11,6 +11,7 @@ from tests.review.bundles import (
     V2_DIRECTORY,
     V3_DIRECTORY,
     V4_DIRECTORY,
+    V5_DIRECTORY,
     VECTOR_DIRECTORY,
     build_redaction,
     build_substituted_bundles,
@@ -41,7 +42,7 @@ def find_failed_step(bundle_path, genesis_name="genesis.json", **options):
     ("directory", "case"),
     [
         pytest.param(directory, case, id=f"{directory.name}/{case['name']}")
-        for directory in (VECTOR_DIRECTORY, V2_DIRECTORY, V3_DIRECTORY, V4_DIRECTORY)
+        for directory in (VECTOR_DIRECTORY, V2_DIRECTORY, V3_DIRECTORY, V4_DIRECTORY, V5_DIRECTORY)
         for case in json.loads((directory / "cases.json").read_bytes())["cases"]
     ],
 )

@@ -11,7 +11,7 @@ from venire.protocol.api import ModelDescription
 from venire.protocol.policy import ModelSettings
 from venire.review.bundle import read_bundle, verify_bundle
 from venire.review.certification import certify_document
-from venire.review.document import DocumentIdentity, read_document
+from venire.review.document import Document, DocumentIdentity, read_document
 from venire.review.errors import IncompleteReviewError
 from venire.review.outputs import get_output_paths
 from venire.review.redaction import Redaction, redact_texts
@@ -44,8 +44,8 @@ class RefusingClient:
 
 
 async def test_next_run_submits_only_refused_clause(tmp_path):
-    document, texts = read_document(V2_DIRECTORY / "contract.txt")
-    clauses = redact_texts(texts)
+    document = read_document(V2_DIRECTORY / "contract.txt")
+    clauses = redact_texts(document.clauses)
     expected_texts = [clause.redacted_text for clause in clauses]
     client, paths = RefusingClient({expected_texts[2]}), get_output_paths(tmp_path / "contract")
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
@@ -64,7 +64,10 @@ async def test_next_run_submits_only_refused_clause(tmp_path):
 async def test_redacted_clauses_are_submitted_in_random_order(tmp_path):
     texts = [f"Quillon Ltd shall ship lot {number}." for number in range(30)]
     expected_texts = [text.replace("Quillon Ltd", "[NAME]") for text in texts]
-    client, document = RefusingClient(set()), DocumentIdentity("contract.txt", bytes(32), "utf-8")
+    client, document = (
+        RefusingClient(set()),
+        Document(DocumentIdentity("contract.txt", bytes(32), "utf-8"), []),
+    )
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
     paths = get_output_paths(tmp_path / "contract")
     bundle = await certify_document(client, document, redact_texts(texts), paths, **options)
@@ -78,7 +81,7 @@ async def test_concurrent_reviews_of_equal_names_keep_every_file(tmp_path):
     client, paths = RefusingClient(set()), get_output_paths(tmp_path / "lease.txt")
     texts = [f"The Buyer shall ship lot {number}." for number in range(8)]
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
-    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    document = Document(DocumentIdentity("lease.txt", bytes(32), "utf-8"), [])
     await asyncio.gather(
         *(
             certify_document(client, document, [Redaction(text, ())], paths, **options)
@@ -99,7 +102,7 @@ async def test_concurrent_reviews_of_equal_names_keep_every_file(tmp_path):
 
 async def test_model_name_selects_its_current_model(tmp_path):
     client, paths = RefusingClient(set()), get_output_paths(tmp_path / "lease.txt")
-    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    document = Document(DocumentIdentity("lease.txt", bytes(32), "utf-8"), [])
     arguments = (client, document, [Redaction("The Buyer shall pay.", ())], paths)
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
     settings = ModelSettings(model_id=client.network.keys.model_id, name="clauses")
@@ -121,7 +124,7 @@ async def test_model_name_selects_its_current_model(tmp_path):
 
 async def test_model_alias_selects_the_default_unless_a_model_has_that_name(tmp_path):
     client, paths = RefusingClient(set()), get_output_paths(tmp_path / "lease.txt")
-    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    document = Document(DocumentIdentity("lease.txt", bytes(32), "utf-8"), [])
     arguments = (client, document, [Redaction("The Buyer shall pay.", ())], paths)
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
     bundle = await certify_document(*arguments, model="venire", **options)
@@ -141,7 +144,7 @@ async def test_model_alias_selects_the_default_unless_a_model_has_that_name(tmp_
 )
 async def test_long_file_names_get_distinct_outputs_that_can_be_archived(tmp_path, stem):
     client = RefusingClient(set())
-    document = DocumentIdentity("lease.txt", bytes(32), "utf-8")
+    document = Document(DocumentIdentity("lease.txt", bytes(32), "utf-8"), [])
     options = {"deadline_ms": 1_000, "advance_progress": lambda clause_count: None}
     for name in (f"{stem}1.txt", f"{stem}2.txt"):
         paths = get_output_paths(tmp_path / name)

@@ -131,10 +131,10 @@ def test_network_gets_redacted_text_and_report_shows_original(
 def test_unread_clause_is_marked_and_fails_the_command(
     config_path, contract_path, tmp_path, monkeypatch
 ):
-    def list_findings_with_unread_clause(bundle, **options):
+    def list_findings_with_unread_clause(bundle, *arguments, **options):
         reply = replace(bundle.replies[1], output=Output(token_count=600, error="text_too_long"))
         replies = (bundle.replies[0], reply, *bundle.replies[2:])
-        return list_findings(replace(bundle, replies=replies), **options)
+        return list_findings(replace(bundle, replies=replies), *arguments, **options)
 
     # The shipped model reads texts of any length.
     for module in ("outputs", "batch"):
@@ -143,7 +143,7 @@ def test_unread_clause_is_marked_and_fails_the_command(
     result = invoke_command("review", contract_path, "--config", config_path)
     assert (result.exit_code, "could not read 1 of the clauses" in result.stderr) == (1, True)
     rows = (tmp_path / "review" / "services.txt.csv").read_text().splitlines()
-    assert rows[2] == f'2,"","unread","","","{CLAUSES[1]}"'
+    assert rows[2] == f'2,"","unread","","","{CLAUSES[1]}",""'
 
 
 def test_dry_run_prints_what_a_review_sends(config_path, contract_path, tmp_path):
@@ -168,8 +168,8 @@ def test_name_must_occur_in_some_file(config_path, contract_path, tmp_path):
 
 
 async def test_interrupted_review_resumes_with_same_certificates(config_path, contract_path):
-    document, texts = read_document(contract_path)
-    clauses, paths = redact_texts(texts), get_output_paths(contract_path)
+    document = read_document(contract_path)
+    clauses, paths = redact_texts(document.clauses), get_output_paths(contract_path)
     first_replies = []
 
     class InterruptedClient(AsyncClient):

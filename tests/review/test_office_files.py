@@ -8,7 +8,7 @@ import docx
 import pytest
 from docx.enum.style import WD_STYLE_TYPE
 
-from venire.review.extraction.clauses import extract_clauses
+from tests.review.documents import extract_clauses
 from venire.review.extraction.repagination import separate_embedded_lines
 
 DIRECTORY = Path(__file__).with_name("office")
@@ -82,12 +82,13 @@ def test_first_line_of_a_wrapped_cell_is_no_footer(first_line, sentence_count, n
     assert body == lines or first_line == "Data"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it recurs exactly like a footer")
 @pytest.mark.parametrize("first_line", ["Data", "No Data"])
-def test_first_line_of_cells_a_page_apart_is_no_footer(first_line):
+def test_first_line_of_cells_a_page_apart_is_listed(recorder, first_line):
     text = "The fees are due. " * 60
     lines = [line for goods in GOODS for line in (f"{text}For {goods}", first_line, "backup")]
-    assert separate_embedded_lines(lines)[1] == []
+    extract_clauses("\n".join(lines).encode(), suffix=".txt", encoding="utf-8")
+    assert recorder.list_omissions() == [("repeated", 0, first_line)] * (len(GOODS) - 1)
+    assert "moved" in recorder.find_guess_reasons(first_line)
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from reportlab.pdfbase.pdfmetrics import registerFont
 from reportlab.pdfgen.canvas import Canvas
 from reportlab.platypus import Paragraph, SimpleDocTemplate
 
-from tests.review.documents import CLAUSES, PARAGRAPHS
+from tests.review.documents import CLAUSES, PARAGRAPHS, extract_clauses
 from tests.review.pdf_files import (
     FIRST_PAGE_TEXT,
     FLATE,
@@ -25,7 +25,6 @@ from tests.review.pdf_files import (
 )
 from venire.review.document import read_document
 from venire.review.errors import DocumentError
-from venire.review.extraction.clauses import extract_clauses
 
 HEADING = draw_lines("Exhibit A")
 # By name: a file, the text of its second page, and the description in its notice.

@@ -5,8 +5,8 @@ from PIL import Image, ImageDraw
 from reportlab.lib.utils import ImageReader
 from reportlab.pdfgen.canvas import Canvas
 
+from tests.review.documents import extract_clauses
 from tests.review.pdf_files import build_pdf, build_stream, draw_lines
-from venire.review.extraction.clauses import extract_clauses
 
 
 def render_text(text, size):

@@ -3,8 +3,8 @@
 import pytest
 from reportlab.pdfgen.canvas import Canvas
 
+from tests.review.documents import extract_clauses
 from tests.review.pdf_files import FIRST_PAGE_TEXT, HELVETICA, build_pdf, build_stream, draw_lines
-from venire.review.extraction.clauses import extract_clauses
 
 LINK = b"/Annots[<</Subtype/Link/Rect[72 690 120 712]/Border[0 0 0]>>]"
 UNMAPPED_FONT = b"/Subtype/Type0/Encoding/Identity-H/DescendantFonts[<</Subtype/CIDFontType2>>]"

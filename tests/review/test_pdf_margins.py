@@ -45,15 +45,10 @@ def test_line_numbers_are_omitted(step):
     assert read_pages([LINES], labels=[""], step=step) == " ".join([*LINES, NOTICE])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a number that is stored with its line can be a value",
-)
 @pytest.mark.parametrize("step", [1, 2])
-def test_line_numbers_stored_with_their_lines_are_omitted(step):
-    text = read_pages([LINES], labels=[""], step=step, is_interleaved=True)
-    assert text.removesuffix(f" {NOTICE}") == " ".join(LINES)
+def test_line_numbers_stored_with_their_lines_are_marked(recorder, step):
+    read_pages([LINES], labels=[""], step=step, is_interleaved=True)
+    assert "margin" in recorder.find_guess_reasons("2")
 
 
 @pytest.mark.parametrize("step", [1, 2])
@@ -106,23 +101,21 @@ def read_pages_with_headers(pages, *, body_top=700):
 SENTENCE_PAGES = [["The Buyer pays for the"], ["delivery of each pump."]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header must be on most pages")
 @pytest.mark.parametrize(
     "headers",
     [["Terms", "Terms", "Prices", "Prices"], ["Terms", "Prices", "Terms", "Prices"]],
     ids=["sections", "odd and even pages"],
 )
-def test_header_of_some_pages_stays_out_of_sentences(headers):
-    text = read_pages_with_headers(zip(headers, SENTENCE_PAGES * 2, strict=True))
-    assert text.count("The Buyer pays for the delivery of each pump.") == 2
-    assert all(header in text for header in headers)
+def test_header_of_some_pages_is_marked(recorder, headers):
+    read_pages_with_headers(zip(headers, SENTENCE_PAGES * 2, strict=True))
+    assert "margin" in recorder.find_guess_reasons("delivery")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header must be on most pages")
-def test_header_that_starts_an_exhibit_stays_in_place():
+def test_header_that_starts_an_exhibit_is_marked(recorder):
     pages = [("Terms", ["Signed for the"]), ("Terms", ["Buyer and for the"])]
     pages += [("Exhibit A", lines) for lines in SENTENCE_PAGES]
-    assert "Exhibit A The Buyer pays for the delivery" in read_pages_with_headers(pages)
+    read_pages_with_headers(pages)
+    assert "margin" in recorder.find_guess_reasons("delivery")
 
 
 def test_body_line_in_the_margin_that_starts_some_pages_stays_in_place():
@@ -168,13 +161,10 @@ def read_pages_with_small_lines(marked_text, mark, lines, *, size=9):
     return " ".join(list_clauses(canvas.getpdfdata()))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a table in small type looks the same"
-)
-def test_footnote_stays_out_of_the_sentence_that_crosses_its_page():
+def test_footnote_inside_the_sentence_that_crosses_its_page_is_marked(recorder):
     text = read_pages_with_small_lines("Tax is due.", "1", ["1 Exports are exempt."])
     assert "Exports are exempt." in text
-    assert "The Buyer pays for the delivery of each pump." in text
+    assert "footnote" in recorder.find_guess_reasons("The Buyer pays")
 
 
 @pytest.mark.parametrize(

@@ -116,27 +116,28 @@ def test_struck_punctuation_after_a_superscript_is_omitted(script, suffix):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a word without a neighbor")
-def test_struck_punctuation_that_is_stored_apart_from_a_superscript_is_omitted():
-    assert "," not in read_script_line("th ", 4, 3.5, 6.5, ", the")
+def test_struck_punctuation_that_is_stored_apart_from_a_superscript_is_marked(recorder):
+    read_script_line("th ", 4, 3.5, 6.5, ", the")
+    assert "struck" in recorder.find_guess_reasons("due")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the underline crosses the subscript")
-def test_underlined_subscript_stays():
-    assert "2025" in read_script_line("2025", -4, -1.5, -1.5)
+def test_underlined_subscript_is_listed(recorder):
+    read_script_line("2025", -4, -1.5, -1.5)
+    assert recorder.list_omissions() == [("struck", 1, "2025")]
+    assert "struck" in recorder.find_guess_reasons("due")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its strike looks like an underline")
-def test_struck_subscript_is_omitted():
-    assert "2" not in read_script_line("2", -3, 3.5, -0.5, ", or")
+def test_struck_subscript_is_marked(recorder):
+    read_script_line("2", -3, 3.5, -0.5, ", or")
+    assert "struck" in recorder.find_guess_reasons("due")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strike passes below the glyph")
-def test_struck_superscript_glyph_is_omitted():
-    assert "\u00b2" not in read_flowables([Paragraph("It is <strike>5 m\u00b2</strike> due.")])
+def test_struck_superscript_glyph_is_marked(recorder):
+    read_flowables([Paragraph("It is <strike>5 m\u00b2</strike> due.")])
+    assert "struck" in recorder.find_guess_reasons("due")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="punctuation follows its neighbor")
-def test_full_stop_after_covered_text_stays():
+def test_sentences_that_covered_text_joins_are_marked(recorder):
     markup = 'It is paid by <font backColor="black">Quillon</font>. The rest is due.'
-    assert "." in read_flowables([Paragraph(markup)]).partition("The rest")[0]
+    read_flowables([Paragraph(markup)])
+    assert "covered" in recorder.find_guess_reasons("The rest")

@@ -213,12 +213,11 @@ def test_value_that_ends_each_page_is_no_footer(rules):
     assert read_flowables([table]).split() == " ".join(map(" ".join, rows)).split()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a line that only ends most pages counts as a footer"
-)
-def test_only_value_of_each_page_is_no_footer():
+def test_only_value_of_each_page_is_listed(recorder):
     pages = [[[f"The charge for {name} is"], ["Included"]] for name in ("hosting", "support")]
-    assert read_rows(*pages, is_ruled=True).count("Included") == 2
+    read_rows(*pages, is_ruled=True)
+    assert recorder.list_omissions() == [("repeated", 2, "Included")]
+    assert "moved" in recorder.find_guess_reasons("Included")
 
 
 @pytest.mark.parametrize("later_rows", [[], [["Escrow", "", "", "$11"], ["Backup", "", "$50"]]])
@@ -265,12 +264,9 @@ def test_unaligned_row_with_a_value_of_an_earlier_row_has_notice(separator):
     assert read_rows(rows).endswith(f"Freight Yes {NOTICE}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the row looks like a signature block or a header"
-)
-def test_unaligned_row_of_new_words_after_a_subheading_keeps_its_column_or_has_notice():
-    text = read_rows([HEADER, ["Tax", "Yes", "No"], [SUBHEADING], [], ["Freight", (345, "Half")]])
-    assert NOTICE in text or "Freight [empty] Half" in text
+def test_unaligned_row_of_new_words_after_a_subheading_is_marked(recorder):
+    read_rows([HEADER, ["Tax", "Yes", "No"], [SUBHEADING], [], ["Freight", (345, "Half")]])
+    assert "table" in recorder.find_guess_reasons("Half")
 
 
 def test_table_with_its_own_header_after_a_large_gap_has_placeholders():
@@ -306,13 +302,11 @@ def read_pages_with_a_last_line(bodies, last_line, *, top, gap):
 CHARGES = [f"The monthly charge that is due for {name} is" for name in ("hosting", "support")]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a line that only ends most pages counts as a footer"
-)
 @pytest.mark.parametrize("top", [700, 60], ids=["body", "margin"])
-def test_last_line_that_always_adjoins_the_body_stays_in_place(top):
-    text = read_pages_with_a_last_line(CHARGES, "Included", top=top, gap=16)
-    assert text == " ".join(f"{charge} Included" for charge in CHARGES)
+def test_last_line_that_always_adjoins_the_body_is_listed(recorder, top):
+    read_pages_with_a_last_line(CHARGES, "Included", top=top, gap=16)
+    assert recorder.list_omissions() == [("repeated", 2, "Included")]
+    assert recorder.find_guess_reasons("support") & {"removed", "margin"}
 
 
 def test_last_line_that_adjoins_the_body_inside_a_sentence_is_a_footer():
@@ -321,11 +315,10 @@ def test_last_line_that_adjoins_the_body_inside_a_sentence_is_a_footer():
     assert text == " ".join([*bodies, "Confidential"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a repeated last line after a gap counts as a footer"
-)
-def test_value_that_ends_each_page_after_a_gap_is_no_footer():
-    assert read_pages_with_a_last_line(CHARGES, "Included", top=700, gap=48).count("Included") == 2
+def test_value_that_ends_each_page_after_a_gap_is_listed(recorder):
+    read_pages_with_a_last_line(CHARGES, "Included", top=700, gap=48)
+    assert recorder.list_omissions() == [("repeated", 2, "Included")]
+    assert "removed" in recorder.find_guess_reasons("support")
 
 
 def test_footer_that_adjoins_full_pages_stays_out_of_sentences():
@@ -350,21 +343,20 @@ def test_borders_of_separate_dashes_enclose_cells(length, period):
     assert " ".join(list_clauses(canvas.getpdfdata())) == "Freight Seller Buyer Tax [empty] Yes"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="word spaces can be as wide")
-def test_close_columns_without_rules_keep_their_values_or_have_notice():
-    text = read_rows([["Freight", (116, "Seller"), (152, "Buyer")], ["Tax", (152, "Yes")]])
-    assert "[empty]" in text or NOTICE in text
+def test_close_columns_without_rules_are_marked(recorder):
+    read_rows([["Freight", (116, "Seller"), (152, "Buyer")], ["Tax", (152, "Yes")]])
+    assert "table" in recorder.find_guess_reasons("Yes")
 
 
 def test_right_aligned_value_that_can_span_all_columns_has_notice():
     assert read_flowables([build_table_with_a_right_aligned_span("Free")]).endswith(NOTICE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one empty cell before it is usual")
-def test_right_aligned_value_that_spans_two_columns_has_no_placeholder():
+def test_right_aligned_value_that_spans_two_columns_is_marked(recorder):
     rows = [["Service", "Year 1", "Year 2"], ["Support", "Free", ""]]
     style = [("ALIGN", (1, 0), (-1, -1), "RIGHT"), ("SPAN", (1, 1), (2, 1))]
-    assert "Support Free" in read_flowables([Table(rows, colWidths=100, style=style)])
+    read_flowables([Table(rows, colWidths=100, style=style)])
+    assert "table" in recorder.find_guess_reasons("Free")
 
 
 def test_justified_lines_of_a_cell_get_no_placeholders():
@@ -372,7 +364,7 @@ def test_justified_lines_of_a_cell_get_no_placeholders():
     assert read_rows(rows) == f"Hosting This License affirms your right here. {NOTICE}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new row can have no label too")
-def test_middle_cell_that_continues_on_the_next_page_gets_no_placeholder():
+def test_middle_cell_that_continues_on_the_next_page_is_marked(recorder):
     pages = [HEADER, ["Tax", "It is paid at the", "No"]], [["", "Buyer's cost.", ""]]
-    assert "[empty]" not in read_rows(*pages, is_ruled=True)
+    read_rows(*pages, is_ruled=True)
+    assert "table" in recorder.find_guess_reasons("[empty]")

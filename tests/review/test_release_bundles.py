@@ -6,6 +6,7 @@ import lxml.html
 import pytest
 
 from tests.review.bundles import build_redaction, certify_document
+from tests.review.word_files import build_archive, build_paragraph, build_parts, build_run
 from tests.support.commands import invoke_command
 from tests.support.network import InMemoryNetwork
 from venire.files import write_json
@@ -69,11 +70,35 @@ def test_version_2_bundle_cannot_hide_operative_words(tmp_path):
     assert (result.exit_code, result.stderr) == (1, "Error: 1 of 2 clauses are not proven\n")
     assert "Verified" not in result.stdout
     rows = (tmp_path / "bundle.json.csv").read_text().splitlines()
-    assert rows[1] == f'1,"","not proven","","","{text}"'
+    assert rows[1] == f'1,"","not proven","","","{text}",""'
     assert "not proven" not in rows[2]
     page = lxml.html.parse(tmp_path / "bundle.json.html")
     assert page.xpath("string(//*[@id='clause-1']/td[3])") == "Not proven"
     assert page.xpath("//a[@href='#clause-1' and not(ancestor::*[@id='redactions'])]") == []
+
+
+@pytest.mark.parametrize(
+    ("clauses", "rules_version", "is_valid"),
+    [
+        (["It is not liable.", "It pays.", "Tax too."], 2, True),
+        (["It is not liable.", "It pays.", "Tax too."], 3, False),
+        (["It is liable.", "It not pays.", "Tax too."], 2, False),
+        (["It is not liable.", "It pays."], 2, False),
+        (["It is not liable.", "It pays. Tax", "too."], 2, False),
+    ],
+)
+def test_version_2_bundle_can_include_struck_text(clauses, rules_version, is_valid, tmp_path):
+    runs = build_run("It is ") + build_run("not ", "<w:strike/>") + build_run("liable.")
+    body = f"<w:p>{runs}</w:p>" + build_paragraph("It pays. Tax too.")
+    (path := tmp_path / "supply.docx").write_bytes(build_archive(build_parts(body).items()))
+    network = InMemoryNetwork(node_count=5, rules_version=rules_version)
+    redactions = list(map(build_redaction, clauses))
+    bundle = certify_document(network, read_document(path), redactions, version=2)
+    write_json(tmp_path / "bundle.json", bundle)
+    write_json(tmp_path / "genesis.json", network.genesis)
+    options = ("--genesis", tmp_path / "genesis.json", "--document", path)
+    result = invoke_command("verify", tmp_path / "bundle.json", *options)
+    assert (result.exit_code == 0, "include its struck text" in result.stdout) == (is_valid,) * 2
 
 
 @pytest.mark.xfail(strict=True, raises=BundleError, reason="only the current reading is compared")

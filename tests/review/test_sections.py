@@ -1,7 +1,7 @@
 import pytest
 
+from tests.review.documents import extract_clauses
 from tests.review.pdf_files import build_pdf, build_stream, draw_lines
-from venire.review.extraction.clauses import extract_clauses
 from venire.review.sections import assign_sections
 
 SECTIONS_BY_CLAUSE = {

@@ -1,9 +1,8 @@
 import pytest
 
-from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT, wrap_text
+from tests.review.documents import CLAUSES, PARAGRAPHS, TEXT, extract_clauses, wrap_text
 from venire.review.document import read_document
 from venire.review.errors import DocumentError
-from venire.review.extraction.clauses import extract_clauses
 from venire.review.limits import MAX_CHARACTER_COUNT, MAX_CLAUSE_COUNT, MAX_PAGE_COUNT
 
 VARIANTS = {

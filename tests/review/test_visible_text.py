@@ -10,8 +10,7 @@ from PIL import Image, ImageDraw
 from reportlab.lib.utils import ImageReader
 from reportlab.pdfgen.canvas import Canvas
 
-from tests.review.documents import PARAGRAPHS
-from venire.review.extraction.clauses import extract_clauses
+from tests.review.documents import PARAGRAPHS, extract_clauses
 from venire.review.omissions import is_omission_notice
 
 LABELS = ["Notice in months:", "Amendment No.", "Quantity", "Warranty in years"]

@@ -7,6 +7,7 @@ import pytest
 from docx.oxml.ns import nsdecls
 from PIL import Image
 
+from tests.review.documents import extract_clauses
 from tests.review.test_word_files import (
     WHITE_FILL,
     build_shape,
@@ -20,7 +21,6 @@ from tests.review.word_files import (
     build_row,
     build_run,
 )
-from venire.review.extraction.clauses import extract_clauses
 
 COVERED = "[Not reviewed: text that a picture or a text box may cover.]"
 

@@ -4,6 +4,7 @@ import docx
 import pytest
 from docx.oxml.ns import nsdecls
 
+from tests.review.documents import extract_clauses
 from tests.review.word_files import (
     NUMBERING,
     STYLES,
@@ -15,7 +16,6 @@ from tests.review.word_files import (
     build_run,
 )
 from venire.review.errors import DocumentError
-from venire.review.extraction.clauses import extract_clauses
 from venire.review.extraction.styles import MAX_STYLE_DEPTH
 from venire.review.limits import MAX_FILE_SIZE_BYTES
 

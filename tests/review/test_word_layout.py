@@ -120,10 +120,11 @@ def test_drawing_covers_the_end_of_a_line_in_a_wide_font():
     assert read_word_clauses(body, styles=STYLES) == ["Tax too.", COVERED]
 
 
-def test_line_that_only_a_wide_font_has_gives_notice():
+def test_line_that_only_a_wide_font_has_gives_notice(recorder):
     text = "The annual fee that the Customer shall pay for all of the services is USD 750,000."
     body = build_legacy_box("margin-top:40pt") + build_paragraph(text)
     assert read_word_clauses(body, styles=STYLES) == ["Tax too.", text, UNKNOWN]
+    assert recorder.find_guess_reasons(text) == {"covered"}
 
 
 @pytest.mark.xfail(

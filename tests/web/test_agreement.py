@@ -93,7 +93,9 @@ def test_reply_vectors_fail_at_the_expected_step(prefix, tmp_path):
     }
 
 
-@pytest.mark.parametrize("prefix", ["", "v2/", "v3/", "v4/"], ids=["v1", "v2", "v3", "v4"])
+@pytest.mark.parametrize(
+    "prefix", ["", "v2/", "v3/", "v4/", "v5/"], ids=["v1", "v2", "v3", "v4", "v5"]
+)
 def test_bundle_vectors_fail_at_the_expected_step(prefix, tmp_path):
     bundle, vectors = (
         json.loads((BUNDLE_DIRECTORY / prefix / name).read_bytes())

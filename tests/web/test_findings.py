@@ -13,6 +13,7 @@ from tests.web.inputs import write_inputs
 from venire.review.bundle import verify_bundle
 from venire.review.document import Document, DocumentIdentity
 from venire.review.outputs import get_output_paths, write_reports
+from venire.review.reading import Guess, Omission, Reading
 from venire.review.sections import assign_sections
 
 TEXTS = [
@@ -34,6 +35,11 @@ TEXTS = [
         for place in ("au port", "au magasin")
     ),
 ]
+READING = Reading(
+    (Omission("struck", 2, 8, "<b>not</b>"), Omission("hidden", 0, 3, "")),
+    (Guess("struck", 2, 8), Guess("table", 2, 8), Guess("moved", 2, 12)),
+)
+OMISSIONS = "#omissions :is(summary, td)"
 SEARCH = "[type=search]"
 CLAUSE_NUMBERS_BY_QUERY = {
     "delaware": [14],
@@ -45,13 +51,14 @@ CLAUSE_NUMBERS_BY_QUERY = {
     "third  party's": [len(TEXTS) - 2],
     "DE\u0301LAI": [len(TEXTS) - 1, len(TEXTS)],
     "(.*": [],
+    "guess": [9, 13],
 }
 
 
 @pytest.fixture(scope="module", params=EXECUTABLE_NAMES)
 def views(request, page_path, tmp_path_factory):
     directory, network = tmp_path_factory.mktemp("findings"), InMemoryNetwork(node_count=5)
-    document = Document(DocumentIdentity("services.txt", bytes(32), "utf-8"), TEXTS)
+    document = Document(DocumentIdentity("services.txt", bytes(32), "utf-8"), TEXTS, READING)
     bundle = verify_bundle(certify_document(network, document), network.genesis)
     inputs = {
         "genesis": msgspec.json.encode(network.genesis),
@@ -61,7 +68,7 @@ def views(request, page_path, tmp_path_factory):
         "page": [
             ("open", page_path.as_uri()),
             ("choose", paths := write_inputs(inputs, directory / "inputs")),
-            ("read", ".warning"),
+            ("read", ".warning", OMISSIONS),
         ],
         "second page": [("focus", "nav button:last-child"), ("press", "Enter"), ("press", "Enter")],
         "printed page": [("print", str(directory / "page.pdf"))],
@@ -79,7 +86,11 @@ def views(request, page_path, tmp_path_factory):
     for name, min_confidence in (("report", None), ("custom report", 0.1)):
         paths = get_output_paths(directory / name)
         write_reports(bundle, paths, min_confidence=min_confidence)
-        steps[name] = [("resize", 1100), ("open", paths.report.as_uri()), ("read", ".warning")]
+        steps[name] = [
+            ("resize", 1100),
+            ("open", paths.report.as_uri()),
+            ("read", ".warning", OMISSIONS),
+        ]
     steps["redacted report"] = [
         ("click", "#redactions summary"),
         ("read", ".notice", "#redactions a", "#redactions blockquote"),
@@ -113,9 +124,17 @@ def test_rows_equal_the_report(views):
 
 
 def test_warnings_equal_the_report(views):
-    omission, language = views["page"][".warning"]
-    assert [omission, language] == views["report"][".warning"]
+    omission, guess, language = views["page"][".warning"]
+    assert "The wording of 2 of the" in guess
+    assert [omission, guess, language] == views["report"][".warning"]
     assert ("an image (clause" in omission, "not in English" in language) == (True, True)
+
+
+def test_omissions_equal_the_report(views):
+    expected = ["Struck text (1)", "2", "Clause 9", "<b>not</b>"]
+    expected += ["Hidden or covered text (1)", "", "Clause 4", "Not quoted"]
+    assert views["page"][OMISSIONS] == views["report"][OMISSIONS] == expected
+    assert views["page"]["rows"][8][3].endswith("Guess: a table's columns, struck text")
 
 
 def test_minimum_confidence_outlives_a_change_of_files(views):

@@ -2,6 +2,7 @@
 
 import categories from "../../src/venire/review/categories.json" with { type: "json" };
 import { selectCategory } from "./protocol/output.js";
+import { REASONS } from "./protocol/reading.js";
 
 export function formatCategory(label) {
   if (Object.hasOwn(categories.titles, label)) return categories.titles[label];
@@ -46,6 +47,14 @@ export function assignCategories(rows, minConfidence) {
 }
 
 export function describeFinding(finding) {
+  const guesses = Object.entries(REASONS.guesses)
+    .filter(([reason]) => finding.guessReasons?.includes(reason))
+    .map(([, text]) => text);
+  const mark = guesses.length > 0 ? `Guess: ${guesses.join(", ")}` : "";
+  return `${describeResult(finding)}\n${mark}`.trim();
+}
+
+function describeResult(finding) {
   const { output, batch, category, headingCategory, isCandidate, isHeading } = finding;
   if (!output) return "";
   if (output.error) return "Unread: too long for the model";

@@ -57,6 +57,8 @@ function createBundleReport(bundleJson, genesis, documentBytes, reportProgress) 
     const rows = assignSections(
       bundle.replies.map((reply, index) => describeReply(reply, results[index], index)),
     );
+    for (const { clause_index, reason } of bundle.reading?.guesses ?? [])
+      (rows[clause_index].guessReasons ??= []).push(reason);
     return {
       type: "bundle",
       reviewId,
@@ -64,6 +66,7 @@ function createBundleReport(bundleJson, genesis, documentBytes, reportProgress) 
       documentHash: bytesToHex(bundle.document.sha256),
       failure: findDocumentFailure(bundle, documentBytes),
       rows,
+      omissions: bundle.reading?.omissions ?? null,
       warnings: listWarnings(rows),
     };
   } catch (error) {

@@ -37,6 +37,7 @@ export function searchFindings(findings, query) {
       // Without the bracket, "amount" would match every clause with an [AMOUNT].
       query.includes("[") && submittedText,
       !number && section,
+      !number && finding.guessReasons && describeFinding(finding),
       ...(!number && (category || isCandidate) ? [output.label, describeFinding(finding)] : []),
     ];
     return (

@@ -38,8 +38,12 @@ export function listWarnings(rows) {
     .filter(({ output }) => output.label === null)
     .map(({ index }) => index + 1);
   const doubtfulClauseNumbers = rows.filter((row) => row.isDoubtful).map(({ index }) => index + 1);
+  const guessCount = rows.filter((row) => row.guessReasons).length;
   return [
     omissions.length > 0 && `Part of the document was not reviewed: ${omissions.join(", ")}.`,
+    guessCount > 0 &&
+      `The wording of ${guessCount} of the ${rows.length} clauses depends on a guess ` +
+        "about the layout. Each of them is marked.",
     longClauseNumbers.length > 0 &&
       `These clauses are unread, because they are too long for the model: ${longClauseNumbers.join(", ")}.`,
     doubtfulClauseNumbers.length > 0 &&

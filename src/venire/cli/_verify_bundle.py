@@ -9,6 +9,7 @@ from venire.protocol.policy import decode_genesis
 from venire.review.bundle import read_bundle, verify_bundle, verify_document
 from venire.review.errors import BundleError
 from venire.review.findings import list_findings, list_warnings
+from venire.review.reading import REASONS
 
 
 def verify_bundle_file(
@@ -26,8 +27,7 @@ def verify_bundle_file(
     genesis = decode_genesis(genesis_path.read_bytes())
     try:
         bundle = verify_bundle(read_bundle(bundle_path), genesis, tenant_id=tenant_id, model=model)
-        if document_path:
-            verify_document(bundle, document_path)
+        document = verify_document(bundle, document_path) if document_path else None
     except BundleError as error:
         hint = ". To verify answers, pass --log." if error.step == "format" else ""
         raise click.ClickException(f"{error}{hint}") from error
@@ -47,17 +47,28 @@ def verify_bundle_file(
     click.echo(
         f"Draws     at least {eligible_count} eligible nodes, segments_per_committee {spans}"
     )
-    findings = list_findings(bundle)
+    has_struck_text = document is not None and document.clauses != bundle.list_clauses()
+    document = None if has_struck_text else document
+    findings = list_findings(bundle, document)
     if not (unproven_count := sum(not finding.is_proven for finding in findings)):
         click.echo(f"Verified all {len(findings)} clauses and their order.")
     kind_counts = Counter(item.kind for clause in bundle.clauses for item in clause.replacements)
     if kind_counts:
         counts = ", ".join(f"{kind} {count}" for kind, count in kind_counts.most_common())
         click.echo(f"The certified texts differ from them only by these replacements: {counts}.")
-    if document_path:
+    if has_struck_text:
+        click.echo(
+            "The clauses are the file's, but include its struck text, which the bundle's release "
+            "read as part of the contract. Review the file again."
+        )
+    elif document_path:
         click.echo(f"The hash and the clauses match {click.format_filename(document_path)}.")
     else:
         click.echo("The clauses were not compared with the original file: pass --document.")
+    if bundle.reading and bundle.reading.omissions:
+        reasons = {omission.reason for omission in bundle.reading.omissions}
+        titles = (title for reason, title in REASONS.omissions.items() if reason in reasons)
+        click.echo(f"The bundle lists omitted text: {', '.join(titles).lower()}.")
     for warning in list_warnings(findings):
         click.echo(warning)
     if report_directory:
@@ -66,7 +77,7 @@ def verify_bundle_file(
 
         # The document's name is the sender's choice, so it must not become a path.
         paths = get_output_paths(report_directory / bundle_path.name.removesuffix(BUNDLE_SUFFIX))
-        write_reports(bundle, paths, min_confidence=min_confidence)
+        write_reports(bundle, paths, document, min_confidence=min_confidence)
         click.echo(f"Wrote {click.format_filename(paths.report)} and its CSV.")
     if unproven_count:
         raise click.ClickException(f"{unproven_count} of {len(findings)} clauses are not proven")

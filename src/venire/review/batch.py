@@ -13,7 +13,7 @@ from venire.files import InvalidFileError
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
 from venire.review.certification import certify_document
 from venire.review.discovery import select_files
-from venire.review.document import DocumentIdentity, read_document
+from venire.review.document import Document, read_document
 from venire.review.errors import DocumentError, IncompleteReviewError, RedactionError
 from venire.review.findings import list_findings, list_warnings
 from venire.review.outputs import OutputPaths, get_output_paths
@@ -51,7 +51,7 @@ class ReviewBatch:
         self._min_confidence = min_confidence
         self._deadline_ms = deadline_ms
         self._model = model
-        self._pending: deque[tuple[Path, DocumentIdentity, list[Redaction], OutputPaths]] = deque()
+        self._pending: deque[tuple[Path, Document, list[Redaction], OutputPaths]] = deque()
 
     def read_documents(
         self,
@@ -67,10 +67,10 @@ class ReviewBatch:
                 f"{source_path} holds no .txt, .docx or .pdf file outside hidden directories"
             )
 
-        def read_or_record_failure(path: Path) -> tuple[DocumentIdentity, list[Redaction]] | None:
+        def read_or_record_failure(path: Path) -> tuple[Document, list[Redaction]] | None:
             try:
-                identity, clauses = read_document(path, encoding=encoding)
-                return identity, _check_sizes(redact_clauses(clauses))
+                document = read_document(path, encoding=encoding)
+                return document, _check_sizes(redact_clauses(document.clauses))
             except (DocumentError, RedactionError, OSError) as error:
                 self.failures[path] = str(error)
                 return None
@@ -80,9 +80,8 @@ class ReviewBatch:
         for path, document in zip(paths, documents, strict=True):
             if document is not None:
                 output_paths = get_output_paths(self._output_directory / path.relative_to(root))
-                identity, clauses = document
-                self._pending.append((path, identity, clauses, output_paths))
-                self.clause_count += len(clauses)
+                self._pending.append((path, *document, output_paths))
+                self.clause_count += len(document[1])
 
     def list_pending_clauses(self) -> list[tuple[Path, list[Redaction]]]:
         """Return each document that was read and is not yet reviewed."""
@@ -116,7 +115,7 @@ class ReviewBatch:
                 self.failures[path] = str(error)
                 continue
             findings = await asyncio.to_thread(
-                list_findings, bundle, min_confidence=self._min_confidence
+                list_findings, bundle, document, min_confidence=self._min_confidence
             )
             self.results.append(
                 ReviewResult(

@@ -18,17 +18,22 @@ from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Genesis
 from venire.protocol.strict_json import decode_strict_json
 from venire.protocol.verifier import Verifier
-from venire.review.document import DocumentIdentity, hash_file, read_document
+from venire.review.document import Document, DocumentIdentity, hash_file, read_document
 from venire.review.errors import BundleError
 from venire.review.limits import MAX_BUNDLE_SIZE_BYTES, MAX_CLAUSE_COUNT
+from venire.review.omissions import format_omission_notice
+from venire.review.reading import Guess, Omission, Reading
 from venire.review.redaction.legacy_rules import LEGACY_WORD, LegacyReplacementRules
 from venire.review.redaction.replacements import Redaction
 from venire.review.redaction.rules import WORD, ReplacementRules, check_boundaries
+from venire.review.splitting import select_characters
 
 # Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
 # The same holds for release 0.3.0 and version 3. Only these certificates allow their weaker rules.
 _MAX_RULES_VERSIONS: Final = {2: 2, 3: 3}
-BUNDLE_VERSION: Final = 4
+BUNDLE_VERSION: Final = 5
+_STRUCK_NOTICE: Final = format_omission_notice("struck text")
+_REVIEW_ID_TAGS: Final = {2: "redacted-review", 3: "model-review", 4: "review-4"}
 
 
 class BatchSummary(NamedTuple):
@@ -46,13 +51,15 @@ class BatchSummary(NamedTuple):
 
 class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     format: Literal["venire-review"]
-    version: Literal[1, 2, 3, 4]
+    version: Literal[1, 2, 3, 4, 5]
     document: DocumentIdentity
     nonce: Hash
     # Since version 3.
     model_id: Hash | None = None
     # The origin of each reply's text. In version 1, that text is the clause.
     clauses: Annotated[tuple[Redaction, ...], Meta(max_length=MAX_CLAUSE_COUNT)] = ()
+    # Since version 5.
+    reading: Reading | None = None
     replies: Annotated[tuple[Reply, ...], Meta(min_length=1, max_length=MAX_CLAUSE_COUNT)]
     epochs: tuple[EpochRecord, ...]
 
@@ -60,7 +67,14 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
         if len({record.epoch for record in self.epochs}) != len(self.epochs):
             raise ValueError("two records in `epochs` have the same epoch")
         if (self.model_id is None) != (self.version < 3):
-            raise ValueError("`model_id` belongs in versions 3 and 4, and in no earlier version")
+            raise ValueError("`model_id` belongs in versions from 3, and in no earlier version")
+        if (self.reading is None) != (self.version < 5):
+            raise ValueError("`reading` belongs in version 5, and in no earlier version")
+        entries: tuple[Omission | Guess, ...] = (
+            (*self.reading.omissions, *self.reading.guesses) if self.reading else ()
+        )
+        if any(entry.clause_index >= len(self.replies) for entry in entries):
+            raise ValueError("a `clause_index` in `reading` is beyond the last clause")
         if len(self.clauses) != (expected_count := 0 if self.version == 1 else len(self.replies)):
             raise ValueError(
                 f"`clauses` has {len(self.clauses)} members, expected {expected_count}"
@@ -98,21 +112,18 @@ class Bundle(Record, frozen=True, kw_only=True, omit_defaults=True):
     def compute_review_id(self) -> bytes:
         if self.version == 1:
             return hash_fields("review", self.nonce, *astuple(self.document), *self.list_clauses())
-        if self.model_id is None:
-            return hash_fields(
-                "redacted-review", self.nonce, *astuple(self.document), *self.clauses
-            )
-        if self.version == 3:
-            return hash_fields(
-                "model-review", self.nonce, self.model_id, *astuple(self.document), *self.clauses
-            )
-        return compute_review_id(self.nonce, self.model_id, self.document, self.clauses)
+        if self.model_id and self.reading:
+            document = Document(self.document, [], self.reading)
+            return compute_review_id(self.nonce, self.model_id, document, self.clauses)
+        fields = (self.nonce, *filter(None, [self.model_id]), *astuple(self.document))
+        return hash_fields(_REVIEW_ID_TAGS[self.version], *fields, *self.clauses)
 
 
 def compute_review_id(
-    nonce: bytes, model_id: bytes, document: DocumentIdentity, clauses: Sequence[Redaction]
+    nonce: bytes, model_id: bytes, document: Document, clauses: Sequence[Redaction]
 ) -> bytes:
-    return hash_fields("review-4", nonce, model_id, *astuple(document), *clauses)
+    identity = astuple(document.identity)
+    return hash_fields("review-5", nonce, model_id, *identity, document.reading, *clauses)
 
 
 def format_request_id(review_id: bytes, clause_index: int) -> str:
@@ -121,7 +132,7 @@ def format_request_id(review_id: bytes, clause_index: int) -> str:
 
 
 def build_bundle(
-    document: DocumentIdentity,
+    document: Document,
     nonce: bytes,
     model_id: bytes,
     clauses: Sequence[Redaction],
@@ -132,10 +143,11 @@ def build_bundle(
     bundle = Bundle(
         format="venire-review",
         version=BUNDLE_VERSION,
-        document=document,
+        document=document.identity,
         nonce=nonce,
         model_id=model_id,
         clauses=tuple(clauses),
+        reading=document.reading,
         replies=tuple(replies),
         epochs=(),
     )
@@ -156,7 +168,7 @@ def read_bundle(path: Path) -> Bundle:
         return decode_strict_json(content.decode("utf-8-sig"), type=Bundle)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         # The cause can quote a member name, which must not control a terminal.
-        message = f"{path} is not a version 1 to 4 review bundle: {str(error)!r:.300}"
+        message = f"{path} is not a version 1 to 5 review bundle: {str(error)!r:.300}"
         raise BundleError("format", message) from error
 
 
@@ -240,8 +252,11 @@ def _verify_derivations(bundle: Bundle) -> None:
             )
 
 
-def verify_document(bundle: Bundle, document_path: Path) -> None:
-    """Raise BundleError unless the file has the bundle's hash and splits into its clauses."""
+def verify_document(bundle: Bundle, document_path: Path) -> Document:
+    """Return the file. Raise BundleError unless it has the bundle's hash, clauses and reading.
+
+    The result has other clauses only if the bundle's release read struck text.
+    """
     file_hash = hash_file(document_path)
     if file_hash != bundle.document.sha256:
         raise BundleError(
@@ -249,20 +264,39 @@ def verify_document(bundle: Bundle, document_path: Path) -> None:
             f"{document_path} is not the reviewed file: its SHA-256 is {file_hash.hex()}, "
             f"expected {bundle.document.sha256.hex()}",
         )
-    expected = read_document(document_path, encoding=bundle.document.encoding).clauses
-    clauses = bundle.list_clauses()
-    if clauses == expected:
-        return
+    document = read_document(document_path, encoding=bundle.document.encoding)
+    clauses, expected = bundle.list_clauses(), document.clauses
+    if clauses == expected and bundle.reading not in (None, document.reading):
+        message = f"the bundle lists other omissions or guesses than those of {document_path}"
+        raise BundleError("document", message)
+    if clauses == expected or (
+        _has_earlier_rules(bundle, 2) and _adds_struck_text(clauses, document)
+    ):
+        return document
     # Anyone with an API key can claim an earlier version, so a difference fails in every version.
     cause = (
         f"the bundle names {document_path} but holds other clauses"
-        if bundle.version == BUNDLE_VERSION
+        if bundle.version >= 4
         else f"the clauses are not confirmed. The bundle has the earlier version {bundle.version}, "
         f"whose release read some files differently, so it may or may not be a faithful review of "
         f"{document_path}. Review the file again. The differences are"
     )
     differences = "\n".join(_list_differences(clauses, expected))
     raise BundleError("document", f"{cause}: {differences}")
+
+
+def _adds_struck_text(clauses: list[str], document: Document) -> bool:
+    """Return whether `clauses` are those of `document` with its struck text in place."""
+    text, parts, start = select_characters(" ".join(document.clauses)), [], 0
+    for offset, struck_text in sorted(document.struck_texts, key=lambda item: item[0]):
+        parts += [text[start:offset], select_characters(struck_text)]
+        start = offset
+    expected = "".join([*parts, text[start:]]).replace(select_characters(_STRUCK_NOTICE), "")
+    changed = {item.clause_index for item in document.reading.guesses if item.reason == "struck"}
+    unchanged = {clause for index, clause in enumerate(document.clauses) if index not in changed}
+    return select_characters(" ".join(clauses)) == expected and (
+        bool(changed) and unchanged <= {*clauses, _STRUCK_NOTICE}
+    )
 
 
 def _list_differences(bundle_clauses: list[str], file_clauses: list[str]) -> Iterator[str]:

@@ -19,7 +19,7 @@ from venire.review.bundle import (
     verify_bundle,
 )
 from venire.review.checkpoint import load_or_create_checkpoint
-from venire.review.document import DocumentIdentity
+from venire.review.document import Document
 from venire.review.errors import BundleError, IncompleteReviewError
 from venire.review.outputs import OutputPaths, store_review
 from venire.review.redaction import Redaction
@@ -29,7 +29,7 @@ _MODEL_ID: Final = re.compile("[0-9a-f]{64}")
 
 async def certify_document(
     client: AsyncClient,
-    document: DocumentIdentity,
+    document: Document,
     clauses: Sequence[Redaction],
     paths: OutputPaths,
     *,
@@ -56,7 +56,7 @@ async def certify_document(
     else:
         advance_progress(len(clauses))
     await asyncio.to_thread(
-        store_review, bundle, paths, is_reused=is_reused, min_confidence=min_confidence
+        store_review, bundle, paths, document, is_reused=is_reused, min_confidence=min_confidence
     )
     paths.checkpoint.unlink(missing_ok=True)
     return bundle
@@ -64,7 +64,7 @@ async def certify_document(
 
 def _load_matching_bundle(
     path: Path,
-    document: DocumentIdentity,
+    document: Document,
     clauses: Sequence[Redaction],
     client: AsyncClient,
     model: str | None,
@@ -74,7 +74,9 @@ def _load_matching_bundle(
         # Submitting a version 1 review again would not take back what it disclosed.
         if bundle.version == 1:
             clauses = [Redaction(clause.text, ()) for clause in clauses]
-        if (bundle.document, list(bundle.list_redactions())) != (document, list(clauses)):
+        if (bundle.document, list(bundle.list_redactions())) != (document.identity, list(clauses)):
+            return None
+        if bundle.reading not in (None, document.reading):
             return None
         return verify_bundle(bundle, client.genesis, tenant_id=client.tenant_id, model=model)
     except (FileNotFoundError, BundleError):
@@ -83,7 +85,7 @@ def _load_matching_bundle(
 
 async def _request_bundle(
     client: AsyncClient,
-    document: DocumentIdentity,
+    document: Document,
     clauses: Sequence[Redaction],
     checkpoint_path: Path,
     deadline_ms: int,

@@ -2,13 +2,15 @@
 
 import hashlib
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from venire.protocol.encoding import Hash, Record
 from venire.review.errors import DocumentError
-from venire.review.extraction.isolation import extract_clauses_in_child
+from venire.review.extraction.isolation import extract_content_in_child
 from venire.review.limits import MAX_FILE_SIZE_BYTES
+from venire.review.reading import PageImage, Reading
 
 DOCUMENT_SUFFIXES: Final = (".txt", ".docx", ".pdf")
 # Word keeps a file with this prefix beside each open document.
@@ -24,6 +26,10 @@ class DocumentIdentity(Record, frozen=True):
 class Document(NamedTuple):
     identity: DocumentIdentity
     clauses: list[str]
+    reading: Reading = Reading((), ())
+    images: Sequence[PageImage] = ()
+    # Each struck text, with the `count_characters` of the clauses' text before it.
+    struck_texts: Sequence[tuple[int, str]] = ()
 
 
 def hash_file(path: Path) -> bytes:
@@ -43,10 +49,10 @@ def read_document(path: Path, *, encoding: str = "utf-8") -> Document:
     if not path.is_file():
         raise DocumentError("the path is not a regular file")
     content = path.read_bytes()
-    clauses = extract_clauses_in_child(content, suffix=suffix, encoding=encoding)
+    extracted = extract_content_in_child(content, suffix=suffix, encoding=encoding)
     identity = DocumentIdentity(
         name=os.fsencode(path.name).decode(errors="replace"),
         sha256=hashlib.sha256(content).digest(),
         encoding=encoding if suffix == ".txt" else "",
     )
-    return Document(identity, clauses)
+    return Document(identity, *extracted)

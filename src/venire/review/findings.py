@@ -1,12 +1,15 @@
 """What a report says about each clause, derived from a verified bundle."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from venire.protocol.output import select_category
 from venire.review.bundle import Bundle
+from venire.review.document import Document
 from venire.review.language import is_foreign_language
 from venire.review.omissions import list_omissions
+from venire.review.reading import REASONS, Guess, Reading
 from venire.review.redaction import Redaction
 from venire.review.redaction.rules import ReplacementRules
 from venire.review.sections import assign_sections
@@ -27,10 +30,30 @@ class Finding(NamedTuple):
     heading_category: str | None
     # False if a bundle of an earlier version replaces words that can change the clause's meaning.
     is_proven: bool
+    guesses: tuple[Guess, ...]
+
+    def format_reference(self) -> str:
+        return (self.section or f"Clause {self.clause_number}") + " (check wording)" * bool(
+            self.guesses
+        )
+
+    def describe_guesses(self) -> str:
+        reasons = {guess.reason for guess in self.guesses}
+        return ", ".join(text for reason, text in REASONS.guesses.items() if reason in reasons)
 
 
-def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> list[Finding]:
+def get_reading(bundle: Bundle, document: Document | None) -> Reading | None:
+    """`document` has the bundle's clauses. Before version 5, only it tells their reading."""
+    return document.reading if document else bundle.reading
+
+
+def list_findings(
+    bundle: Bundle, document: Document | None = None, *, min_confidence: float | None = None
+) -> list[Finding]:
     """Return one finding per clause. `min_confidence` defaults to the model's threshold."""
+    guesses = defaultdict(list)
+    for guess in reading.guesses if (reading := get_reading(bundle, document)) else ():
+        guesses[guess.clause_index].append(guess)
     findings = []
     sections = assign_sections(bundle.list_clauses())
     rules = ReplacementRules(bundle.list_redactions())
@@ -56,6 +79,7 @@ def list_findings(bundle: Bundle, *, min_confidence: float | None = None) -> lis
                 category=None if is_heading else category,
                 heading_category=category if is_heading else None,
                 is_proven=is_proven,
+                guesses=tuple(guesses[clause_number - 1]),
             )
         )
     return findings
@@ -67,6 +91,11 @@ def list_warnings(findings: Sequence[Finding]) -> list[str]:
     warnings = []
     if omissions := list_omissions(clauses):
         warnings.append(f"Part of the document was not reviewed: {', '.join(omissions)}.")
+    if guess_count := sum(bool(item.guesses) for item in findings):
+        warnings.append(
+            f"The wording of {guess_count} of the {len(findings)} clauses depends on a guess "
+            "about the layout. Each of them is marked."
+        )
     if numbers := [str(item.clause_number) for item in findings if item.closest_label is None]:
         warnings.append(
             "These clauses are unread, because they are too long for the model: "

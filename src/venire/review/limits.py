@@ -15,6 +15,8 @@ MAX_PAGE_COUNT: Final = MAX_CLAUSE_COUNT
 MAX_EXTRACTION_MEMORY_BYTES: Final = 16 * MAX_FILE_SIZE_BYTES
 # A contract of MAX_CHARACTER_COUNT characters takes longest as a scan, whose pages are rendered.
 MAX_EXTRACTION_CPU_TIME_S: Final = 600
+# The page images of one report: about 200 full pages. Later guesses have no image.
+MAX_IMAGES_SIZE_BYTES: Final = 16 * 2**20
 # MAX_CLAUSE_COUNT replies of up to 8 KiB, their texts and the epoch records.
 MAX_BUNDLE_SIZE_BYTES: Final = 256 * 2**20
 

@@ -10,7 +10,7 @@ import msgspec
 
 from venire.files import lock_output, write_file_atomically
 from venire.review.bundle import Bundle, read_bundle
-from venire.review.document import hash_file
+from venire.review.document import Document, hash_file
 from venire.review.errors import BundleError
 from venire.review.findings import Finding, list_findings
 from venire.review.report import render_report
@@ -45,18 +45,27 @@ def _shorten_name(name: str) -> str:
 
 
 def write_reports(
-    bundle: Bundle, paths: OutputPaths, *, min_confidence: float | None
+    bundle: Bundle,
+    paths: OutputPaths,
+    document: Document | None = None,
+    *,
+    min_confidence: float | None,
 ) -> list[Finding]:
     """Write the HTML and CSV forms of a verified bundle, and return its findings."""
-    findings = list_findings(bundle, min_confidence=min_confidence)
-    report = render_report(bundle, findings, min_confidence=min_confidence)
+    findings = list_findings(bundle, document, min_confidence=min_confidence)
+    report = render_report(bundle, findings, document, min_confidence=min_confidence)
     write_file_atomically(paths.report, report)
     write_file_atomically(paths.spreadsheet, render_csv(findings))
     return findings
 
 
 def store_review(
-    bundle: Bundle, paths: OutputPaths, *, is_reused: bool, min_confidence: float | None
+    bundle: Bundle,
+    paths: OutputPaths,
+    document: Document,
+    *,
+    is_reused: bool,
+    min_confidence: float | None,
 ) -> None:
     """Write a verified bundle and its reports, and keep the files of any other review at `paths`.
 
@@ -66,7 +75,7 @@ def store_review(
         if not (is_reused and _read_review_id(paths.bundle) == bundle.compute_review_id()):
             _archive_review(paths)
             write_file_atomically(paths.bundle, msgspec.json.encode(bundle))
-        write_reports(bundle, paths, min_confidence=min_confidence)
+        write_reports(bundle, paths, document, min_confidence=min_confidence)
 
 
 def _read_review_id(bundle_path: Path) -> bytes | None:

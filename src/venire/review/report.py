@@ -1,5 +1,6 @@
 """The HTML form of a review."""
 
+from base64 import b64encode
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from functools import cache
@@ -8,13 +9,22 @@ import jinja2
 
 from venire.review.bundle import Bundle
 from venire.review.categories import CATEGORIES, format_category, format_confidence
-from venire.review.findings import Finding, list_warnings
+from venire.review.document import Document
+from venire.review.findings import Finding, get_reading, list_warnings
+from venire.review.reading import REASONS, PageImage
 
 
 def render_report(
-    bundle: Bundle, findings: Sequence[Finding], *, min_confidence: float | None = None
+    bundle: Bundle,
+    findings: Sequence[Finding],
+    document: Document | None = None,
+    *,
+    min_confidence: float | None = None,
 ) -> bytes:
-    """Return a page without scripts or external resources. `bundle` must have been verified."""
+    """Return a page without scripts or external resources. `bundle` must have been verified.
+
+    Only `document`, which must have its clauses, has the images of pages.
+    """
     certificates = bundle.list_certificates()
     models = {batch.format_model(): batch for batch in bundle.summarize_batches()}
     manifests = [batch.manifest for batch in models.values()]
@@ -25,6 +35,7 @@ def render_report(
         if finding.category is not None:
             categories[finding.category].append(finding)
     time_ms = max(certificate.outcome.header.time_ms for certificate in certificates)
+    reading = get_reading(bundle, document)
     page = _load_template().render(
         document=bundle.document,
         review_id=bundle.compute_review_id(),
@@ -41,6 +52,21 @@ def render_report(
         found_categories={label: items for label, items in categories.items() if items},
         other_labels=[label for label, items in categories.items() if not items],
         candidates=_select_candidates(findings),
+        omissions=reading
+        and {
+            reason: items
+            for reason in REASONS.omissions
+            if (items := [item for item in reading.omissions if item.reason == reason])
+        },
+        omission_titles=REASONS.omissions,
+        guess_groups=(
+            guess_groups := _group_guesses(findings, document.images if document else ())
+        ),
+        group_numbers={
+            finding.clause_number: number
+            for number, (_, items) in reversed(list(enumerate(guess_groups, start=1)))
+            for finding in items
+        },
         warnings=list_warnings(findings),
         redactions=[
             (finding, bundle.replies[finding.clause_number - 1].text)
@@ -51,6 +77,18 @@ def render_report(
         has_custom_threshold=min_confidence is not None,
     )
     return page.encode()
+
+
+def _group_guesses(
+    findings: Sequence[Finding], images: Sequence[PageImage]
+) -> list[tuple[PageImage | None, list[Finding]]]:
+    """Return each image with its findings, and then the guessed findings without one."""
+    groups: list[tuple[PageImage | None, list[Finding]]] = [
+        (image, [findings[index] for index in image.clause_indices]) for image in images
+    ]
+    indices = {index for image in images for index in image.clause_indices}
+    others = [item for index, item in enumerate(findings) if item.guesses and index not in indices]
+    return [*groups, (None, others)] if others else groups
 
 
 def _select_candidates(findings: Sequence[Finding]) -> dict[str, Finding]:
@@ -76,6 +114,7 @@ def _load_template() -> jinja2.Template:
         trim_blocks=True,
         lstrip_blocks=True,
     )
+    environment.filters["base64"] = lambda content: b64encode(content).decode()
     environment.filters["category"] = format_category
     environment.filters["confidence"] = format_confidence
     return environment.get_template("report.html")

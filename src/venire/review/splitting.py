@@ -37,6 +37,7 @@ _INVISIBLE: Final = re.compile(
     r"[\x00-\x08\x0e-\x1b\x7f-\x84\x86-\x9f\xad\u200b\u202a-\u202e\u2060\u2066-\u2069\ufeff]"
 )
 _HYPHEN: Final = re.compile(r"[\u2010\u2011]")
+_LAYOUT: Final = re.compile(rf"[-=\s\u2010{_INVISIBLE.pattern[1:-1]}]+")
 _LIGATURE: Final = re.compile(r"[\ufb00-\ufb06]")
 # NFC takes quadratic time in the number of consecutive combining marks, which this bounds.
 _COMPOSABLE_RUN: Final = re.compile(r".?[^\x00-\x7f]{1,256}")
@@ -69,7 +70,7 @@ def split_clauses(paragraphs: Iterable[str]) -> Iterator[str]:
     words: list[str] = []
     paragraph_ends, forced_boundaries = set(), set()
     for raw_paragraph in paragraphs:
-        paragraph, start_index = _normalize_text(raw_paragraph), len(words)
+        paragraph, start_index = normalize_text(raw_paragraph), len(words)
         words += _WORD.findall(paragraph)
         paragraph_ends.add(len(words))
         if (
@@ -101,7 +102,16 @@ def split_clauses(paragraphs: Iterable[str]) -> Iterator[str]:
             clause, length = [], 0
 
 
-def _normalize_text(text: str) -> str:
+def select_characters(text: str) -> str:
+    """Return the characters of `text` that no joining, normalizing or splitting of it changes."""
+    return _LAYOUT.sub("", unicodedata.normalize("NFKD", text))
+
+
+def count_characters(text: str) -> int:
+    return len(select_characters(text))
+
+
+def normalize_text(text: str) -> str:
     text = _HORIZONTAL_RULE.sub("", _INVISIBLE.sub("", text))
     text = _HYPHEN.sub("-", text)
     # NFKC on all text would change amounts: it turns a superscript into a digit.

@@ -9,7 +9,15 @@ from typing import Final
 from venire.model.datasets import NO_CATEGORY
 from venire.review.findings import Finding
 
-_COLUMNS: Final = ("clause", "section", "category", "closest_category", "confidence", "text")
+_COLUMNS: Final = (
+    "clause",
+    "section",
+    "category",
+    "closest_category",
+    "confidence",
+    "text",
+    "guess",
+)
 # A position where a formula could start. Excel splits lines at semicolons in many locales.
 _FORMULA_START: Final = re.compile(r'(?:^\s*|;)(?="*[-=+@\uff0d\uff1d\uff0b\uff20])')
 _NUMERIC: Final = re.compile(r"[-\d.,/:()%$\u20ac\xa3 ]+")
@@ -40,6 +48,7 @@ def render_csv(findings: Iterable[Finding]) -> bytes:
             escape_cell(finding.section),
             *_format_result(finding),
             escape_cell(finding.clause.text),
+            finding.describe_guesses(),
         )
         for finding in findings
     )

@@ -128,8 +128,8 @@ function renderSummary(findings, list) {
   return elements;
 }
 
-function formatReference({ section, index }) {
-  return section || `Clause ${index + 1}`;
+function formatReference({ section, index, guessReasons }) {
+  return (section || `Clause ${index + 1}`) + (guessReasons ? " (check wording)" : "");
 }
 
 function renderReplacements(rows) {

@@ -10,6 +10,7 @@ import {
   explainMissingEpoch,
 } from "./explanations.js";
 import { REDACTED_FILTER, RowList } from "./list.js";
+import { renderOmissions } from "./omissions.js";
 import { formatModel, renderTechnicalCause } from "./rows.js";
 import { renderFindings } from "./summary.js";
 
@@ -172,7 +173,7 @@ function renderBundleVerdict({ rows, documentName, hasDocument, failure }) {
 }
 
 function renderBundle(report) {
-  const { rows, warnings, reviewId, documentName, documentHash, networkId } = report;
+  const { rows, omissions, warnings, reviewId, documentName, documentHash, networkId } = report;
   const list = new RowList("Clauses");
   const verdict = renderBundleVerdict(report);
   verdict.append(
@@ -204,6 +205,7 @@ function renderBundle(report) {
         "summary and clauses with this page.",
     ]),
     ...renderFindings(rows, list),
+    renderOmissions(omissions, list),
   ];
 }
 

@@ -12,6 +12,7 @@ import {
   createRecordParser,
   parseString,
 } from "./parsers.js";
+import { parseReading } from "./reading.js";
 import { parseEpochRecord, parseReply } from "./records.js";
 import { parseClause, verifyDerivations } from "./replacements.js";
 import { Verifier } from "./verifier.js";
@@ -20,20 +21,21 @@ export const MAX_REPLY_COUNT = 20_000;
 // Release 0.2.0, the last to write version 2 bundles, cannot read certificates of later rules.
 // The same holds for release 0.3.0 and version 3. Only these certificates allow their weaker rules.
 const MAX_RULES_VERSIONS = { 2: 2, 3: 3 };
-const REVIEW_ID_TAGS = { 2: "redacted-review", 3: "model-review", 4: "review-4" };
+const REVIEW_ID_TAGS = { 2: "redacted-review", 3: "model-review", 4: "review-4", 5: "review-5" };
 
 const parseBundleFields = createRecordParser(
   {
     format: createEnumParser("venire-review"),
-    version: createEnumParser(1, 2, 3, 4),
+    version: createEnumParser(1, 2, 3, 4, 5),
     document: createRecordParser({ name: parseString, sha256: parseHash, encoding: parseString }),
     nonce: parseHash,
     model_id: createNullableParser(parseHash),
     clauses: createArrayParser(parseClause, 0, MAX_REPLY_COUNT),
+    reading: createNullableParser(parseReading),
     replies: createArrayParser(parseReply, 1, MAX_REPLY_COUNT),
     epochs: createArrayParser(parseEpochRecord),
   },
-  { model_id: null, clauses: [] },
+  { model_id: null, clauses: [], reading: null },
 );
 
 export function parseBundle(value, path) {
@@ -41,7 +43,19 @@ export function parseBundle(value, path) {
   checkStep(
     "format",
     (bundle.model_id === null) === bundle.version < 3,
-    `${path}.model_id belongs in versions 3 and 4, and in no earlier version`,
+    `${path}.model_id belongs in versions from 3, and in no earlier version`,
+  );
+  checkStep(
+    "format",
+    (bundle.reading === null) === bundle.version < 5,
+    `${path}.reading belongs in version 5, and in no earlier version`,
+  );
+  checkStep(
+    "format",
+    Object.values(bundle.reading ?? {})
+      .flat()
+      .every((entry) => entry.clause_index < bundle.replies.length),
+    `a clause_index in ${path}.reading is beyond the last clause`,
   );
   const expectedCount = bundle.version === 1 ? 0 : bundle.replies.length;
   checkStep(
@@ -59,7 +73,7 @@ export function parseBundle(value, path) {
  * `isDoubtful`. Throw the VerificationError of the first failed step.
  */
 export function verifyBundle(
-  { version, document, nonce, model_id, clauses, replies, epochs },
+  { version, document, nonce, model_id, clauses, reading, replies, epochs },
   genesis,
   reportProgress,
 ) {
@@ -70,6 +84,7 @@ export function verifyBundle(
     document.name,
     document.sha256,
     document.encoding,
+    ...(reading ? [reading] : []),
   ];
   const reviewId = bytesToHex(
     version === 1

@@ -1,8 +1,8 @@
 """Extraction in a child process with limited memory and CPU time.
 
 A PDF of 3 KB can make PDFium allocate without bound or abort, and no check of the input predicts
-that. The child is this module: it reads the file from stdin and writes JSON to stdout, either the
-list of clauses or an error message.
+that. The child is this module: it reads the file from stdin and writes MessagePack to stdout,
+either the content or an error message.
 """
 
 import json
@@ -10,19 +10,21 @@ import signal
 import subprocess
 import sys
 
+import msgspec
+
 from venire.review.errors import DocumentError
-from venire.review.extraction.clauses import extract_clauses
+from venire.review.extraction.clauses import Content, extract_content
 from venire.review.limits import MAX_EXTRACTION_CPU_TIME_S, MAX_EXTRACTION_MEMORY_BYTES
 
 
-def extract_clauses_in_child(
+def extract_content_in_child(
     content: bytes,
     *,
     suffix: str,
     encoding: str,
     max_memory_bytes: int = MAX_EXTRACTION_MEMORY_BYTES,
     max_cpu_time_s: int = MAX_EXTRACTION_CPU_TIME_S,
-) -> list[str]:
+) -> Content:
     arguments = json.dumps([suffix, encoding, max_memory_bytes, max_cpu_time_s])
     # -P keeps the working directory, which may hold a counterparty's files, out of `sys.path`.
     command = [sys.executable, "-P", "-m", __name__, arguments]
@@ -36,7 +38,7 @@ def extract_clauses_in_child(
             f"the file is damaged or needs more than {max_memory_bytes=}: "
             f"its parser ended with {cause!r:.200}"
         )
-    result: list[str] | str = json.loads(child.stdout)
+    result: Content | str = msgspec.msgpack.decode(child.stdout, type=Content | str)
     if isinstance(result, str):
         raise DocumentError(result)
     return result
@@ -45,14 +47,14 @@ def extract_clauses_in_child(
 def _run_child() -> None:
     suffix, encoding, max_memory_bytes, max_cpu_time_s = json.loads(sys.argv[1])
     _lower_limits(max_memory_bytes=max_memory_bytes, max_cpu_time_s=max_cpu_time_s)
-    result: list[str] | str
+    result: Content | str
     try:
-        result = extract_clauses(sys.stdin.buffer.read(), suffix=suffix, encoding=encoding)
+        result = extract_content(sys.stdin.buffer.read(), suffix=suffix, encoding=encoding)
     except DocumentError as error:
         result = str(error)
     except ModuleNotFoundError as error:
         result = f"reading {suffix} needs the module {error.name}: run pip install '.[review]'"
-    json.dump(result, sys.stdout)
+    sys.stdout.buffer.write(msgspec.msgpack.encode(result))
 
 
 def _lower_limits(*, max_memory_bytes: int, max_cpu_time_s: int) -> None:

@@ -16,8 +16,9 @@ Page: TypeAlias = list[str]
 # A line's text, or the text around a number and that number's offset from the page index.
 _LineKey: TypeAlias = str | tuple[str, int, str]
 
-# A form feed, the marker of SEC filings, or the four or more blank lines that converters leave.
-_PAGE_BREAK: Final = re.compile(r"\f|^<PAGE>(?: +\d+)?$|\n{5,}", re.MULTILINE)
+# A form feed, a page number between NUL characters, the marker of SEC filings, or the four or more
+# blank lines that converters leave.
+_PAGE_BREAK: Final = re.compile(r"(\f|\0[^\0]*\0|^<PAGE>(?: +\d+)?$|\n{5,})", re.MULTILINE)
 _PAGE_NUMBER_PATTERN: Final = (
     r"(?:[-\u2013\u2014\[] ?)?(?:page +)?(\d{1,4})"
     r"(?:(?: of | ?/ ?)\d{1,4})?(?: ?[-\u2013\u2014\]])?"
@@ -57,15 +58,29 @@ _MIN_SENTENCE_REPEAT_COUNT: Final = 5
 
 
 def split_pages(text: str) -> list[Page]:
-    """Split `text` at page breaks, and at isolated numbers that count pages."""
+    return [page for page, _ in split_labeled_pages(text)]
+
+
+def split_labeled_pages(text: str) -> list[tuple[Page, list[str]]]:
+    """Split `text` at page breaks, and at isolated numbers that count pages.
+
+    Return each page with the numbers and markers that end it, or that precede the first page.
+    """
     text = "\n".join(line.rstrip(" \t\xa0") for line in re.split(r"\r{0,2}\n|\r", text))
     page_number_offsets = _find_page_numbers(text)
     text = _ISOLATED_PAGE_NUMBER.sub(
-        lambda match: "\f" if match.start() in page_number_offsets else match[0], text
+        lambda match: f"\0{match[0]}\0" if match.start() in page_number_offsets else match[0], text
     )
-    page_texts = list(filter(str.strip, _PAGE_BREAK.split(text)))
-    check_page_count(len(page_texts))
-    return [page_text.splitlines() for page_text in page_texts]
+    pages: list[tuple[Page, list[str]]] = []
+    labels: list[str] = []
+    for index, part in enumerate(_PAGE_BREAK.split(text)):
+        if index % 2:
+            labels += filter(None, [part.strip("\0\f\n ")])
+        elif part.strip():
+            labels = [] if pages else labels
+            pages.append((part.splitlines(), labels))
+    check_page_count(len(pages))
+    return pages
 
 
 def separate_running_lines(

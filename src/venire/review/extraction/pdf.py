@@ -1,13 +1,15 @@
 """Paragraphs of a PDF file's text layer."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 
 import pypdfium2
 
 from venire.review.errors import DocumentError
 from venire.review.extraction.pagination import Page, is_inside_sentence, separate_running_lines
 from venire.review.extraction.pdf_footnotes import has_interrupting_footnote
+from venire.review.extraction.pdf_images import render_regions
 from venire.review.extraction.pdf_margins import find_page_labels
 from venire.review.extraction.pdf_page import PageContent, read_page
 from venire.review.extraction.pdf_streams import (
@@ -17,26 +19,33 @@ from venire.review.extraction.pdf_streams import (
     save_uniform_copy,
 )
 from venire.review.extraction.pdf_tables import Tables
+from venire.review.extraction.provenance import Extraction, GuessedRegion
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.wrapping import unwrap_lines
 from venire.review.limits import check_character_count, check_page_count
 from venire.review.omissions import format_omission_notice
+from venire.review.reading import PageImage
 from venire.review.structure import CLAUSE_BREAK
 
 
-def extract_pdf_paragraphs(content: bytes) -> list[str]:
-    """Return the paragraphs, with a notice for each part that the text layer lacks."""
+def extract_pdf_lines(
+    content: bytes,
+) -> tuple[Extraction, Callable[[Sequence[GuessedRegion]], Iterator[PageImage]]]:
+    """Return the text, with a notice for each part that it lacks, and a renderer of regions."""
     try:
-        contents, notices = _read_file(content)
+        content, contents, notices = _read_file(content)
     except pypdfium2.PdfiumError as error:
         if error.err_code == pypdfium2.raw.FPDF_ERR_PASSWORD:
             message = "the file is password-protected: save a copy without a password"
             raise DocumentError(message) from error
         raise DocumentError(f"the file is damaged, encrypted or not a PDF: {error}") from error
     page_labels = find_page_labels([item.margin_lines for item in contents])
+    for item, labels in zip(contents, page_labels, strict=True):
+        for line in item.source_lines:
+            line.is_page_label = line in labels
     pages, running_lines = separate_running_lines(
         [
-            [line for line in item.text.splitlines() if line not in labels]
+            [line for line in item.lines if line not in labels]
             for item, labels in zip(contents, page_labels, strict=True)
         ],
         {line for item in contents for line in item.margin_lines},
@@ -53,7 +62,13 @@ def extract_pdf_paragraphs(content: bytes) -> list[str]:
     if any(item.has_uncertain_numbers for item in contents):
         notices.append(format_omission_notice("whether numbers in the text are line numbers"))
     lines, embedded_lines = separate_embedded_lines([line for page in pages for line in page])
-    return [*unwrap_lines([lines]), CLAUSE_BREAK, *notices, *running_lines, *embedded_lines]
+    extraction = Extraction(
+        source_lines=[line for item in contents for line in item.source_lines],
+        body_lines=lines + notices,
+        paragraphs=[*unwrap_lines([lines]), CLAUSE_BREAK, *notices],
+        running_lines=running_lines + embedded_lines,
+    )
+    return extraction, partial(render_regions, content, [item.hidden_bounds for item in contents])
 
 
 def _append_page_notices(pages: list[Page], contents: list[PageContent]) -> None:
@@ -85,8 +100,8 @@ def _describe_graphics(contents: list[PageContent]) -> Iterator[list[str]]:
         ]
 
 
-def _read_file(content: bytes) -> tuple[list[PageContent], list[str]]:
-    """Return the pages, and the notices that belong to no page."""
+def _read_file(content: bytes) -> tuple[bytes, list[PageContent], list[str]]:
+    """Return the file or its repaired copy, its pages, and the notices that belong to no page."""
     notices = []
     with pypdfium2.PdfDocument(content) as document:
         _check_document(document)
@@ -108,9 +123,9 @@ def _read_file(content: bytes) -> tuple[list[PageContent], list[str]]:
                 notices.append(format_omission_notice("a hidden layer"))
                 repaired_copy = marked_copy
         if repaired_copy == uniform_copy:
-            return _read_pages(document), notices
+            return content, _read_pages(document), notices
     with pypdfium2.PdfDocument(repaired_copy) as document:
-        return _read_pages(document), notices
+        return repaired_copy, _read_pages(document), notices
 
 
 def _check_document(document: pypdfium2.PdfDocument) -> None:
@@ -126,6 +141,6 @@ def _read_pages(document: pypdfium2.PdfDocument) -> list[PageContent]:
     character_count = 0
     for page_index in range(len(document)):
         contents.append(read_page(document, page_index, tables))
-        character_count += len(contents[-1].text)
+        character_count += sum(len(line) + 1 for line in contents[-1].lines)
         check_character_count(character_count)
     return contents

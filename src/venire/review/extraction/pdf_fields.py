@@ -11,6 +11,7 @@ from pypdfium2 import raw
 from venire.review.extraction.pdf_glyphs import SPACE
 from venire.review.extraction.pdf_layout import Field, Line
 from venire.review.extraction.pdf_objects import Bounds, contains_center
+from venire.review.reading import OmissionReason
 
 _INVISIBLE_FLAGS: Final = raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW
 
@@ -24,6 +25,18 @@ def read_field(page: pypdfium2.PdfPage, annotation: raw.FPDF_ANNOTATION) -> Fiel
     if text:
         raw.FPDFAnnot_SetFlags(annotation, raw.FPDF_ANNOT_FLAG_HIDDEN)
     return Field(read_annotation_bounds(annotation), text)
+
+
+def find_omitted_text(annotation: raw.FPDF_ANNOTATION) -> OmissionReason | None:
+    """Return why the text layer lacks the text of `annotation`, or None if it lacks none."""
+    subtype = raw.FPDFAnnot_GetSubtype(annotation)
+    key = b"V" if subtype == raw.FPDF_ANNOT_WIDGET else b"Contents"
+    if not _read_string(partial(raw.FPDFAnnot_GetStringValue, annotation, key)).strip():
+        return None
+    if subtype in (raw.FPDF_ANNOT_WIDGET, raw.FPDF_ANNOT_FREETEXT):
+        return "hidden" if raw.FPDFAnnot_GetFlags(annotation) & _INVISIBLE_FLAGS else None
+    # The text of a link only describes it.
+    return None if subtype == raw.FPDF_ANNOT_LINK else "comment"
 
 
 def read_annotation_bounds(annotation: raw.FPDF_ANNOTATION) -> Bounds:

@@ -15,7 +15,7 @@ _LABEL: Final = re.compile(r" ?([0-9]{1,3})(?![0-9]|[.,][0-9])")
 _MARK: Final = re.compile(f"[{SUPERSCRIPT_DIGITS}]+")
 
 
-def list_footnote_lines(lines: Sequence[Line]) -> list[str]:
+def list_footnote_lines(lines: Sequence[Line]) -> list[Line]:
     """Return the run of small lines that starts with the number of a mark in a larger line."""
     sizes = [median_low([item.size for item in line if item is not SPACE] or [0]) for line in lines]
     sizes_by_mark: dict[str, float] = {}
@@ -24,7 +24,7 @@ def list_footnote_lines(lines: Sequence[Line]) -> list[str]:
         body_size = sizes_by_mark.get(format_superscript(label[1]), 0) if label else 0
         if round(sizes[index], 1) < round(body_size, 1):
             ends = (end for end in range(index, len(lines)) if sizes[end] >= body_size)
-            return list(map(format_line, lines[index : next(ends, None)]))
+            return list(lines[index : next(ends, None)])
         sizes_by_mark |= dict.fromkeys(_MARK.findall(text), sizes[index])
     return []
 

@@ -98,17 +98,11 @@ def arrange_lines(lines: Sequence[Line], values: Sequence[tuple[Field, Line]]) -
     return lines
 
 
-def format_text(lines: Sequence[Line]) -> str:
-    """Return the text of a page, with a blank line wherever its lines are unusually far apart."""
+def find_paragraph_ends(lines: Sequence[Line]) -> list[bool]:
+    """Return for each line whether the next one is unusually far from it."""
     gaps = [upper.baseline - lower.baseline for upper, lower in pairwise(map(_measure, lines))]
     line_spacing = median_low([gap for gap in gaps if gap > 0] or [0])
-    parts = []
-    for line, gap in zip(lines, [*gaps, 0], strict=False):
-        # An omitted line must not end its paragraph.
-        if (text := format_line(line)).strip():
-            parts.append(text + "\n")
-        parts.append("\n" * (gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing))
-    return "".join(parts)
+    return [gap > _MIN_PARAGRAPH_SPACING_RATIO * line_spacing for gap in [*gaps, 0][: len(lines)]]
 
 
 def is_in_margin(line: Line, page_bounds: Bounds) -> bool:

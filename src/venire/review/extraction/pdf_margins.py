@@ -71,6 +71,14 @@ def has_line_numbers_in_sentences(lines: list[Line], page_bounds: Bounds) -> boo
     return False
 
 
+def find_margin_indices(lines: list[Line], page_bounds: Bounds) -> set[int]:
+    """Return the index of the first character of each number that is left of all other text."""
+    words = list_words(lines, angle=0)
+    return {
+        words[index].first.character_index for index in _find_margin_numbers(words, page_bounds)
+    }
+
+
 def _find_margin_numbers(words: Sequence[Span], page_bounds: Bounds) -> list[int]:
     """Return the indices of the numbers that are left of all other text."""
     is_number = [_LINE_NUMBER.fullmatch(word.text) is not None for word in words]

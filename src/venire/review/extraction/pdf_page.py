@@ -3,29 +3,43 @@
 import ctypes
 import math
 from contextlib import closing
+from itertools import pairwise
 from typing import Final, NamedTuple
 
 import pypdfium2
 from pypdfium2 import raw
 
 from venire.review.errors import DocumentError
-from venire.review.extraction.pdf_fields import read_annotation_bounds, read_field, separate_values
+from venire.review.extraction.pagination import Page
+from venire.review.extraction.pdf_fields import (
+    find_omitted_text,
+    read_annotation_bounds,
+    read_field,
+    separate_values,
+)
 from venire.review.extraction.pdf_footnotes import list_footnote_lines
-from venire.review.extraction.pdf_glyphs import read_lines
+from venire.review.extraction.pdf_glyphs import SPACE, read_lines
 from venire.review.extraction.pdf_graphics import Graphic, find_drawings, find_images
 from venire.review.extraction.pdf_layout import (
     Field,
+    Line,
     arrange_lines,
     format_line,
-    format_text,
     is_in_margin,
     sort_interleaved_glyphs,
 )
-from venire.review.extraction.pdf_margins import has_line_numbers_in_sentences, remove_line_numbers
+from venire.review.extraction.pdf_margins import (
+    find_margin_indices,
+    has_line_numbers_in_sentences,
+    remove_line_numbers,
+)
 from venire.review.extraction.pdf_objects import MAX_FORM_DEPTH, Bounds, list_subpaths
+from venire.review.extraction.pdf_provenance import build_source_lines
 from venire.review.extraction.pdf_spacing import join_spaced_letters
 from venire.review.extraction.pdf_tables import Tables
 from venire.review.extraction.pdf_visibility import VisibleText
+from venire.review.extraction.provenance import OmittedText, SourceLine
+from venire.review.reading import OmissionReason
 
 # With fewer characters of OCR text, a scan may be only partly transcribed.
 _MIN_OCR_CHARACTER_COUNT: Final = 200
@@ -41,7 +55,9 @@ _EMBEDDED_CONTENT: Final = {
 
 
 class PageContent(NamedTuple):
-    text: str
+    source_lines: list[SourceLine]
+    lines: Page
+    hidden_bounds: list[Bounds]
     margin_lines: list[str]
     footnote_lines: list[str]
     has_image: bool
@@ -56,6 +72,7 @@ class _Annotations(NamedTuple):
     omissions: set[str]
     redaction_marks: list[Bounds]
     fields: list[Field]
+    omitted_texts: set[OmissionReason]
 
 
 def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) -> PageContent:
@@ -70,15 +87,20 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
         visible_text = VisibleText(page, annotations.redaction_marks)
         graphics = _find_graphics(visible_text, page_area=math.prod(page.get_size()))
         omitted_indices = visible_text.hidden_indices | visible_text.struck_indices
-        lines = read_lines(visible_text.text_page, omitted_indices)
+        stored_lines = read_lines(visible_text.text_page, omitted_indices)
         lines, has_uncertain_word = join_spaced_letters(
-            lines, visible_text.text_page, visible_text.texts
+            stored_lines, visible_text.text_page, visible_text.texts
+        )
+        joined_indices = (
+            _find_word_starts(stored_lines) - _find_word_starts(lines)
+            if has_uncertain_word
+            else set()
         )
         paths = visible_text.objects[raw.FPDF_PAGEOBJ_PATH]
         subpaths = [subpath for path in paths for subpath in list_subpaths(path)]
         page_bounds = page.get_bbox()
         body_lines = remove_line_numbers(lines, page_bounds)
-        has_line_numbers = body_lines != lines
+        line_number_indices = _find_indices(lines) - _find_indices(body_lines)
         lines = list(map(sort_interleaved_glyphs, body_lines))
         lines = tables.mark_empty_cells(lines, subpaths, annotations.fields, page_bounds)
         addresses = _list_annotation_texts(page, object_count) if annotations.fields else set()
@@ -87,6 +109,34 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
             return bytes(raw.FPDFText_GetTextObject(visible_text.text_page.raw, index)) in addresses
 
         arranged_lines = arrange_lines(*separate_values(lines, annotations.fields, is_annotation))
+        hidden_bounds = [
+            *visible_text.locate_hidden_text(stored_lines),
+            *annotations.redaction_marks,
+        ]
+    footnote_lines = list_footnote_lines(arranged_lines)
+    has_uncertain_numbers = has_line_numbers_in_sentences(body_lines, page_bounds)
+    source_lines, text_lines = build_source_lines(
+        stored_lines,
+        arranged_lines,
+        omitted_indices={
+            "hidden": visible_text.hidden_indices,
+            "struck": visible_text.struck_indices,
+            "line_number": line_number_indices,
+            "repeated": tables.repeated_indices,
+        },
+        guessed_indices={
+            "table": tables.guessed_indices,
+            "spacing": joined_indices,
+            "footnote": _find_indices(footnote_lines),
+            "margin": find_margin_indices(body_lines, page_bounds)
+            if has_uncertain_numbers
+            else set(),
+            "ocr": visible_text.transcript_indices,
+        },
+        page=page_index + 1,
+        page_bounds=page_bounds,
+    )
+    source_lines[-1].omissions += tuple(OmittedText(item, 0) for item in annotations.omitted_texts)
     omissions = sorted(annotations.omissions)
     if visible_text.hidden_indices:
         omissions.append("hidden text")
@@ -97,27 +147,40 @@ def read_page(document: pypdfium2.PdfDocument, page_index: int, tables: Tables) 
     if has_uncertain_word:
         omissions.append("whether spaced letters form a word")
     return PageContent(
-        format_text(arranged_lines),
+        source_lines,
+        text_lines,
+        hidden_bounds,
         margin_lines=[
             format_line(line) for line in arranged_lines if is_in_margin(line, page_bounds)
         ],
-        footnote_lines=list_footnote_lines(arranged_lines),
+        footnote_lines=list(map(format_line, footnote_lines)),
         has_image=bool(visible_text.objects[raw.FPDF_PAGEOBJ_IMAGE]),
         omissions=omissions,
         graphics=graphics,
         has_struck_text=bool(visible_text.struck_indices),
-        has_line_numbers=has_line_numbers,
-        has_uncertain_numbers=has_line_numbers_in_sentences(body_lines, page_bounds),
+        has_line_numbers=bool(line_number_indices),
+        has_uncertain_numbers=has_uncertain_numbers,
     )
 
 
+def _find_indices(lines: list[Line]) -> set[int]:
+    return {item.character_index for line in lines for item in line if item is not SPACE}
+
+
+def _find_word_starts(lines: list[Line]) -> set[int]:
+    pairs = (pair for line in lines for pair in pairwise(line))
+    return {item.character_index for previous, item in pairs if previous is SPACE}
+
+
 def _prepare_annotations(page: pypdfium2.PdfPage) -> _Annotations:
-    annotations = _Annotations(set(), [], [])
+    annotations = _Annotations(set(), [], [], set())
     indices = range(raw.FPDFPage_GetAnnotCount(page))
     for index in indices:
         annotation = raw.FPDFPage_GetAnnot(page, index)
         if description := _prepare_annotation(annotation):
             annotations.omissions.add(description)
+        if reason := find_omitted_text(annotation):
+            annotations.omitted_texts.add(reason)
         if _is_redaction_mark(annotation):
             annotations.redaction_marks.append(read_annotation_bounds(annotation))
         if field := read_field(page, annotation):

@@ -1,6 +1,7 @@
 """The empty cells of a PDF's tables, which tell the column of a value."""
 
 import math
+import re
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -37,6 +38,9 @@ _MIN_CELL_SIZE_POINTS: Final = 8
 _MAX_COORDINATE: Final = 1e9
 # A cell with fewer words holds a value, which does not continue on the next page.
 _MIN_PROSE_WORD_COUNT: Final = 3
+# In units of the font size: more than the spaces of a justified line.
+_MIN_COLUMN_GAP: Final = 1.5
+_LABEL_OR_SENTENCE: Final = re.compile(r".*[.:;)]|\W|(?i:article |section |\xa7 ?)?[\d.IVX]+")
 
 
 class Tables:
@@ -45,6 +49,10 @@ class Tables:
     def __init__(self) -> None:
         # Whether the column of a value on the last page is uncertain.
         self.has_unplaced_value = False
+        # The last page's characters in rows whose columns no rules show, or with placeholders.
+        self.guessed_indices: set[int] = set()
+        # Those of a header that it repeats inside a sentence.
+        self.repeated_indices: set[int] = set()
         self._table: Table | None = None
         self._last_row: _RuledRow = {}
         self._header_texts: set[tuple[str, ...]] = set()
@@ -69,7 +77,8 @@ class Tables:
             ((left + right) / 2, (bottom + top) / 2) for (left, bottom, right, top), _ in fields
         ]
         centers = [rotate_point(center, -angle) for center in centers]
-        tables, self._table = find_tables(list(list_rows(words)), self._table, page_bounds)
+        rows = list(list_rows(words))
+        tables, self._table = find_tables(rows, self._table, page_bounds)
         counts: dict[int, int] = {}
         self.has_unplaced_value = False
         for table, row in ((item, row) for item in tables for row in item.rows):
@@ -92,7 +101,7 @@ class Tables:
         ruled_rows = grid.list_rows(visible_words)
         continued_rows = self._find_continued_rows(ruled_rows)
         # A repeated header would stand inside the sentence that continues under it.
-        omitted_indices = {
+        self.repeated_indices = {
             item.character_index
             for row in continued_rows[:-1]
             for cell in row.values()
@@ -100,6 +109,13 @@ class Tables:
             for item in word
         }
         counts |= grid.count_empty_cells(ruled_rows[len(continued_rows) :], centers)
+        guessed_rows = [row for row in rows if _has_columns(row) and not grid.separates_cells(row)]
+        for table in tables:
+            if not any(map(grid.separates_cells, table.rows)):
+                guessed_rows += table.rows
+        self.guessed_indices = {index for index, count in counts.items() if count} | {
+            word[0].character_index for row in guessed_rows for cell in row for word in cell.words
+        }
         marked_lines = []
         for line in lines:
             marked_lines.append(marked_line := Line())
@@ -107,7 +123,7 @@ class Tables:
                 if count := counts.get(item.character_index):
                     marker = item._replace(text=EMPTY_CELL, right=item.left, character_index=-1)
                     marked_line += [marker, SPACE] * count
-                is_omitted = item.character_index in omitted_indices
+                is_omitted = item.character_index in self.repeated_indices
                 marked_line.append(item._replace(is_omitted=True) if is_omitted else item)
         return marked_lines
 
@@ -137,6 +153,15 @@ class Tables:
             and _continues_text(cell, previous_cell, previous_bounds)
         )
         return rows[: header_count + 1] if is_continued else []
+
+
+def _has_columns(row: Row) -> bool:
+    """Return whether `row` has a wide gap that follows neither a label nor a sentence."""
+    return any(
+        following.left - cell.right >= _MIN_COLUMN_GAP * cell.size
+        and not _LABEL_OR_SENTENCE.fullmatch(cell.text)
+        for cell, following in pairwise(row)
+    )
 
 
 def _is_wrapped_row(row: Row, *, has_label: bool) -> bool:

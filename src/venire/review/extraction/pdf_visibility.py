@@ -3,11 +3,13 @@
 import ctypes
 import unicodedata
 from collections.abc import Iterator, Sequence
+from itertools import groupby
 from typing import Final
 
 import pypdfium2
 from pypdfium2 import raw
 
+from venire.review.extraction.pdf_glyphs import SPACE, Glyph
 from venire.review.extraction.pdf_objects import (
     Bounds,
     Character,
@@ -42,6 +44,7 @@ class VisibleText:
         self.struck_indices: set[int] = set()
         # The number of characters that are not visible themselves, and transcribe a scan.
         self.transcript_length = 0
+        self.transcript_indices: set[int] = set()
         self.texts = all_texts = objects.pop(raw.FPDF_PAGEOBJ_TEXT, [])
         graphics = [item.bounds for items in objects.values() for item in items]
         texts = select_doubtful_texts(page, all_texts, [*graphics, *redaction_marks])
@@ -73,11 +76,27 @@ class VisibleText:
             if word[0].object_address in transcripts and any(flags):
                 flags = [self._is_blank_on_scan(word, rendering)] * len(word)
                 self.transcript_length += flags.count(False) + 1 - flags[0]
+                self.transcript_indices.update(
+                    item.character_index for item in word * (not flags[0])
+                )
             self.hidden_indices.update(_select_part(word, flags))
             for bounds in redaction_marks:
                 flags = [contains_center(bounds, item.bounds) for item in word]
                 self.hidden_indices.update(_select_part(word, flags))
         self._find_struck_text(words, objects[raw.FPDF_PAGEOBJ_PATH])
+
+    def locate_hidden_text(self, lines: Sequence[Sequence[Glyph]]) -> Iterator[Bounds]:
+        """Yield one box for each run of hidden words, which does not tell their lengths."""
+        for line in lines if self.hidden_indices else ():
+            indices = (item.character_index for item in line if item is not SPACE)
+            for is_hidden, run in groupby(indices, self.hidden_indices.__contains__):
+                if is_hidden:
+                    boxes = [
+                        self.text_page.get_charbox(index, loose=is_loose)
+                        for index in run
+                        for is_loose in (False, True)
+                    ]
+                    yield enclose_points([point for box in boxes for point in (box[:2], box[2:])])
 
     def _read_words(self, paint_indices: dict[bytes, int]) -> Iterator[list[Character]]:
         handle, word = self.text_page.raw, []

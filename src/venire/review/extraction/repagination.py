@@ -48,7 +48,7 @@ def separate_embedded_lines(lines: list[str]) -> tuple[list[str], list[str]]:
         if _can_start_value(block) or (is_running and median_low(gaps) < _PAGE_LENGTHS.start):
             continue
         if is_running:
-            running_lines += block
+            running_lines += (lines[index] for index in line_indices[starts[0] :][: len(block)])
         elif not all(map(is_heading, block)):
             continue
         for start in starts:

@@ -31,7 +31,9 @@ _MIN_SUPERSCRIPT_RISE: Final = 0.15
 
 
 class TextVisibility:
-    def __init__(self, styles: StyleSheet) -> None:
+    def __init__(self, styles: StyleSheet, struck_texts: set[Element]) -> None:
+        """`struck_texts` receives the removed elements that a reader sees struck out."""
+        self._struck_texts = struck_texts
         # The descriptions of the removed text that needs a notice.
         self.omissions: set[str] = set()
         self._styles = styles
@@ -51,8 +53,14 @@ class TextVisibility:
                 for child in list(run.iterchildren(*_STRIKABLE_TAGS)):
                     # Such a space still separates two words.
                     if child.tag != _TEXT or (child.text or "").strip():
+                        if is_struck and self._is_displayed(run, root):
+                            self._struck_texts.add(child)
                         run.remove(child)
                         self.omissions.add("struck text" if is_struck else "hidden text")
+
+    def _is_displayed(self, run: Element, root: Element) -> bool:
+        # A removed run can anchor a text box, which has runs of its own.
+        return root in run.iterancestors() and not self._colors.is_illegible(run)
 
     def is_superscript(self, run: Element, base_run: Element | None) -> bool:
         """`base_run` is the last run before `run` that is no superscript."""

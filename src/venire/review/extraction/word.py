@@ -5,6 +5,7 @@ import re
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator
+from itertools import chain, repeat
 from typing import Final, NamedTuple
 
 from docx.document import Document
@@ -17,12 +18,14 @@ from venire.review.extraction.elements import VML, Element, get_value, is_enable
 from venire.review.extraction.numbering import ParagraphNumbering
 from venire.review.extraction.package import open_word_document
 from venire.review.extraction.pagination import is_page_number
+from venire.review.extraction.provenance import Extraction, SourceLine
 from venire.review.extraction.repagination import separate_embedded_lines
 from venire.review.extraction.styles import StyleSheet
 from venire.review.extraction.symbols import format_superscript
 from venire.review.extraction.visibility import TextVisibility, check_covering_shapes
 from venire.review.extraction.word_covers import remove_covered_text, remove_hidden_drawings
-from venire.review.extraction.word_fields import ComputedText
+from venire.review.extraction.word_fields import ComputedText, list_related_parts
+from venire.review.extraction.word_provenance import StoredTexts
 from venire.review.extraction.word_tables import Cell, Row, format_rows
 from venire.review.limits import check_character_count
 from venire.review.omissions import format_omission_notice
@@ -94,17 +97,20 @@ class _Formatting(NamedTuple):
     numbering: ParagraphNumbering
     visibility: TextVisibility
     computed_text: ComputedText
+    stored_texts: StoredTexts
 
 
-def extract_word_paragraphs(content: bytes) -> list[str]:
+def extract_word_lines(content: bytes) -> Extraction:
     """Return the paragraphs and table rows of the body, then notes, headers and footers."""
-    paragraphs = []
+    source_lines, stored_texts = [], StoredTexts()
+    paragraphs: list[str] = []
     character_count = 0
     try:
-        for paragraph in filter(None, _read_document(open_word_document(content))):
-            paragraphs.append(paragraph)
-            character_count += len(paragraph)
-            check_character_count(character_count)
+        for text, is_kept in _read_document(open_word_document(content), stored_texts):
+            if text:
+                source_lines.append(line := SourceLine(text))
+                paragraphs += [line] * is_kept
+                check_character_count(character_count := character_count + len(text))
     except _PARSE_ERRORS as error:
         if getattr(error, "code", None) == _XML_ERR_NO_MEMORY:
             raise MemoryError from error
@@ -112,27 +118,34 @@ def extract_word_paragraphs(content: bytes) -> list[str]:
         message = f"the file is damaged, encrypted or not a .docx: {str(error)!r:.300}"
         raise DocumentError(message) from error
     body, running_lines = separate_embedded_lines(paragraphs)
-    return body + running_lines
+    stored_texts.annotate_lines(source_lines)
+    return Extraction(source_lines, body, body, running_lines)
 
 
-def _read_document(document: Document) -> Iterator[str]:
+def _read_document(document: Document, stored_texts: StoredTexts) -> Iterator[tuple[str, bool]]:
+    """Yield each paragraph, and whether it is neither a page number nor a repeated header."""
     styles = StyleSheet(_parse_part(document, RELATIONSHIP_TYPE.STYLES))
     definitions = _parse_part(document, RELATIONSHIP_TYPE.NUMBERING)
     formatting = _Formatting(
         ParagraphNumbering(definitions=definitions, styles=styles),
-        TextVisibility(styles),
-        ComputedText(document),
+        TextVisibility(styles, stored_texts.struck),
+        ComputedText(document, stored_texts.replaced),
+        stored_texts,
     )
     all_references = _identify_notes(document.element.iter(*_NOTE_RELATIONSHIPS))
+    stored_texts.add_part(document.element)
     _prepare_text(document.element, formatting)
     check_covering_shapes(document.element)
-    formatting.visibility.omissions |= remove_covered_text(document.element, document.part, styles)
-    yield from _read_blocks(document.element, formatting)
-    yield from _read_notes(document, all_references, formatting)
-    yield from dict.fromkeys(_read_running_paragraphs(document, formatting))
+    formatting.visibility.omissions |= remove_covered_text(
+        document.element, document.part, styles, stored_texts
+    )
+    body = _read_blocks(document.element, formatting)
+    yield from zip(chain(body, _read_notes(document, all_references, formatting)), repeat(True))
+    yield from _read_running_paragraphs(document, formatting)
+    stored_texts.add_comments(_parse_part(document, RELATIONSHIP_TYPE.COMMENTS))
     # A notice at each occurrence would split the sentences that continue in a list.
     omissions = formatting.visibility.omissions | formatting.computed_text.omissions
-    yield from map(format_omission_notice, sorted(omissions))
+    yield from zip(map(format_omission_notice, sorted(omissions)), repeat(True))
 
 
 def _prepare_text(root: Element, formatting: _Formatting) -> None:
@@ -171,6 +184,7 @@ def _read_notes(
     found_notes = set()
     for relationship_type in _NOTE_RELATIONSHIPS.values():
         root = _parse_part(document, relationship_type)
+        formatting.stored_texts.add_part(root)
         for note in list(root.iter(qn("w:footnote"), qn("w:endnote"))):
             found_notes.add(key := (note.tag, note.get(_ID)))
             if key in hidden_references:
@@ -181,12 +195,19 @@ def _read_notes(
         yield format_omission_notice("a missing footnote or endnote")
 
 
-def _read_running_paragraphs(document: Document, formatting: _Formatting) -> Iterator[str]:
+def _read_running_paragraphs(
+    document: Document, formatting: _Formatting
+) -> Iterator[tuple[str, bool]]:
     references = _find_shown_references(document)
-    for part in dict.fromkeys(
-        document.part.related_parts[item.get(qn("r:id"))] for item in references
-    ):
+    parts = dict.fromkeys(document.part.related_parts[item.get(qn("r:id"))] for item in references)
+    for relationship_type in (RELATIONSHIP_TYPE.HEADER, RELATIONSHIP_TYPE.FOOTER):
+        for part in list_related_parts(document.part, relationship_type):
+            if part not in parts:
+                formatting.stored_texts.add_part(parse_xml(part.blob), "hidden")
+    seen_texts = set()
+    for part in parts:
         root = parse_xml(part.blob)
+        formatting.stored_texts.add_part(root)
         _prepare_text(root, formatting)
         # A logo needs no notice.
         for image in list(root.iter(*_IMAGE_TAGS)):
@@ -195,8 +216,9 @@ def _read_running_paragraphs(document: Document, formatting: _Formatting) -> Ite
         has_page_field = "PAGE" in "".join(codes).upper()
         for text in _read_blocks(root, formatting):
             # Without a field, a bare number is the same on every page.
-            if not is_page_number(text) or (text.isdigit() and not has_page_field):
-                yield text
+            is_kept = not is_page_number(text) or (text.isdigit() and not has_page_field)
+            yield text, is_kept and text not in seen_texts
+            seen_texts.update([text] * is_kept)
 
 
 def _find_shown_references(document: Document) -> Iterator[Element]:
@@ -241,7 +263,7 @@ def _read_blocks(elements: Iterable[Element], formatting: _Formatting) -> Iterat
             rows = _find_outermost([block] if block.tag == _ROW else block, *_BLOCK_TAGS)
             yield from format_rows([_read_row(row, formatting) for row in rows])
             continue
-        fragments.append(_read_inline_text(block))
+        fragments.append(_read_inline_text(block, formatting.stored_texts))
         # A paragraph whose mark is deleted merges into the next and takes no number.
         if not any(is_enabled(block, f"w:pPr/w:rPr/w:{tag}") for tag in ("del", "moveFrom")):
             next_label = formatting.numbering.assign_label(block)
@@ -267,9 +289,9 @@ def _read_drawings(paragraph: Element, formatting: _Formatting) -> Iterator[str]
         if element.tag == _TEXT_BOX:
             yield from _read_blocks(element, formatting)
         elif element.tag == _TEXT_PATH:
-            yield element.get("string", "")
+            yield formatting.stored_texts.read_text(element)
         elif element.tag == _DRAWING_PARAGRAPH:
-            yield "".join(element.itertext(qn("a:t"), with_tail=False))
+            yield "".join(map(formatting.stored_texts.read_text, element.iter(qn("a:t"))))
         else:
             yield format_omission_notice(_OMISSIONS[element.tag])
 
@@ -288,22 +310,24 @@ def _read_row(row: Element, formatting: _Formatting) -> Row:
     return cells
 
 
-def _read_inline_text(element: Element) -> str:
+def _read_inline_text(element: Element, stored_texts: StoredTexts) -> str:
+    def read_children(parent: Element) -> str:
+        return "".join(_read_inline_text(child, stored_texts) for child in parent)
+
     tag = element.tag
     if tag == _TEXT:
-        # `text` ends at the first XML comment or entity reference.
-        return str(element.xpath("string()")) if len(element) else element.text or ""
+        return stored_texts.read_text(element)
     if tag in _SUBSTITUTES:
         return _SUBSTITUTES[tag]
     if tag == _FORM_FIELD:
         return _read_form_field(element)
     if tag == _ALTERNATE_CONTENT:
         # Word stores the text of an emoji, such as a check mark, only in the fallback.
-        return next(filter(None, ("".join(map(_read_inline_text, item)) for item in element)), "")
+        return next(filter(None, map(read_children, element)), "")
     is_hidden = tag == _RUN and is_enabled(element, "w:rPr/w:vanish")
     if is_hidden or tag in _SKIPPED_TAGS or tag in _DRAWING_TAGS:
         return ""
-    return "".join(map(_read_inline_text, element))
+    return read_children(element)
 
 
 def _read_form_field(field: Element) -> str:

@@ -29,6 +29,7 @@ from venire.review.extraction.word_layout import (
     measure_drawing,
     read_vml_style,
 )
+from venire.review.extraction.word_provenance import StoredTexts
 
 _PICTURE: Final = qn("pic:pic")
 _ALIGNMENT_SHARES: Final = {"center": 0.5, "right": 1, "bottom": 1, "outside": 1}
@@ -66,19 +67,24 @@ def _is_hidden(properties: Element) -> bool:
     return properties.get("hidden") in ("1", "true")
 
 
-def remove_covered_text(root: Element, part: Part, styles: StyleSheet) -> set[str]:
+def remove_covered_text(
+    root: Element, part: Part, styles: StyleSheet, stored_texts: StoredTexts
+) -> set[str]:
     """Empty the paragraphs that an opaque drawing may cover, and describe each omission."""
     covers = [item for item in root.iter(_PICTURE, *SHAPE_TAGS) if _is_opaque(item, part)]
     if not covers:
         return set()
+    stored_texts.has_cover = True
     drawings = {item for cover in covers for item in (cover, *cover.iterancestors())}
     texts, is_uncertain = _find_covered_texts(drawings, Layout(root, styles))
+    stored_texts.covered |= texts
     for element in texts:
         element.text = ""
     if texts:
         return {_COVERED_TEXT}
     # In a wide font, a paragraph has more lines, which can reach a drawing below its estimated end.
     texts, _ = _find_covered_texts(drawings, Layout(root, styles, width_scale=MAX_WIDTH_SCALE))
+    stored_texts.covered |= texts
     return {_UNKNOWN_COVER} if texts or is_uncertain else set()
 
 

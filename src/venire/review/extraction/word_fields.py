@@ -35,7 +35,9 @@ _BUTTON_FIELD: Final = re.compile(r"\s*(?:MACRO|GOTO)BUTTON +\S+ +(.*)", re.IGNO
 
 
 class ComputedText:
-    def __init__(self, document: Document) -> None:
+    def __init__(self, document: Document, replaced_texts: set[Element]) -> None:
+        """`replaced_texts` receives the elements whose stored text Word does not show."""
+        self._replaced_texts = replaced_texts
         # The descriptions of the text that could not be computed.
         self.omissions: set[str] = set()
         self._stores = dict(_list_stores(document))
@@ -60,6 +62,7 @@ class ComputedText:
                 continue
             if not texts:
                 self.omissions.add("a content control")
+            self._replaced_texts.update(texts)
             for index, item in enumerate(texts):
                 item.text = "" if index else text
 
@@ -149,15 +152,15 @@ class ComputedText:
 def _list_stores(document: Document) -> Iterator[tuple[str, Part]]:
     """Yield each part to which a content control can be bound, with its store item ID."""
     for store_id, relationship_type in _PROPERTY_PARTS.items():
-        for part in _list_related_parts(document.part.package, relationship_type):
+        for part in list_related_parts(document.part.package, relationship_type):
             yield store_id, part
-    for part in _list_related_parts(document.part, RELATIONSHIP_TYPE.CUSTOM_XML):
-        for properties in _list_related_parts(part, RELATIONSHIP_TYPE.CUSTOM_XML_PROPS):
+    for part in list_related_parts(document.part, RELATIONSHIP_TYPE.CUSTOM_XML):
+        for properties in list_related_parts(part, RELATIONSHIP_TYPE.CUSTOM_XML_PROPS):
             for store_id in parse_xml(properties.blob).xpath("@*[local-name()='itemID']"):
                 yield store_id.upper(), part
 
 
-def _list_related_parts(owner: Element, relationship_type: str) -> list[Part]:
+def list_related_parts(owner: Element, relationship_type: str) -> list[Part]:
     return [
         item.target_part
         for item in owner.rels.values()
