@@ -53,9 +53,12 @@ def test_extra_has_the_dependencies_of_its_modules(extra, patterns):
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.parametrize("arguments", [["admin", "--help"], ["signer", "--config", __file__]])
-def test_command_names_the_extra_that_it_lacks(arguments):
+@pytest.mark.parametrize(
+    ("arguments", "extra"),
+    [(["review", "--help"], "review"), (["signer", "--config", __file__], "server")],
+)
+def test_command_names_the_extra_that_it_lacks(arguments, extra):
     result = run_with_extra("", f"from venire.cli.main import main; main({arguments})")
     assert result.returncode == 1
     assert result.stderr.startswith(f"Error: `venire {arguments[0]}` needs the module")
-    assert result.stderr.endswith("pip install '.[server]'\n")
+    assert result.stderr.endswith(f"pip install '.[{extra}]'\n")

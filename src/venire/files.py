@@ -29,13 +29,16 @@ def sync_directory(directory: Path) -> None:
 
 
 @contextmanager
-def lock_output(path: Path) -> Iterator[None]:
-    """Exclude other writers of `path`. Other programs may hold a lock on it or on its directory."""
+def lock_output(path: Path, *, is_blocking: bool = True) -> Iterator[None]:
+    """Exclude other writers of `path`. Other programs may hold a lock on it or on its directory.
+
+    Without `is_blocking`, another writer causes BlockingIOError.
+    """
     digest = hashlib.sha256(os.fsencode(path.name.casefold())).hexdigest()
     lock_path = path.with_name(f".venire-{digest[:16]}.lock")
     while True:
         with lock_path.open("ab") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            fcntl.flock(file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
             # The previous holder deletes its file, and a third writer may have created another.
             try:
                 if not os.path.samestat(os.fstat(file.fileno()), lock_path.stat()):

@@ -168,9 +168,9 @@ async def test_invalid_text_stops_a_job_before_any_submission(gateways, client, 
 
 
 def test_chunks_fit_the_body_limit_and_separate_repeated_ids():
-    submissions = [api.Submission(str(index // 2), "\0" * 65_536) for index in range(40)]
+    submissions = [api.Submission(str(i // 2), chr(i % 2) * 65_536) for i in range(40)]
     chunks = list(split_submissions(submissions))
-    assert [item.index for chunk in chunks for item in chunk.values()] == list(range(40))
+    assert [item.indices for chunk in chunks for item in chunk.values()] == [[i] for i in range(40)]
     assert max(map(len, chunks)) * 6 * 65_536 < api.MAX_BULK_BODY_SIZE_BYTES
 
 

@@ -3,9 +3,11 @@
 import json
 
 import pytest
+import zstandard
 
 from tests.support.commands import invoke_command
-from venire.client import Client
+from venire.client import AsyncClient
+from venire.client.workers import WorkerPool
 from venire.files import write_file_atomically
 
 TEXTS = [
@@ -129,13 +131,69 @@ def test_job_resumes_after_a_crash_within_its_first_reply(run_infer, tmp_path, l
     assert [reply["text"] for reply in read_replies(tmp_path / "out.jsonl")] == TEXTS
 
 
-@pytest.mark.parametrize("method", ["verify_replies", "infer_many"])
-def test_output_that_another_job_writes_meanwhile_is_kept(run_infer, tmp_path, monkeypatch, method):
-    def replace_output(*arguments, **options):
+@pytest.mark.parametrize("saved_record_count", [0, 1])
+def test_output_that_another_program_writes_meanwhile_is_kept(
+    run_infer, tmp_path, monkeypatch, saved_record_count
+):
+    async def replace_output(client, *arguments, **options):
         write_file_atomically(tmp_path / "out.jsonl", b"other replies\n")
+        return await method(client, *arguments, **options)
 
-    monkeypatch.setattr(Client, method, replace_output)
     (tmp_path / "in.jsonl").write_text(JSON_LINES)
+    if saved_record_count:
+        run_infer("--file", "in.jsonl", "--output", "out.jsonl")
+    name = "verify_replies" if saved_record_count else "submit_chunk"
+    method = getattr(AsyncClient, name)
+    monkeypatch.setattr(AsyncClient, name, replace_output)
     result = run_infer("--file", "in.jsonl", "--output", "out.jsonl")
     assert (result.exit_code, "another process" in result.stderr) == (1, True)
     assert (tmp_path / "out.jsonl").read_text() == "other replies\n"
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "expected_fields"),
+    [
+        (
+            "in.jsonl",
+            r'{"text": "Pay.", "page": NaN, "status": [1.10, 1e999], "fields": {"a": "\ud83d"}}',
+            '{"page":null,"status":[1.10,1E+999],"fields":{"a":"\ufffd"}}',
+        ),
+        (
+            "in.csv",
+            f"Note,Text,Note,File Name\n007,Pay.,=1+1,{'x' * 2_000_000}\n",
+            f'{{"Note":"007","Note.1":"=1+1","File Name":"{"x" * 2_000_000}"}}',
+        ),
+    ],
+    ids=["jsonl", "csv"],
+)
+@pytest.mark.parametrize("output_name", ["out.jsonl", "out.jsonl.zst"])
+def test_other_fields_reach_an_output_that_verifies(
+    run_infer, shared_cluster, tmp_path, name, content, expected_fields, output_name
+):
+    (tmp_path / name).write_text(content)
+    assert run_infer("--file", name, "--output", output_name).exit_code == 0
+    with (zstandard.open if output_name.endswith(".zst") else open)(output_name, "rb") as file:
+        assert file.read().decode().endswith(f',"fields":{expected_fields}}}\n')
+    invoke_command("export", "--config", shared_cluster.config_path, "--output", "log")
+    result = invoke_command(
+        "verify", output_name, "--log", "log", "--genesis", shared_cluster.genesis_path
+    )
+    assert (result.exit_code, "are not certified" in result.stdout) == (0, True)
+
+
+def test_workers_give_the_same_output(run_infer, shared_cluster, tmp_path, monkeypatch):
+    def record_task(pool, task):
+        task_types.add(type(task).__name__)
+        return run_task(pool, task)
+
+    records = [{"text": f"Clause {index}.", "number": index} for index in range(600)]
+    (tmp_path / "in.jsonl").write_text("\n".join(map(json.dumps, records)))
+    task_types, run_task = set(), WorkerPool.run_task
+    monkeypatch.setattr(WorkerPool, "run_task", record_task)
+    monkeypatch.setattr("venire.client.tasks._MAX_LOCAL_ITEM_COUNT", 256)
+    monkeypatch.setattr("venire.client.asynchronous.count_usable_cores", lambda: 2)
+    for _ in range(2):
+        assert run_infer("--file", "in.jsonl", "--output", "out.jsonl").exit_code == 0
+        replies = read_replies(tmp_path / "out.jsonl")
+        assert [{"text": reply["text"], **reply["fields"]} for reply in replies] == records
+    assert task_types == {"SubmitRecords", "CheckSavedReplies"}

@@ -1,5 +1,6 @@
 import asyncio
 import json
+import re
 import shutil
 from contextlib import suppress
 
@@ -12,6 +13,7 @@ from tests.client.fake_gateway import serve_gateways
 from tests.client.mutations import mutate_bytes
 from tests.support.commands import invoke_command
 from tests.support.network import TENANT_ID
+from venire.client.compression import compress_frame
 from venire.client.export import export_public_log
 from venire.client.public_log import PublicLogError, iterate_rounds
 from venire.protocol.certificate import decode_reply
@@ -168,3 +170,29 @@ def test_array_syntax_error_fails_once_and_the_replies_verify(run_verify, docume
     assert result.exit_code == 1
     assert cause in result.stderr
     assert "1 of 3 replies do not verify" in result.stderr
+
+
+def test_compressed_file_verifies_unless_it_is_truncated_or_damaged(run_verify, documents):
+    content = compress_frame(FORMATS["lines"](documents).encode() + b"\n") * 2
+    assert "Verified 6 of 6" in run_verify(content).stdout
+    assert "Verified 3 of 3" in run_verify(compress_frame(json.dumps(documents).encode())).stdout
+    for altered, cause in ((content[:-1], "truncated"), (content[:-1] + b"?", "damaged")):
+        result = run_verify(altered)
+        assert (result.exit_code, cause in result.stderr) == (1, True)
+
+
+def test_workers_report_each_failure_with_its_number(run_verify, documents, monkeypatch):
+    monkeypatch.setattr("venire.client.file_verification._BLOCK_REPLY_COUNT", 4)
+    monkeypatch.setattr("venire.client.file_verification.count_usable_cores", lambda: 2)
+    forgery = documents[0] | {"text": "Forged."}
+    lines = FORMATS["lines"]([*documents * 5, forgery, *documents * 2])
+    result = run_verify(lines + "\n" + FORMATS["indented"]([*documents, forgery]))
+    assert re.findall(r"FAILED reply (\d+)", result.stderr) == ["16", "26"]
+    assert "16 certified, 8 refused" in result.stdout
+    assert "2 of 26 replies do not verify" in result.stderr
+
+
+def test_fields_cannot_hide_a_second_member(run_verify, documents):
+    line = msgspec.json.encode(documents[0] | {"fields": {}})
+    assert run_verify(line).exit_code == 0
+    assert "same name" in run_verify(b'{"text":"Forged.",' + line[1:] + b"\n").stderr

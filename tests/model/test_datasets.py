@@ -2,7 +2,7 @@ import csv
 
 import pytest
 
-from venire.client.file_job import RequestRecord
+from venire.client.file_job.records import RequestRecord
 from venire.model.datasets import DatasetError, Example, TextRecord, collect_labels, read_records
 
 

@@ -31,13 +31,13 @@ _FILE_NAME_PATTERN: Final = re.compile(
     "--file",
     "input_path",
     type=EXISTING_FILE,
-    help='JSON Lines, .csv or .tsv with "text" and optionally "request_id".',
+    help='JSON Lines, .csv or .tsv with "text" and optionally "request_id". Other fields are kept.',
 )
 @click.option(
     "--output",
     "output_path",
     type=click.Path(dir_okay=False, path_type=Path),
-    help="The JSON Lines file for the replies to --file. Repeat the command to resume.",
+    help="The .jsonl or .jsonl.zst file for the replies to --file. Repeat the command to resume.",
 )
 @add_client_options
 @click.option(
@@ -116,20 +116,24 @@ def _describe_output(output: "Output") -> str:
 def _infer_file(
     client: "Client", input_path: Path, output_path: Path, deadline_ms: int, model: str | None
 ) -> None:
-    from venire.client.file_job import FileJob
+    from venire.cli._progress import Progress
+    from venire.client.file_job.job import run_file_job
 
-    job = FileJob(input_path, output_path)
-    with click.progressbar(
-        length=len(job.submissions), label="Certifying", show_pos=True, file=sys.stderr
-    ) as progress_bar:
-        progress_bar.update(len(job.replies))
-        job.run(client, deadline_ms=deadline_ms, model=model, advance_progress=progress_bar.update)
-    outputs = [reply.output for reply in job.replies.values() if reply.output]
-    click.echo(f"{len(outputs):,} of {len(job.submissions):,} certified: {output_path}", err=True)
-    if refusal_count := len(job.submissions) - len(outputs):
-        raise click.ClickException(f"{refusal_count:,} refused; repeat the command to retry them")
-    if error_count := sum(output.error is not None for output in outputs):
-        raise click.ClickException(f"{error_count:,} texts are longer than the model reads")
+    with Progress() as progress:
+        record_count, counts, first_error = run_file_job(
+            client, input_path, output_path, deadline_ms=deadline_ms, model=model, progress=progress
+        )
+    certified_count = counts["certified"] + counts["too_long"]
+    click.echo(f"{certified_count:,} of {record_count:,} certified: {output_path}", err=True)
+    if first_error:
+        failed_count = record_count - certified_count
+        raise click.ClickException(f"{failed_count:,} failed. The first error: {first_error}")
+    if counts["refused"]:
+        raise click.ClickException(
+            f"{counts['refused']:,} refused; repeat the command to retry them"
+        )
+    if counts["too_long"]:
+        raise click.ClickException(f"{counts['too_long']:,} texts are longer than the model reads")
 
 
 def _read_standard_input() -> str:

@@ -1,8 +1,7 @@
 """`venire verify`."""
 
-from collections import Counter
 from pathlib import Path
-from typing import TextIO
+from typing import BinaryIO
 
 import click
 
@@ -12,11 +11,7 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 
 
 @click.command()
-@click.argument(
-    "answers_file",
-    metavar="ANSWERS|BUNDLE",
-    type=click.File(encoding="utf-8-sig", errors="surrogateescape"),
-)
+@click.argument("answers_file", metavar="ANSWERS|BUNDLE", type=click.File("rb"))
 @click.option(
     "--log",
     "log_directory",
@@ -42,7 +37,7 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 )
 @add_min_confidence_option
 def command(
-    answers_file: TextIO,
+    answers_file: BinaryIO,
     log_directory: Path | None,
     genesis_path: Path,
     tenant_id: bytes | None,
@@ -51,7 +46,7 @@ def command(
     report_directory: Path | None,
     min_confidence: float | None,
 ) -> None:
-    """Verify a .json or .jsonl file of answers and refusals, or a review bundle, offline.
+    """Verify a .json, .jsonl or .jsonl.zst file of replies, or a review bundle, offline.
 
     The exit status is 0 only if the file holds at least one reply and all of them verify.
     """
@@ -72,54 +67,8 @@ def command(
     elif document_path or report_directory:
         raise click.UsageError("--document and --write-report are for a bundle: omit --log.")
     else:
-        _verify_answers(answers_file, log_directory, genesis_path, tenant_id, model)
+        from venire.cli._verify_answers import verify_answers_file
+        from venire.client.file_verification import VerificationSettings
 
-
-def _verify_answers(
-    answers_file: TextIO,
-    log_directory: Path,
-    genesis_path: Path,
-    tenant_id: bytes | None,
-    model: str | None,
-) -> None:
-    from venire.cli._model_summary import ModelSummary
-    from venire.client.public_log import load_model_names, load_verifier
-    from venire.client.reply_files import convert_reply, iterate_documents
-    from venire.protocol.errors import VerificationError
-
-    verifier = load_verifier(log_directory, genesis_path)
-    if model:
-        load_model_names(verifier, log_directory)
-    status_counts: dict[bytes, Counter[str]] = {}
-    models = ModelSummary(verifier)
-    reply_count = failure_count = 0
-    for line_number, document in iterate_documents(answers_file):
-        if isinstance(document, dict) and "replies" in document and reply_count == 0:
-            raise click.UsageError(f"{answers_file.name} is a bundle: omit --log.")
-        reply_count += 1
-        if isinstance(document, VerificationError):
-            failure_count += 1
-            click.echo(f"FAILED reply {reply_count}, line {line_number}: {document}", err=True)
-            continue
-        try:
-            reply = convert_reply(document)
-            verifier.verify_reply(reply, tenant_id=tenant_id, model=model)
-        except VerificationError as error:
-            failure_count += 1
-            # The message can quote a member name, which must not control the terminal.
-            cause = str(error).encode("unicode_escape").decode()
-            click.echo(f"FAILED reply {reply_count} (line {line_number}): {cause}", err=True)
-        else:
-            assert reply.certificate is not None
-            status_counts.setdefault(reply.certificate.tenant_id, Counter())[reply.status] += 1
-            models.add_reply(reply)
-    models.print_lines()
-    for tenant, counts in status_counts.items():
-        click.echo(
-            f"tenant {tenant.hex()}: {counts['certified']} certified, {counts['refused']} refused"
-        )
-    if reply_count == 0:
-        raise click.ClickException(f"{answers_file.name} holds no reply")
-    if failure_count:
-        raise click.ClickException(f"{failure_count} of {reply_count} replies do not verify")
-    click.echo(f"Verified {reply_count} of {reply_count} replies.")
+        settings = VerificationSettings(log_directory, genesis_path, tenant_id, model)
+        verify_answers_file(answers_file, settings)

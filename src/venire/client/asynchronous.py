@@ -5,7 +5,8 @@ import logging
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
+from contextlib import aclosing
 from functools import cached_property, partial
 from numbers import Integral
 from pathlib import Path
@@ -15,9 +16,17 @@ import aiohttp
 import msgspec
 
 from venire.client.bulk import (
+    BulkOptions,
     ChunkSubmitter,
     JobProgress,
     split_submissions,
+)
+from venire.client.bulk_tasks import (
+    CallbackTask,
+    EncodingTask,
+    check_submissions,
+    decode_result,
+    take_submissions,
 )
 from venire.client.config import (
     ClientConfigError,
@@ -31,7 +40,10 @@ from venire.client.errors import GatewayError, PrunedError, UnavailableError, Un
 from venire.client.failover import GatewayPool
 from venire.client.hedging import HedgedCall
 from venire.client.resubmissions import iterate_copy_ids
+from venire.client.tasks import Result, TaskFactory, TaskRunner
 from venire.client.verification import OnlineVerifier
+from venire.client.window import RequestWindow
+from venire.client.workers import WorkerPool, count_usable_cores
 from venire.protocol import api
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
 from venire.protocol.certificate import Reply
@@ -42,11 +54,10 @@ from venire.protocol.policy import decode_genesis
 from venire.runtime import run_together, split_chunks
 
 DEFAULT_RETRY_TIMEOUT_S: Final = 10.0
-# Bulk calls of up to 256 requests each.
-DEFAULT_CONCURRENCY: Final = 12
 DEFAULT_RESUBMISSION_COUNT: Final = 2
 _EPOCH_FETCH_TIMEOUT_S: Final = 60.0
-_VERIFICATION_CHUNK_SIZE: Final = 64
+# Each gateway has its own verifier, so a batch that spans two chunks may be verified twice.
+_VERIFICATION_CHUNK_SIZE: Final = 1_000
 
 _logger = logging.getLogger(__name__)
 
@@ -74,6 +85,14 @@ class AsyncClient:
         self._api_key = api_key
         self._ca_path = ca_path
         self._retry_timeout_s = retry_timeout_s
+        self._create_copy = partial(
+            AsyncClient,
+            self.gateway_urls,
+            api_key,
+            Path(genesis_path).absolute(),
+            ca_path=ca_path,
+            retry_timeout_s=retry_timeout_s,
+        )
         self._progress_by_model: defaultdict[str | None, JobProgress] = defaultdict(JobProgress)
 
     @classmethod
@@ -171,7 +190,7 @@ class AsyncClient:
         request_ids: Iterable[str] | None = None,
         deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
         model: str | None = None,
-        concurrency: int = DEFAULT_CONCURRENCY,
+        concurrency: int | None = None,
         max_resubmission_count: int = DEFAULT_RESUBMISSION_COUNT,
         handle_reply: Callable[[int, Reply], None] | None = None,
     ) -> list[Reply]:
@@ -183,16 +202,15 @@ class AsyncClient:
 
         An error of one request, such as a conflict, is raised after all the others have finished,
         and its `results` holds theirs.
+
+        The calls in flight grow until the network is the limit, unless `concurrency` fixes them.
         """
-        if isinstance(texts, str) or concurrency < 1:
-            raise ValueError("texts must be an iterable of strings, and concurrency at least 1")
-        identifiers = iter(_generate_request_id, None) if request_ids is None else request_ids
-        pairs = zip(texts, identifiers, strict=request_ids is not None)
-        submissions = (
-            _create_submission(request_id, text, deadline_ms, model) for text, request_id in pairs
-        )
+        if concurrency is not None and concurrency < 1:
+            raise ValueError(f"{concurrency=} must be at least 1")
+        options = BulkOptions(deadline_ms, model, max_resubmission_count)
         # Every request is checked against the limits before any is sent.
-        chunks = iter(list(split_submissions(submissions)))
+        submissions = iter(list(_create_submissions(texts, request_ids, options)))
+        taken_count = 0
         results: dict[int, Reply | GatewayError] = {}
 
         def store_result(index: int, result: Reply | GatewayError) -> None:
@@ -200,20 +218,16 @@ class AsyncClient:
             if handle_reply and isinstance(result, Reply):
                 handle_reply(index, result)
 
-        async def submit_chunks() -> None:
-            for chunk in chunks:
-                await ChunkSubmitter(
-                    pool=self._pool,
-                    check_reply=self._check_outcome,
-                    handle_result=store_result,
-                    pending=chunk,
-                    max_resubmission_count=max_resubmission_count,
-                    deadline_s=deadline_ms / 1000,
-                    retry_timeout_s=self._retry_timeout_s,
-                    progress=self._progress_by_model[model],
-                ).run()
+        def create_task(max_count: int) -> CallbackTask | None:
+            nonlocal taken_count
+            chunk = take_submissions(submissions, max_count)
+            taken_count += len(chunk)
+            first_index = taken_count - len(chunk)
+            return CallbackTask(chunk, options, first_index, store_result) if chunk else None
 
-        await run_together(*(submit_chunks() for _ in range(concurrency)))
+        window = RequestWindow(deadline_s=deadline_ms / 1000, call_count=concurrency)
+        async for _ in _drive_runner(TaskRunner(self, window, None), create_task):
+            pass
         ordered, replies = [results[index] for index in range(len(results))], []
         for result in ordered:
             if isinstance(result, GatewayError):
@@ -221,6 +235,54 @@ class AsyncClient:
                 raise result
             replies.append(result)
         return replies
+
+    async def iterate_replies(
+        self,
+        texts: Iterable[str],
+        *,
+        request_ids: Iterable[str] | None = None,
+        deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
+        model: str | None = None,
+        max_resubmission_count: int = DEFAULT_RESUBMISSION_COUNT,
+    ) -> AsyncGenerator[Reply, None]:
+        """Like `infer_many`, but in constant memory, and on several cores for a long input.
+
+        It reads ahead of the replies. A request's error is raised in place of its reply.
+        """
+        options = BulkOptions(deadline_ms, model, max_resubmission_count)
+        runner: TaskRunner[list[bytes | GatewayError]] = self.create_runner(deadline_ms)
+        chunks = _drive_runner(runner, create_encoding_factory(texts, request_ids, options))
+        async with aclosing(chunks):
+            async for results in chunks:
+                for result in results:
+                    yield decode_result(result)
+
+    def create_runner(self, deadline_ms: int) -> TaskRunner[Any]:
+        """For this package's jobs. The runner starts worker processes once its job is long."""
+        workers = WorkerPool(self._create_copy) if count_usable_cores() > 1 else None
+        return TaskRunner(self, RequestWindow(deadline_s=deadline_ms / 1000), workers)
+
+    async def submit_chunk(
+        self,
+        submissions: Sequence[Submission],
+        options: BulkOptions,
+        handle_result: Callable[[int, Reply | GatewayError], None],
+    ) -> None:
+        """For this package's tasks, which have checked the limits of `submissions`."""
+        submitters = (
+            ChunkSubmitter(
+                pool=self._pool,
+                check_reply=self._check_outcome,
+                handle_result=handle_result,
+                pending=chunk,
+                max_resubmission_count=options.max_resubmission_count,
+                deadline_s=options.deadline_ms / 1000,
+                retry_timeout_s=self._retry_timeout_s,
+                progress=self._progress_by_model[options.model],
+            )
+            for chunk in split_submissions(submissions)
+        )
+        await run_together(*(submitter.run() for submitter in submitters))
 
     async def verify_replies(self, replies: Sequence[Reply], *, model: str | None = None) -> None:
         """Raise VerificationError unless each saved reply is a proven outcome of this tenant."""
@@ -281,6 +343,49 @@ class AsyncClient:
         if reply.status == "pending":
             raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
         return await self._verifiers[endpoint].verify_reply(reply, model=expected.model)
+
+
+def create_encoding_factory(
+    texts: Iterable[str], request_ids: Iterable[str] | None, options: BulkOptions
+) -> TaskFactory[list[bytes | GatewayError]]:
+    errors: list[Exception] = []
+
+    def iterate_submissions() -> Iterator[Submission]:
+        try:
+            yield from _create_submissions(texts, request_ids, options)
+        except Exception as error:  # The texts before it in the same task are still submitted.
+            errors.append(error)
+
+    submissions = iterate_submissions()
+
+    def create_task(max_count: int) -> EncodingTask | None:
+        chunk = take_submissions(submissions, max_count)
+        if errors and not chunk:
+            raise errors[0]
+        return EncodingTask(chunk, options) if chunk else None
+
+    return create_task
+
+
+async def _drive_runner(
+    runner: TaskRunner[Result], create_task: TaskFactory[Result]
+) -> AsyncGenerator[Result, None]:
+    async with aclosing(runner):
+        for task in runner.iterate_steps(create_task):
+            for result in await runner.advance(task):
+                yield result
+
+
+def _create_submissions(
+    texts: Iterable[str], request_ids: Iterable[str] | None, options: BulkOptions
+) -> Iterator[Submission]:
+    if isinstance(texts, str):
+        raise ValueError("texts must be an iterable of strings, not one string")
+    identifiers = iter(_generate_request_id, None) if request_ids is None else request_ids
+    return check_submissions(
+        _create_submission(request_id, text, options.deadline_ms, options.model)
+        for text, request_id in zip(texts, identifiers, strict=request_ids is not None)
+    )
 
 
 def _create_submission(

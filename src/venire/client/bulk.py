@@ -6,7 +6,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
@@ -14,20 +14,21 @@ from venire.client.endpoint import Endpoint
 from venire.client.errors import GatewayError, OverloadedError, UnavailableError, build_status_error
 from venire.client.failover import GatewayPool, compute_backoff_s
 from venire.errors import VenireError
-from venire.protocol.api import BulkSubmission, InvalidRequestError, Problem, Submission
+from venire.protocol.api import MAX_BULK_REQUEST_COUNT, BulkSubmission, Problem, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.encoding import hash_fields
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import MAX_REQUEST_ID_SIZE_BYTES
 from venire.runtime import cancel_tasks
 
-# Chunks far below the route's limits spread a job evenly over the gateways.
-_CHUNK_SIZE: Final = 256
+# The largest submission still fits the body after this many bytes.
 _CHUNK_SIZE_BYTES: Final = 512 * 1024
 # A gateway that sends no result for this long is probed.
 _SILENCE_TIMEOUT_S: Final = 0.25
 # A call's connection is tested after this many silence timeouts without a result.
 _STALL_TIMEOUT_FACTOR: Final = 16
+# Lines that a call verifies before it yields to the loop: about 1 ms of work.
+_SLICE_SIZE: Final = 8
 _RESUBMISSION_SUFFIX: Final = "~retry"
 # A chunk logs its last error once, after failing for this share of its retry timeout.
 _NOTICE_TIMEOUT_RATIO: Final = 0.2
@@ -35,9 +36,15 @@ _NOTICE_TIMEOUT_RATIO: Final = 0.2
 _logger = logging.getLogger(__name__)
 
 
+class BulkOptions(NamedTuple):
+    deadline_ms: int
+    model: str | None
+    max_resubmission_count: int
+
+
 @dataclass(slots=True)
 class Item:
-    index: int
+    indices: list[int]  # Of the equal submissions.
     submission: Submission
     resubmission_count: int = 0
 
@@ -61,19 +68,18 @@ def find_refused_id(request_id: str) -> str:
 
 
 def split_submissions(submissions: Iterable[Submission]) -> Iterator[dict[str, Item]]:
-    """Yield chunks by request ID. A repeated ID starts a new chunk."""
+    """Yield chunks by request ID. An ID that is repeated with another text starts a new chunk."""
     chunk: dict[str, Item] = {}
     size_bytes = 0
     for index, submission in enumerate(submissions):
-        try:
-            submission.check_limits()
-        except InvalidRequestError as error:
-            raise InvalidRequestError(f"request at index {index}: {error}") from None
-        is_full = len(chunk) == _CHUNK_SIZE or size_bytes >= _CHUNK_SIZE_BYTES
-        if is_full or submission.request_id in chunk:
+        item = chunk.get(submission.request_id)
+        if item and item.submission == submission:
+            item.indices.append(index)
+            continue
+        if item or len(chunk) == MAX_BULK_REQUEST_COUNT or size_bytes >= _CHUNK_SIZE_BYTES:
             yield chunk
             chunk, size_bytes = {}, 0
-        chunk[submission.request_id] = Item(index, submission)
+        chunk[submission.request_id] = Item([index], submission)
         size_bytes += len(msgspec.json.encode(submission))
     if chunk:
         yield chunk
@@ -160,6 +166,7 @@ class ChunkSubmitter:
         """Submit the pending items, and abandon the call if its gateway or connection fails."""
         task = asyncio.create_task(self._read_results(endpoint))
         stall_task = asyncio.create_task(self._wait_for_stall(endpoint))
+        self.pool.balancer.record_start(endpoint)
         try:
             while self._get_remaining_s() > 0 and not stall_task.done():
                 line_count = self._line_count
@@ -168,7 +175,7 @@ class ChunkSubmitter:
                 is_live = (
                     task.done()
                     or self._line_count > line_count
-                    or await self.pool.probe_readiness(endpoint)
+                    or await self.pool.check_readiness(endpoint, max_age_s=_SILENCE_TIMEOUT_S)
                 )
                 if task.done():
                     return task.result()
@@ -178,6 +185,7 @@ class ChunkSubmitter:
                         break
             raise UnavailableError(f"{endpoint.url} stopped responding")
         finally:
+            self.pool.balancer.record_end(endpoint)
             await cancel_tasks(task, stall_task)
 
     async def _wait_for_stall(self, endpoint: Endpoint) -> None:
@@ -218,7 +226,8 @@ class ChunkSubmitter:
         async with aclosing(endpoint.stream_lines("/v1/bulk", body)) as lines:
             async for line in lines:
                 self._line_count += 1
-                await asyncio.sleep(0)  # Verifying a backlog must not make probes time out.
+                if self._line_count % _SLICE_SIZE == 1:
+                    await asyncio.sleep(0)  # Verifying a backlog must not make probes time out.
                 result = _decode_result(endpoint, line)
                 item = unanswered.pop(result.request_id or "", None)
                 if item is None:
@@ -235,7 +244,7 @@ class ChunkSubmitter:
                 else:
                     del self.pending[item.submission.request_id]
                     self._extend_timeout()
-                    self.handle_result(item.index, item_error)
+                    self._report_result(item, item_error)
         if error:
             raise error
         if unanswered:
@@ -249,9 +258,15 @@ class ChunkSubmitter:
             request_id = derive_request_id(reply.request_id)
             if request_id not in self.pending:
                 submission = msgspec.structs.replace(item.submission, request_id=request_id)
-                self.pending[request_id] = Item(item.index, submission, item.resubmission_count + 1)
+                self.pending[request_id] = Item(
+                    item.indices, submission, item.resubmission_count + 1
+                )
                 return
-        self.handle_result(item.index, reply)
+        self._report_result(item, reply)
+
+    def _report_result(self, item: Item, result: Reply | GatewayError) -> None:
+        for index in item.indices:
+            self.handle_result(index, result)
 
 
 def _decode_result(endpoint: Endpoint, line: bytes) -> Reply | Problem:

@@ -1,6 +1,6 @@
 """HTTP calls to one gateway, with bounded responses and typed errors."""
 
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Final, TypeVar
@@ -10,11 +10,12 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from venire.client.compression import CompressionError, StreamDecompressor
 from venire.client.config import create_https_context, parse_gateway_url
 from venire.client.connector import ShieldedConnector
 from venire.client.errors import GatewayError, UnavailableError, build_status_error
 from venire.client.revocations import RevocationCheckingConnector
-from venire.protocol.api import Problem
+from venire.protocol.api import Problem, is_loopback_host
 from venire.protocol.strict_json import decode_strict_json
 
 Value = TypeVar("Value")
@@ -61,6 +62,7 @@ class Endpoint:
     def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
         self._session = session
         self.url = parse_gateway_url(url)
+        self._is_loopback = is_loopback_host(URL(self.url).host or "")
 
     async def fetch_value(
         self, path: str, value_type: type[Value], body: bytes | None = None
@@ -76,13 +78,18 @@ class Endpoint:
     async def stream_lines(
         self, path: str, body: bytes | None = None
     ) -> AsyncGenerator[bytes, None]:
-        async with self._open_response(path, body) as response:
+        # On loopback, compression would only cost time.
+        headers = None if self._is_loopback else {"Accept-Encoding": "zstd"}
+        async with self._open_response(path, body, headers=headers) as response:
+            is_compressed = response.headers.get("Content-Encoding") == "zstd"
+            decompressor = StreamDecompressor() if is_compressed else None
             partial_line = b""
             async for chunk in response.content.iter_any():
-                *lines, partial_line = (partial_line + chunk).split(b"\n")
-                self._check_size(len(partial_line))
-                for line in lines:
-                    yield line
+                for data in decompressor.decompress_chunk(chunk) if decompressor else (chunk,):
+                    *lines, partial_line = (partial_line + data).split(b"\n")
+                    self._check_size(len(partial_line))
+                    for line in lines:
+                        yield line
 
     def decode_value(self, data: bytes, value_type: type[Value]) -> Value:
         try:
@@ -92,16 +99,23 @@ class Endpoint:
 
     @asynccontextmanager
     async def _open_response(
-        self, path: str, body: bytes | None, *, method: str = "GET"
+        self,
+        path: str,
+        body: bytes | None,
+        *,
+        method: str = "GET",
+        headers: Mapping[str, str] | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         method, url = method if body is None else "POST", URL(self.url + path, encoded=True)
         try:
             async with self._session.request(
-                method, url, data=body, allow_redirects=False
+                method, url, data=body, headers=headers, allow_redirects=False
             ) as response:
                 if response.status >= 300:
                     raise await self._read_error(response)
                 yield response
+        except CompressionError as error:
+            raise UnavailableError(f"{self.url} sent a malformed response: {error}") from error
         except (aiohttp.ClientError, TimeoutError) as error:
             raise UnavailableError(f"{self.url} did not respond: {error}") from error
 

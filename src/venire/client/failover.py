@@ -1,6 +1,7 @@
 """Tracks which gateways are healthy, and spreads calls across them."""
 
 import asyncio
+import math
 import random
 from collections.abc import Sequence
 from typing import Any, Final
@@ -36,6 +37,7 @@ class GatewayPool:
         self.balancer = LoadBalancer[Endpoint]()
         self.hedge_policy = HedgePolicy(endpoints)
         self._probe_timeouts_s = dict.fromkeys(endpoints, _MIN_PROBE_TIMEOUT_S)
+        self._ready_times_s: dict[Endpoint, float] = {}  # The start of the last successful probe.
         self._draining_tasks: dict[asyncio.Task[Any], asyncio.TimerHandle] = {}
         # An unhealthy gateway is tried last, until its task sees it ready.
         self._recovery_tasks: dict[Endpoint, asyncio.Task[None]] = {}
@@ -66,6 +68,12 @@ class GatewayPool:
         if self.is_healthy(endpoint):
             self._recovery_tasks[endpoint] = asyncio.create_task(self._await_recovery(endpoint))
 
+    async def check_readiness(self, endpoint: Endpoint, *, max_age_s: float) -> bool:
+        """Like `probe_readiness`, but one recent success serves all of a job's silent calls."""
+        now_s = asyncio.get_running_loop().time()
+        is_recent = now_s - self._ready_times_s.get(endpoint, -math.inf) < max_age_s
+        return is_recent or await self.probe_readiness(endpoint)
+
     async def probe_readiness(self, endpoint: Endpoint, min_timeout_s: float = 0.0) -> bool:
         loop = asyncio.get_running_loop()
         start_time_s = loop.time()
@@ -74,6 +82,7 @@ class GatewayPool:
                 await endpoint.fetch_value("/readyz", dict)
         except (GatewayError, TimeoutError):
             return False
+        self._ready_times_s[endpoint] = start_time_s
         timeout_s = max(_PROBE_TIMEOUT_FACTOR * (loop.time() - start_time_s), _MIN_PROBE_TIMEOUT_S)
         self._probe_timeouts_s[endpoint] = min(timeout_s, _MAX_PROBE_TIMEOUT_S)
         return True

@@ -3,16 +3,26 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from concurrent.futures import CancelledError
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from venire.client.asynchronous import DEFAULT_RETRY_TIMEOUT_S, AsyncClient
+from venire.client.asynchronous import (
+    DEFAULT_RESUBMISSION_COUNT,
+    DEFAULT_RETRY_TIMEOUT_S,
+    AsyncClient,
+    create_encoding_factory,
+)
+from venire.client.bulk import BulkOptions
+from venire.client.bulk_tasks import decode_result
 from venire.client.config import load_client_config
+from venire.client.tasks import TaskFactory
 from venire.errors import VenireError
+from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
+from venire.protocol.certificate import Reply
 from venire.runtime import cancel_tasks
 
 Parameters = ParamSpec("Parameters")
@@ -78,6 +88,34 @@ class Client:
     list_models = _make_blocking(AsyncClient.list_models)
     verify_replies = _make_blocking(AsyncClient.verify_replies)
     fetch_epoch_records = _make_blocking(AsyncClient.fetch_epoch_records)
+
+    def iterate_replies(
+        self,
+        texts: Iterable[str],
+        *,
+        request_ids: Iterable[str] | None = None,
+        deadline_ms: int = DEFAULT_BULK_DEADLINE_MS,
+        model: str | None = None,
+        max_resubmission_count: int = DEFAULT_RESUBMISSION_COUNT,
+    ) -> Generator[Reply, None, None]:
+        """See `AsyncClient.iterate_replies`. The calling thread reads `texts`."""
+        options = BulkOptions(deadline_ms, model, max_resubmission_count)
+        create_task = create_encoding_factory(texts, request_ids, options)
+        with closing(self.run_tasks(create_task, deadline_ms=deadline_ms)) as chunks:
+            for results in chunks:
+                yield from map(decode_result, results)
+
+    def run_tasks(
+        self, create_task: TaskFactory[Result], *, deadline_ms: int
+    ) -> Generator[Result, None, None]:
+        """For this package's jobs: yield the result of each task, in order."""
+        runner = self._client.create_runner(deadline_ms)
+        try:
+            for task in runner.iterate_steps(create_task):
+                yield from self._run_coroutine(runner.advance(task))
+        finally:
+            with suppress(ClientStateError):  # `close` has ended the tasks and the workers.
+                self._run_coroutine(runner.aclose())
 
     def close(self) -> None:
         """End the calls of other threads with ClientStateError."""

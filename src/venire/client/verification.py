@@ -19,6 +19,10 @@ from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Genesis
 from venire.protocol.verifier import Verifier
 
 _MAX_RECORD_COUNT: Final = 4 * CHECKPOINT_INTERVAL
+# A verifier's caches of batches and epochs can reach 80 MB, and a job has one for each gateway and
+# worker. It rarely meets a batch or an epoch again, so they are cleared at these counts.
+_MAX_REPLY_COUNT: Final = 16_384
+_MAX_FETCH_COUNT: Final = 8
 
 
 class OnlineVerifier:
@@ -30,6 +34,9 @@ class OnlineVerifier:
         self._discard_records()
 
     async def verify_reply(self, reply: Reply, *, model: str | None = None) -> Reply:
+        self._reply_count += 1
+        if self._reply_count > _MAX_REPLY_COUNT:
+            self._clear_caches()
         try:
             with suppress(MissingEpochError, ModelMismatchError):
                 return self._verifier.verify_reply(reply, tenant_id=self._tenant_id, model=model)
@@ -67,7 +74,11 @@ class OnlineVerifier:
 
     def _discard_records(self) -> None:
         self._records: dict[int, EpochRecord] = {}
+        self._clear_caches()
+
+    def _clear_caches(self) -> None:
         self._verifier = Verifier(self._genesis, self._records.get)
+        self._reply_count = self._fetch_count = 0
 
     async def _fetch_latest_round(self) -> PublicRound:
         head = await self._endpoint.fetch_value("/v1/log/head", LogHead)
@@ -79,6 +90,9 @@ class OnlineVerifier:
         async with self._fetch_lock:
             if len(self._records) > _MAX_RECORD_COUNT:
                 self._discard_records()
+            self._fetch_count += any(epoch not in self._records for epoch in epochs)
+            if self._fetch_count > _MAX_FETCH_COUNT:
+                self._clear_caches()
             records, verifier = self._records, self._verifier
             for epoch in epochs:
                 await self._add_records(records, epoch)

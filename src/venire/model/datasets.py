@@ -2,12 +2,14 @@
 
 import csv
 import itertools
+import json
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from decimal import Decimal
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final, Self, TypeVar
 
 import msgspec
 
@@ -18,6 +20,8 @@ from venire.protocol.limits import MAX_LABEL_COUNT
 CSV_DELIMITERS: Final = "\x1f,;\t"
 # The label of an example that is in none of the categories. A model has no logit for it.
 NO_CATEGORY: Final = "no category"
+# In characters. The default of 131,072 is less than a contract.
+_MAX_CELL_LENGTH: Final = 16 * 1024 * 1024
 
 
 class DatasetError(VenireError):
@@ -26,6 +30,17 @@ class DatasetError(VenireError):
 
 class TextRecord(msgspec.Struct):
     text: str
+
+    @classmethod
+    def list_columns(cls) -> dict[str, bool]:
+        """Return the names that the record reads, and whether each is required."""
+        return {field.name: field.required for field in msgspec.structs.fields(cls)}
+
+    @classmethod
+    def from_row(cls, row: Mapping[str, object]) -> Self:
+        record = msgspec.convert(row, cls)
+        record.text.encode()  # `json` lets unpaired surrogates through.
+        return record
 
 
 class Example(TextRecord):
@@ -108,12 +123,17 @@ def _check_encoding(lines: Iterator[str]) -> Iterator[str]:
 
 
 def _parse_json_lines(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[RecordT]:
-    decoder = msgspec.json.Decoder(record_type)
+    # `json.dumps` and pandas write a missing number as NaN, which is not JSON.
+    decoder = json.JSONDecoder(parse_float=Decimal, parse_constant=lambda _: None)
     for line_number, line in enumerate(lines, start=1):
         if line.strip():
             try:
-                yield decoder.decode(line)
-            except (msgspec.DecodeError, RecursionError) as error:
+                row = decoder.decode(line)
+                yield record_type.from_row(msgspec.convert(row, dict))
+            except json.JSONDecodeError as error:
+                cause = f"JSON is malformed: {error.msg} (column {error.colno})"
+                raise DatasetError(f"line {line_number}: {cause}") from error
+            except (msgspec.ValidationError, ValueError, ArithmeticError, RecursionError) as error:
                 raise DatasetError(f"line {line_number}: {error}") from error
 
 
@@ -127,11 +147,16 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
     # An empty row is a record if a later one follows, because outputs are matched by position.
     empty_line_numbers: list[int] = []
     try:
-        for field in msgspec.structs.fields(record_type):
-            if not field.required <= columns.count(field.name) <= 1:
+        known_columns = record_type.list_columns()
+        for name, is_required in known_columns.items():
+            if not is_required <= columns.count(name) <= 1:
                 raise csv.Error(
-                    f"expected a header with one {field.name!r} column, found {columns!r:.200}"
+                    f"expected a header with one {name!r} column, found {columns!r:.200}"
                 )
+        columns = _number_repeated_names(
+            column if column in known_columns else name.strip()
+            for column, name in zip(columns, header, strict=True)
+        )
         for row_line_number, row in rows:
             if not "".join(row).strip():
                 if record_type is not Example and len(columns) == max(len(row), 1):
@@ -139,13 +164,22 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
                 continue
             for empty_line_number in empty_line_numbers:
                 line_number = empty_line_number
-                yield msgspec.convert(dict.fromkeys(columns, ""), record_type)
+                yield record_type.from_row(dict.fromkeys(columns, ""))
             line_number, empty_line_numbers = row_line_number, []
             if len(row) != len(columns):
                 raise csv.Error(f"row has {len(row)} fields, expected {len(columns)}")
-            yield msgspec.convert(dict(zip(columns, row, strict=True)), record_type)
+            yield record_type.from_row(dict(zip(columns, row, strict=True)))
     except (csv.Error, msgspec.ValidationError) as error:
         raise DatasetError(f"line {line_number}: {error}") from error
+
+
+def _number_repeated_names(names: Iterable[str]) -> list[str]:
+    """Rename the second "note" to "note.1", as pandas does."""
+    unique_names: dict[str, None] = {}
+    for name in names:
+        candidates = itertools.chain([name], (f"{name}.{count}" for count in itertools.count(1)))
+        unique_names[next(item for item in candidates if item not in unique_names)] = None
+    return list(unique_names)
 
 
 def _escape_quoted_terms(lines: Iterator[str], delimiter: str) -> Iterator[str]:
@@ -168,6 +202,7 @@ def _is_ambiguous_tsv_row(row: list[str], lines: list[str]) -> bool:
 def _read_rows(lines: Iterator[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:
     """Yield each row with the number of its first line."""
     lines, source_lines = itertools.tee(lines)
+    csv.field_size_limit(_MAX_CELL_LENGTH)
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     first_line_number, previous_line = 1, ""
     try:

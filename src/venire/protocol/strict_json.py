@@ -12,6 +12,8 @@ Value = TypeVar("Value")
 def decode_strict_json(data: bytes | str, *, type: type[Value]) -> Value:
     """Like `msgspec.json.decode`, but a repeated name also raises `msgspec.DecodeError`."""
     value = msgspec.json.decode(data, type=type)
+    if msgspec.json.encode(value) == data:  # That has no repeated name, and takes a tenth as long.
+        return value
     try:
         # msgspec has no such option. The hook returns None, so this pass retains no object.
         json.loads(data, object_pairs_hook=check_unique_names)

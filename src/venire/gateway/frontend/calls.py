@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from venire.cpu_budget import CpuBudget
+from venire.gateway.frontend import compression
 from venire.gateway.frontend.memory_budget import Reservation
 from venire.protocol.api import InvalidRequestError
 from venire.tenancy.tenants import Tenant
@@ -120,8 +121,17 @@ def build_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(status=status, body=encode_line(value), content_type=JSON_TYPE)
 
 
-async def stream_lines(call: Call, chunks: AsyncGenerator[bytes, None]) -> web.StreamResponse:
+async def stream_lines(
+    call: Call, chunks: AsyncGenerator[bytes, None], *, compressible_size_bytes: int = 0
+) -> web.StreamResponse:
+    """With an estimate of its size, the response is compressed if the caller accepts that."""
     response = web.StreamResponse(headers={"Content-Type": NDJSON_TYPE})
+    accept_encoding = call.request.headers.get("Accept-Encoding", "")
+    if compressible_size_bytes and (encoding := compression.choose_encoding(accept_encoding)):
+        response.headers["Content-Encoding"] = encoding
+        chunks = compression.compress_chunks(
+            chunks, encoding, size_bytes=compressible_size_bytes, reservation=call.reservation
+        )
     async with aclosing(chunks):
         await response.prepare(call.request)
         async for chunk in chunks:

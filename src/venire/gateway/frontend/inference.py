@@ -100,8 +100,9 @@ class InferenceRoutes:
     async def _submit_bulk(self, call: Call) -> web.StreamResponse:
         async with call.cpu_budget.acquire_slice(is_busy=False):
             submissions = calls.decode_body(_BULK_DECODER, call.body).requests
-        call.reservation.add_bytes(len(submissions) * _BULK_ITEM_MEMORY_BYTES)
-        return await calls.stream_lines(call, self._generate_lines(call, submissions))
+        call.reservation.add_bytes(size_bytes := len(submissions) * _BULK_ITEM_MEMORY_BYTES)
+        lines = self._generate_lines(call, submissions)
+        return await calls.stream_lines(call, lines, compressible_size_bytes=size_bytes)
 
     async def _generate_lines(
         self, call: Call, submissions: list[Submission]

@@ -1,0 +1,77 @@
+"""The tasks of `infer_many` and `iterate_replies`."""
+
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Final
+
+import msgspec
+
+from venire.client.bulk import BulkOptions
+from venire.client.errors import GatewayError
+from venire.client.tasks import take_items
+from venire.protocol.api import InvalidRequestError, Submission
+from venire.protocol.certificate import Reply
+
+if TYPE_CHECKING:
+    from venire.client.asynchronous import AsyncClient
+
+# With its IDs and JSON, a task of this much text usually fits one call.
+TASK_SIZE_BYTES: Final = 400 * 1024
+
+_REPLY_DECODER: Final = msgspec.json.Decoder(Reply)
+
+
+def check_submissions(submissions: Iterable[Submission]) -> Iterator[Submission]:
+    for index, submission in enumerate(submissions):
+        try:
+            submission.check_limits()
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"request at index {index}: {error}") from None
+        yield submission
+
+
+def take_submissions(submissions: Iterator[Submission], max_count: int) -> list[Submission]:
+    return take_items(submissions, max_count, lambda item: len(item.text), TASK_SIZE_BYTES)
+
+
+@dataclass
+class _SubmissionTask:
+    submissions: list[Submission]
+    options: BulkOptions
+
+    def get_size_bytes(self) -> int:
+        return sum(len(submission.text) for submission in self.submissions)
+
+
+@dataclass
+class CallbackTask(_SubmissionTask):
+    """Passes each result on as it arrives, so it cannot run in a worker."""
+
+    first_index: int
+    handle_result: Callable[[int, Reply | GatewayError], None]
+
+    async def run(self, client: "AsyncClient") -> tuple[None, int]:
+        def handle_result(index: int, result: Reply | GatewayError) -> None:
+            self.handle_result(self.first_index + index, result)
+
+        await client.submit_chunk(self.submissions, self.options, handle_result)
+        return None, 0
+
+
+class EncodingTask(_SubmissionTask):
+    """Returns each reply as JSON, which is smaller than its objects and faster to pickle."""
+
+    async def run(self, client: "AsyncClient") -> tuple[list[bytes | GatewayError], int]:
+        results: list[bytes | GatewayError] = [b""] * len(self.submissions)
+
+        def store_result(index: int, result: Reply | GatewayError) -> None:
+            results[index] = msgspec.json.encode(result) if isinstance(result, Reply) else result
+
+        await client.submit_chunk(self.submissions, self.options, store_result)
+        return results, sum(len(result) for result in results if isinstance(result, bytes))
+
+
+def decode_result(result: bytes | GatewayError) -> Reply:
+    if isinstance(result, GatewayError):
+        raise result
+    return _REPLY_DECODER.decode(result)

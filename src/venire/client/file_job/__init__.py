@@ -1,0 +1,1 @@
+"""`venire infer --file`: certifies every record of a file, in constant memory."""

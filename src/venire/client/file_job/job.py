@@ -1,0 +1,222 @@
+"""Certifies every record of a file. The output is also the state from which a job resumes."""
+
+import heapq
+import sqlite3
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass
+from itertools import count, islice
+from pathlib import Path
+from typing import Final, NamedTuple, Protocol
+
+from venire.client.asynchronous import DEFAULT_RESUBMISSION_COUNT
+from venire.client.bulk import BulkOptions
+from venire.client.bulk_tasks import TASK_SIZE_BYTES
+from venire.client.errors import GatewayError
+from venire.client.file_job import request_ids
+from venire.client.file_job.index import JobIndex, Outcome
+from venire.client.file_job.output import ForeignOutputError, OutputFile
+from venire.client.file_job.records import RecordSpool, read_record_blocks
+from venire.client.file_job.tasks import CheckSavedReplies, MissingRecord, SubmitRecords
+from venire.client.reply_files import replace_fields
+from venire.client.synchronous import Client
+from venire.client.tasks import take_items
+from venire.errors import VenireError
+from venire.files import (
+    InvalidFileError,
+    create_directory,
+    lock_output,
+    read_json,
+    write_json,
+)
+from venire.model.datasets import DatasetError
+
+_SAVED_BLOCK_SIZE_BYTES: Final = 2 * 1024 * 1024
+_PLACEMENT_PAGE_SIZE: Final = 4_096
+
+
+class ProgressListener(Protocol):
+    def start_stage(self, label: str, *, total: int | None = None, done: int = 0) -> None: ...
+
+    def advance(self, count: int) -> None: ...
+
+
+class JobSummary(NamedTuple):
+    record_count: int
+    outcome_counts: dict[Outcome, int]
+    # The error of the first record that has no reply, such as a conflict.
+    first_error: GatewayError | None
+
+
+@dataclass
+class _SavedPrefix:
+    """Kept beside the output while a job runs, which may be killed before it saves a reply."""
+
+    id_prefix: str
+    model: str | None
+
+
+def run_file_job(
+    client: Client,
+    input_path: Path,
+    output_path: Path,
+    *,
+    deadline_ms: int,
+    model: str | None,
+    progress: ProgressListener,
+) -> JobSummary:
+    """Append the replies that `output_path` lacks, and then put it in the order of the records."""
+    directory = output_path.resolve().parent
+    create_directory(directory)
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(lock_output(output_path.resolve(), is_blocking=False))
+        except BlockingIOError:
+            raise ForeignOutputError(f"another process is writing {output_path}") from None
+        index = stack.enter_context(closing(JobIndex()))
+        spool = stack.enter_context(closing(RecordSpool(directory)))
+        options = BulkOptions(deadline_ms, model, DEFAULT_RESUBMISSION_COUNT)
+        job = _FileJob(client, OutputFile(output_path), index, spool, options, progress)
+        try:
+            return job.run(input_path)
+        except sqlite3.OperationalError as error:
+            raise VenireError(
+                f"cannot write the job's index: {error}. Set TMPDIR to a directory with free space."
+            ) from error
+
+
+@dataclass
+class _FileJob:
+    client: Client
+    output: OutputFile
+    index: JobIndex
+    spool: RecordSpool
+    options: BulkOptions
+    progress: ProgressListener
+
+    def run(self, input_path: Path) -> JobSummary:
+        prefix_path, model = self.output.get_sibling_path("job"), self.options.model
+        id_prefix = self._check_saved_replies() or self._choose_prefix(prefix_path)
+        self._read_input(input_path, id_prefix)
+        self._match_saved_replies(input_path)
+        write_json(prefix_path, _SavedPrefix(id_prefix, model))
+        self.output.repair_end()
+        first_error = self._submit_missing_records()
+        if not self.index.is_output_final(self.output.reply_count):
+            self.progress.start_stage("Sorting replies", total=self.spool.record_count)
+            self.output.replace_lines(self._iterate_final_lines())
+        prefix_path.unlink(missing_ok=True)
+        return JobSummary(self.spool.record_count, self.index.count_outcomes(), first_error)
+
+    def _check_saved_replies(self) -> str | None:
+        """Return the prefix of their generated IDs, and pin their model."""
+        self.progress.start_stage("Verifying saved replies")
+        lines, taken_count = self.output.iterate_lines(), 0
+
+        def create_task(max_count: int) -> CheckSavedReplies | None:
+            nonlocal taken_count
+            if not (block := take_items(lines, max_count, len, _SAVED_BLOCK_SIZE_BYTES)):
+                return None
+            task = CheckSavedReplies(block, taken_count, self.output.name, self.options.model)
+            taken_count += len(block)
+            return task
+
+        id_prefix, model_ids, position = None, set[bytes](), 0
+        blocks = self.client.run_tasks(create_task, deadline_ms=self.options.deadline_ms)
+        with closing(blocks):
+            for block in blocks:
+                self.index.add_replies(block.rows, position)
+                position += len(block.rows)
+                id_prefix, model_ids = id_prefix or block.id_prefix, model_ids | block.model_ids
+                self.progress.advance(len(block.rows))
+        if len(model_ids) == 1:
+            # A name or the tenant's default may denote another model by now.
+            self.options = self.options._replace(model=model_ids.pop().hex())
+        return id_prefix or request_ids.find_prefix(self.output.truncated_id or "", None)
+
+    def _choose_prefix(self, prefix_path: Path) -> str:
+        with suppress(InvalidFileError):
+            saved = read_json(prefix_path, _SavedPrefix)
+            # With another model, the IDs would conflict.
+            if self.output.reply_count or saved.model == self.options.model:
+                return saved.id_prefix
+        return request_ids.create_prefix()
+
+    def _read_input(self, input_path: Path, id_prefix: str) -> None:
+        self.progress.start_stage("Reading records")
+        is_resumed = self.output.get_size_bytes() > 0
+        for block in read_record_blocks(input_path, id_prefix):
+            # Generated IDs cannot conflict.
+            self.index.add_records(
+                (index, record)
+                for index, record in enumerate(block, self.spool.record_count)
+                if is_resumed or not record.has_generated_id
+            )
+            self.spool.append_block(block)
+            self.progress.advance(len(block))
+        if not self.spool.record_count:
+            raise DatasetError(f"{input_path} holds no record")
+        if (index := self.index.find_conflicting_record()) is not None:
+            request_id = next(islice(self.spool.iterate_records(), index, None)).request_id
+            raise DatasetError(
+                f"{input_path}, record {index + 1}: an earlier record has {request_id=} "
+                "and another text"
+            )
+
+    def _match_saved_replies(self, input_path: Path) -> None:
+        self.progress.start_stage("Matching saved replies to records")
+        position, truncated_id = self.index.find_foreign_reply(), self.output.truncated_id
+        if position is not None or (
+            truncated_id is not None and not self.index.find_record_id_hash(truncated_id, None)
+        ):
+            subject = "the last line" if position is None else f"reply {position + 1}"
+            raise ForeignOutputError(
+                f"{subject} of {self.output.name} matches no record of {input_path}"
+            )
+        self.index.place_replies(self.output.reply_count)
+
+    def _submit_missing_records(self) -> GatewayError | None:
+        counts = self.index.count_outcomes()
+        done_count = counts["certified"] + counts["too_long"]
+        self.progress.start_stage("Certifying", total=self.spool.record_count, done=done_count)
+        records, output, first_error = self._iterate_missing_records(), self.output, None
+
+        def create_task(max_count: int) -> SubmitRecords | None:
+            items = take_items(records, max_count, MissingRecord.get_size_bytes, TASK_SIZE_BYTES)
+            return SubmitRecords(items, self.options, output.is_compressed) if items else None
+
+        blocks = self.client.run_tasks(create_task, deadline_ms=self.options.deadline_ms)
+        with closing(blocks):
+            for block in blocks:
+                self.index.place_new_replies(
+                    (index, position, outcome)
+                    for position, (index, outcome) in enumerate(block.outcomes, output.reply_count)
+                )
+                output.append_block(block.data, reply_count=len(block.outcomes))
+                first_error = first_error or next(iter(block.errors), None)
+                self.progress.advance(len(block.outcomes) + len(block.errors))
+        output.append_block(b"", reply_count=0, is_last=True)
+        return first_error
+
+    def _iterate_missing_records(self) -> Iterator[MissingRecord]:
+        placements: dict[int, str | None] = {}
+        for index, record in enumerate(self.spool.iterate_records()):
+            if index % _PLACEMENT_PAGE_SIZE == 0:
+                placements = self.index.list_placements(range(index, index + _PLACEMENT_PAGE_SIZE))
+            if index not in placements:
+                yield MissingRecord(index, record, record.request_id)
+            elif refused_id := placements[index]:
+                retry_id = request_ids.choose_retry_id(record.request_id, refused_id)
+                yield MissingRecord(index, record, retry_id)
+
+    def _iterate_final_lines(self) -> Iterator[bytes]:
+        """Read the output twice. Only the lines that are out of order pass through the index."""
+        moved_lines = self.index.sort_lines(
+            self.index.iterate_placed_lines(self.output.iterate_lines(), is_moved=True)
+        )
+        other_lines = self.index.iterate_placed_lines(self.output.iterate_lines(), is_moved=False)
+        records = zip(count(), self.spool.iterate_records())
+        for index, line in heapq.merge(moved_lines, other_lines):
+            record = next(record for number, record in records if number == index)
+            yield replace_fields(line, record.fields)
+            self.progress.advance(1)

@@ -1,0 +1,117 @@
+"""A job's input. It is read once, so it may be a pipe or change while the job runs."""
+
+import pickle
+import re
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any, Final, NamedTuple, Self
+
+import msgspec
+import zstandard
+
+from venire.client.file_job.request_ids import generate_request_id
+from venire.client.reply_files import MAX_FIELDS_SIZE_BYTES
+from venire.client.tasks import take_items
+from venire.model.datasets import DatasetError, TextRecord, read_records
+from venire.protocol.api import InvalidRequestError, Submission
+
+_BLOCK_RECORD_COUNT: Final = 2_048
+_BLOCK_SIZE_BYTES: Final = 1024 * 1024
+_FIELDS_ENCODER: Final = msgspec.json.Encoder(decimal_format="number")
+_SURROGATE: Final = re.compile("[\ud800-\udfff]")
+
+
+class RequestRecord(TextRecord):
+    request_id: str | int | None = None
+    fields: bytes = b""  # The other fields as a JSON object, if there are any.
+
+    def __post_init__(self) -> None:
+        # A model has a closest label for any input, which would read as a result.
+        if not self.text.strip():
+            raise ValueError("`text` is empty: fill it in or delete the record")
+
+    @classmethod
+    def list_columns(cls) -> dict[str, bool]:
+        return {"text": True, "request_id": False}
+
+    @classmethod
+    def from_row(cls, row: Mapping[str, object]) -> Self:
+        fields = dict(row)
+        members = {name: fields.pop(name) for name in ("text", "request_id") if name in row}
+        record = super().from_row(members)
+        if fields:
+            try:
+                record.fields = _FIELDS_ENCODER.encode(fields)
+            except UnicodeEncodeError:
+                record.fields = _FIELDS_ENCODER.encode(_replace_surrogates(fields))
+        return record
+
+
+class Record(NamedTuple):
+    request_id: str
+    text: str
+    fields: bytes
+    has_generated_id: bool
+
+    def get_size_bytes(self) -> int:
+        return len(self.text) + len(self.fields)
+
+
+def read_record_blocks(input_path: Path, id_prefix: str) -> Iterator[list[Record]]:
+    records = _read_checked_records(input_path, id_prefix)
+    while block := take_items(
+        records, _BLOCK_RECORD_COUNT, Record.get_size_bytes, _BLOCK_SIZE_BYTES
+    ):
+        yield block
+
+
+class RecordSpool:
+    """A compressed copy of the records, in a file without a name."""
+
+    def __init__(self, directory: Path) -> None:
+        self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
+        self._block_count = 0
+        self.record_count = 0
+
+    def close(self) -> None:
+        self._file.close()
+
+    def append_block(self, records: list[Record]) -> None:
+        pickle.dump(zstandard.compress(msgspec.msgpack.encode(records), level=1), self._file)
+        self._block_count += 1
+        self.record_count += len(records)
+
+    def iterate_records(self) -> Iterator[Record]:
+        """A later iteration ends this one."""
+        self._file.seek(0)
+        for _ in range(self._block_count):
+            data = zstandard.decompress(pickle.load(self._file))
+            yield from msgspec.msgpack.decode(data, type=list[Record])
+
+
+def _read_checked_records(input_path: Path, id_prefix: str) -> Iterator[Record]:
+    for number, record in enumerate(read_records(input_path, RequestRecord), start=1):
+        is_generated = record.request_id in (None, "")
+        request_id = "generated" if is_generated else str(record.request_id)
+        try:
+            Submission(request_id, record.text).check_limits()
+        except InvalidRequestError as error:
+            raise DatasetError(f"{input_path}, record {number}: {error}") from error
+        if len(record.fields) > MAX_FIELDS_SIZE_BYTES:
+            raise DatasetError(
+                f"{input_path}, record {number}: its other fields have {len(record.fields)} bytes, "
+                f"expected at most {MAX_FIELDS_SIZE_BYTES}"
+            )
+        if is_generated:
+            request_id = generate_request_id(id_prefix, record.text)
+        yield Record(request_id, record.text, record.fields, is_generated)
+
+
+def _replace_surrogates(value: Any) -> Any:
+    """An escape such as \\ud83d, which is half of a character, has no UTF-8."""
+    if isinstance(value, dict):
+        return {_replace_surrogates(key): _replace_surrogates(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_replace_surrogates, value))
+    return _SURROGATE.sub("\ufffd", value) if isinstance(value, str) else value

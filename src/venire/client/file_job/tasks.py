@@ -1,0 +1,136 @@
+"""The work on a block of records or of saved replies, which a worker process can do."""
+
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TYPE_CHECKING, Final, NamedTuple
+
+from venire.client.bulk import BulkOptions
+from venire.client.errors import GatewayError, PrunedError
+from venire.client.file_job.index import Outcome, ReplyRow, hash_value
+from venire.client.file_job.output import ForeignOutputError, encode_block
+from venire.client.file_job.records import Record
+from venire.client.file_job.request_ids import find_prefix, renew_request_id
+from venire.client.reply_files import decode_saved_reply, encode_saved_reply
+from venire.protocol.api import Submission
+from venire.protocol.certificate import Certificate, Reply
+from venire.protocol.errors import VerificationError
+
+if TYPE_CHECKING:
+    from venire.client.asynchronous import AsyncClient
+
+# A job whose records were erased this many times before their answers were saved gives up.
+_MAX_RENEWAL_COUNT: Final = 64
+
+
+class MissingRecord(NamedTuple):
+    record_index: int
+    record: Record
+    request_id: str  # Of its next attempt.
+
+    def get_size_bytes(self) -> int:
+        return self.record.get_size_bytes()
+
+
+@dataclass
+class AnsweredBlock:
+    data: bytes
+    outcomes: list[tuple[int, Outcome]]  # With the record index, for each line of `data`.
+    errors: list[GatewayError]
+
+
+@dataclass
+class SubmitRecords:
+    records: list[MissingRecord]
+    options: BulkOptions
+    is_compressed: bool
+
+    def get_size_bytes(self) -> int:
+        return sum(map(MissingRecord.get_size_bytes, self.records))
+
+    async def run(self, client: "AsyncClient") -> tuple[AnsweredBlock, int]:
+        lines: dict[int, tuple[bytes, Outcome]] = {}
+        errors: dict[int, GatewayError] = {}
+
+        def store_result(
+            items: list[MissingRecord], index: int, result: Reply | GatewayError
+        ) -> None:
+            record_index, record, _ = items[index]
+            if isinstance(result, Reply):
+                lines[record_index] = (
+                    encode_saved_reply(result, record.fields),
+                    _get_outcome(result),
+                )
+                errors.pop(record_index, None)
+            else:
+                errors[record_index] = result
+
+        items, (deadline_ms, model, _) = self.records, self.options
+        for _ in range(_MAX_RENEWAL_COUNT):
+            submissions = [
+                Submission(item.request_id, item.record.text, deadline_ms, model) for item in items
+            ]
+            await client.submit_chunk(submissions, self.options, partial(store_result, items))
+            # Only the user may replace an ID of their own.
+            items = [
+                MissingRecord(index, record, renew_request_id(record.request_id, request_id))
+                for index, record, request_id in items
+                if record.has_generated_id and isinstance(errors.get(index), PrunedError)
+            ]
+            if not items:
+                break
+        indices = sorted(lines)
+        data = encode_block(
+            [lines[index][0] for index in indices], is_compressed=self.is_compressed
+        )
+        outcomes = [(index, lines[index][1]) for index in indices]
+        return AnsweredBlock(data, outcomes, [errors[index] for index in sorted(errors)]), len(data)
+
+
+@dataclass
+class CheckedBlock:
+    rows: list[ReplyRow] = field(default_factory=list)
+    model_ids: set[bytes] = field(default_factory=set)
+    id_prefix: str | None = None
+
+
+@dataclass
+class CheckSavedReplies:
+    """Rejects replies that are altered, or from another network, tenant or model."""
+
+    lines: list[bytes]
+    first_position: int
+    output_name: str
+    model: str | None
+
+    def get_size_bytes(self) -> int:
+        return sum(map(len, self.lines))
+
+    async def run(self, client: "AsyncClient") -> tuple[CheckedBlock, int]:
+        block, replies = CheckedBlock(), []
+        for number, line in enumerate(self.lines, start=self.first_position + 1):
+            try:
+                reply, fields = decode_saved_reply(line)
+            except VerificationError as error:
+                raise ForeignOutputError(f"{self.output_name}, reply {number}: {error}") from None
+            replies.append(reply)
+            request_id, outcome = reply.request_id, _get_outcome(reply)
+            block.id_prefix = block.id_prefix or find_prefix(request_id, reply.text)
+            if isinstance(reply.certificate, Certificate):
+                block.model_ids.add(reply.certificate.evidence.model_id)
+            block.rows.append(
+                ReplyRow(
+                    hash_value(request_id.encode()),
+                    hash_value(reply.text.encode()),
+                    hash_value(fields),
+                    outcome,
+                    request_id if outcome == "refused" or "~" in request_id else None,
+                )
+            )
+        await client.verify_replies(replies, model=self.model)
+        return block, 0
+
+
+def _get_outcome(reply: Reply) -> Outcome:
+    if reply.output is None:
+        return "refused"
+    return "too_long" if reply.output.error else "certified"
