@@ -7,7 +7,7 @@ import pytest
 
 from venire.feed.interface import OutcomeCounts
 from venire.feed.peer_errors import SignerMonitor
-from venire.gateway.monitoring import traffic
+from venire.gateway.monitoring import batches, latency, traffic
 from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service, remove_symptoms
 from venire.gateway.monitoring.history_file import HistoryFile
@@ -23,7 +23,8 @@ class FakeGateway:
         self.directory = directory
         self.time_s, self.outcome_counts = 0, OutcomeCounts(0, 0)
         clock = SimpleNamespace(monotonic=lambda: self.time_s, time=lambda: self.time_s)
-        monkeypatch.setattr(traffic, "time", clock)
+        for module in (traffic, batches, latency):
+            monkeypatch.setattr(module, "time", clock)
         self.restart()
 
     def restart(self):
@@ -88,15 +89,6 @@ def test_role_below_its_minimum_is_never_reported_as_answering(gateway):
     assert gateway.diagnose_service(signers=signers) == Diagnosis(
         "warning", "Answers may stop", ["2 of 5 signers work, and answers need 3"]
     )
-
-
-@pytest.mark.parametrize(("slow_count", "expected_p99_ms"), [(1, 1), (2, None)])
-def test_p99_is_the_bound_of_its_bucket(gateway, slow_count, expected_p99_ms):
-    counts = gateway.statistics.stage_durations["total"].counts
-    counts[0], counts[-1] = 100 - slow_count, slow_count
-    assert gateway.history.compute_recent_traffic(60).latencies["total"].p99_ms == expected_p99_ms
-    gateway.record_samples(13)
-    assert gateway.history.compute_recent_traffic(60).latencies == {}
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ from venire.feed.peer_errors import NO_RESPONSE
 from venire.gateway.monitoring import status
 from venire.gateway.monitoring.diagnosis import count_members, diagnose_service
 from venire.gateway.monitoring.health import Health
+from venire.gateway.monitoring.latency import TimedLog
 from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.protocol.policy import GatewaySpec
@@ -43,10 +44,12 @@ def parts(gateway, monkeypatch):
         status, "time", SimpleNamespace(monotonic=lambda: gateway.time_s, time=time.time)
     )
     parts = MagicMock()
+    parts.log = TimedLog(parts.store)
     policy = SimpleNamespace(
         signers=[SimpleNamespace(name="signer")],
         gateways=[GatewaySpec("own", "", "a:7006")],
         rules_version=3,
+        get_model_name=lambda model_id: "clauses",
     )
     parts.store.get_epoch.return_value = SimpleNamespace(
         policy=policy, manifests={b"model": None}, roster=range(24), reference_size=24
@@ -84,6 +87,7 @@ def parts(gateway, monkeypatch):
         response_counts=ResponseCounts(1),
         shipped_model_id=b"model",
         secret_file=parts.secret_file,
+        log=parts.log,
     )
     assert parts.reporter.build_overview(None).diagnosis.severity == "ok"
     return parts

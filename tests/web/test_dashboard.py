@@ -5,9 +5,10 @@ import json
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from threading import Thread
+from threading import Event, Thread
 
 import pytest
 
@@ -236,3 +237,38 @@ def test_every_eviction_is_listed_once_newest_first(shared_cluster):
     assert view[keys] == [
         format_key(index.to_bytes(8)) for index in reversed(range(eviction_count))
     ]
+
+
+def test_stalling_log_is_amber_and_named(start_cluster):
+    cluster = start_cluster(3, gateway_count=1, signer_count=1)
+    (caller,), members = create_callers(cluster), cluster.list_processes("log")
+
+    stop, row = Event(), "#models tr.warning"
+
+    def invoke_status():
+        return invoke_command("status", "--config", cluster.config_path).stdout
+
+    def submit_and_fetch_normal_p99_ms():
+        caller.submit_text(generate_id())
+        return max(
+            (item["normal_p99_ms"] or 0 for item in caller.get_status()["model_latencies"]),
+            default=0,
+        )
+
+    def stall_requests(executor, duration_s):
+        while not stop.is_set():
+            with pause_processes(members):
+                submission = executor.submit(caller.submit_text, generate_id())
+                time.sleep(duration_s)
+            submission.result()
+
+    normal_ms = wait_until(submit_and_fetch_normal_p99_ms)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(stall_requests, executor, max(1.2, 5 * normal_ms / 1000))
+        try:
+            wait_until(lambda: "waits for the log members" in invoke_status())
+            cause = f"{row}::-p-text(waits for the log members)"
+            view_dashboard("slow", cluster.gateway_urls[0], "#diagnosis.warning", cause)
+        finally:
+            stop.set()
+    assert re.search(r"30 s: p50 [\d,]+ ms, p99 [\d,]+ ms \(normally [\d,]+ ms", invoke_status())

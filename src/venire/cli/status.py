@@ -69,12 +69,15 @@ def _format_gateway(url: str, status: GatewayStatus) -> str:
             f"cannot serve model {model_id[:12]} ({error})"
             for model_id, error in status.model_errors.items()
         ]
-    if request_count := status.counters.requests:
-        mean_ms = status.stage_durations["total"].sum_ms / request_count
-        parts.append(f"{request_count} requests at a mean of {mean_ms:.0f} ms")
     if status.unreachable_peers:
         parts.append(f"cannot reach {' '.join(status.unreachable_peers)}")
     lines = [f"{status.name}  {url}  {', '.join(parts)}"]
-    if status.diagnosis and status.diagnosis.severity != "ok":
-        lines += [status.diagnosis.summary, *(f"- {cause}" for cause in status.diagnosis.causes)]
+    lines += (
+        f"model {item.model}{', background' * item.is_background}, last 30 s: {item.format_times()}"
+        for item in status.model_latencies
+    )
+    if (diagnosis := status.diagnosis) and diagnosis.severity != "ok":
+        color = "red" if diagnosis.severity == "critical" else "yellow"
+        lines.append(click.style(diagnosis.summary, fg=color, bold=True))
+        lines += (f"- {cause}" for cause in diagnosis.causes)
     return "\n  ".join(lines)

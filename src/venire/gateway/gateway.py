@@ -42,6 +42,7 @@ from venire.gateway.executor.executor import RoundSummary
 from venire.gateway.failure_reports import ReportExchange
 from venire.gateway.frontend_connection import FrontendConnection
 from venire.gateway.monitoring.health import Health
+from venire.gateway.monitoring.latency import TimedLog
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.status import StatusReporter
 from venire.gateway.operations import OperationService
@@ -90,10 +91,11 @@ class Gateway(ABC):
         self._confirmed_round = 0
         binder = RequestBinder(store, keyring, self._tasks)
         self.registrar = registrar
+        timed_log = TimedLog(store)
         self.driver = Driver(
             GatewayIdentity(config.name, network_id, keyring),
             store.get_epoch(),
-            log=store,
+            log=timed_log,
             binder=binder,
             registrar=registrar,
             sender=TaskSender(config, registrar.links, store.get_epoch()),
@@ -130,6 +132,7 @@ class Gateway(ABC):
             response_counts=children.response_counts,
             shipped_model_id=shipped_model_id,
             secret_file=secret_file,
+            log=timed_log,
         )
         self._history = reporter.history
         self._registry = CollectorRegistry()

@@ -229,6 +229,22 @@ class Diagnosis(Struct, frozen=True):
     causes: list[str]
 
 
+class ModelLatency(Struct, frozen=True, kw_only=True):
+    """The requests of one model and class that a gateway has settled in the last 30 s."""
+
+    model: str  # The name, or the ID in hex.
+    is_background: bool
+    p50_ms: float
+    p99_ms: float
+    # The median over the last hour. None in the background, or until there are enough samples.
+    normal_p99_ms: float | None
+    slow_cause: str | None  # Unless None, the latency is far above normal.
+
+    def format_times(self) -> str:
+        normal = f" (normally {self.normal_p99_ms:,.0f} ms)" if self.normal_p99_ms else ""
+        return f"p50 {self.p50_ms:,.0f} ms, p99 {self.p99_ms:,.0f} ms{normal}"
+
+
 class GatewayStatus(NetworkStatus, frozen=True, kw_only=True):
     name: str
     is_ready: bool
@@ -255,6 +271,7 @@ class GatewayStatus(NetworkStatus, frozen=True, kw_only=True):
     roles: dict[RoleName, RoleStatus] = {}
     diagnosis: Diagnosis | None = None
     node_state_counts: dict[str, int] = {}  # Roster members by their state at this gateway.
+    model_latencies: list[ModelLatency] = []
 
 
 def check_request_id(request_id: str) -> None:

@@ -55,7 +55,7 @@ def create_dashboard_routes(backend: Backend) -> list[Route]:
             _CachedDocument(backend, messages.GetHistory()).send_document,
             "Get the request rates and latency of the last hour",
             is_public=True,
-            memory_bytes=256 * 1024,
+            memory_bytes=512 * 1024,
             response_type=list[Traffic],
         ),
         Route(

@@ -12,7 +12,10 @@ from venire.gateway.executor.effects import STAGE_NAMES, BatchReport
 from venire.gateway.monitoring.traces import MAX_TRACE_COUNT, TRACE_WINDOW_S, BatchTrace, TracePage
 from venire.protocol.api import BatchCounters, DurationHistogram
 
-_BOUNDS_MS: Final = (1, 2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 300, 500, 1000, 2000, 10_000)
+_BOUNDS_MS: Final = (
+    *(1, 2, 5, 10, 15, 20, 30, 50, 75, 100, 150, 200, 300, 500),
+    *(1_000, 2_000, 3_000, 5_000, 10_000),
+)
 
 
 class BatchStatistics:
@@ -22,7 +25,8 @@ class BatchStatistics:
             stage: DurationHistogram(bounds_ms=_BOUNDS_MS, counts=[0] * (len(_BOUNDS_MS) + 1))
             for stage in (*STAGE_NAMES, "total")
         }
-        self._traces = deque[BatchTrace](maxlen=MAX_TRACE_COUNT)
+        # With the monotonic time of each.
+        self._traces = deque[tuple[float, BatchTrace]](maxlen=MAX_TRACE_COUNT)
         self._excluded = b""
 
     def record_batch(self, report: BatchReport) -> None:
@@ -38,13 +42,17 @@ class BatchStatistics:
             histogram = self.stage_durations[stage]
             histogram.counts[bisect_left(_BOUNDS_MS, duration_ms)] += report.request_count
             histogram.sum_ms += duration_ms * report.request_count
-        self._traces.append(_build_trace(report, sequence=counters.batches))
+        self.add_trace(_build_trace(report, sequence=counters.batches))
         self._excluded = report.excluded
+
+    def add_trace(self, trace: BatchTrace) -> None:
+        self._traces.append((time.monotonic(), trace))
 
     def list_traces(self, window_s: float) -> list[BatchTrace]:
         """Return those of the last `window_s`, newest first. At most MAX_TRACE_COUNT are kept."""
-        start_ms = 1000 * (time.time() - window_s)
-        return list(takewhile(lambda trace: trace.time_ms >= start_ms, reversed(self._traces)))
+        start_s = time.monotonic() - window_s
+        recent = takewhile(lambda item: item[0] > start_s, reversed(self._traces))
+        return [trace for _, trace in recent]
 
     def encode_page(self) -> bytes:
         page = TracePage(traces=self.list_traces(TRACE_WINDOW_S), excluded=self._excluded)

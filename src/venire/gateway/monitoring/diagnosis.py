@@ -6,7 +6,7 @@ from typing import Final
 from venire.feed.peer_errors import NO_RESPONSE
 from venire.gateway.monitoring.health import HUNG_CHILD_ERROR
 from venire.gateway.monitoring.overview import Traffic
-from venire.protocol.api import Diagnosis, RoleName, RoleStatus
+from venire.protocol.api import Diagnosis, ModelLatency, RoleName, RoleStatus
 
 UNKNOWN_STATE: Final = "state unknown"
 _HEALTHY_MEMBERS: Final[dict[RoleName, str]] = {
@@ -30,6 +30,7 @@ def diagnose_service(
     log_error: str | None,
     other_errors: Sequence[str],
     certificate_errors: Sequence[str] = (),
+    latencies: Sequence[ModelLatency] = (),
 ) -> Diagnosis:
     """`name` is the observing gateway, and `other_errors` are faults that no role accounts for."""
     gateway_errors = _collect_gateway_errors(roles)
@@ -56,8 +57,15 @@ def diagnose_service(
     if is_below_minimum:
         # The stall is not detected yet, or rounds still arrive through other gateways.
         return Diagnosis("warning", "Answers may stop", causes)
+    delays = [
+        f"model {item.model}: {item.format_times()}; {item.slow_cause}"
+        for item in latencies
+        if item.slow_cause
+    ]
     if failures := list(_describe_failures(recent)):
-        return Diagnosis("warning", "Some requests get no answer", failures + causes)
+        return Diagnosis("warning", "Some requests get no answer", failures + delays + causes)
+    if delays:
+        return Diagnosis("warning", "Answers are slow", delays + causes)
     if causes:
         return Diagnosis("warning", "Clients get answers, despite a fault", causes)
     return Diagnosis("ok", "Clients get answers", [])

@@ -4,15 +4,18 @@ from typing import Final
 
 from msgspec import Struct
 
-from venire.protocol.api import Diagnosis, NetworkStatus, RoleName, RoleStatus
+from venire.protocol.api import Diagnosis, ModelLatency, NetworkStatus, RoleName, RoleStatus
 
 SAMPLE_INTERVAL_S: Final = 5
 HISTORY_SAMPLE_COUNT: Final = 3600 // SAMPLE_INTERVAL_S
 
 
-class Latency(Struct, frozen=True):
+class Latency(Struct, frozen=True, kw_only=True):
+    """Only a sample that an earlier release has stored can lack a percentile."""
+
     mean_ms: float
-    p99_ms: float | None  # The upper bound of its histogram bucket, or None above the last bound.
+    p50_ms: float | None = None
+    p99_ms: float | None
 
 
 class Traffic(Struct, frozen=True, kw_only=True):
@@ -31,6 +34,9 @@ class Traffic(Struct, frozen=True, kw_only=True):
     overloaded: int
     unavailable: int
     latencies: dict[str, Latency]  # By stage. Empty if this gateway settled no request.
+    # In a sample of the history: the p99 of each model's foreground unless it was slow, by the
+    # start of the model's ID.
+    normal_p99s_ms: dict[str, float] = {}
 
 
 class Overview(Struct, frozen=True, kw_only=True):
@@ -46,4 +52,5 @@ class Overview(Struct, frozen=True, kw_only=True):
     is_current: bool  # False if `network` is stale.
     network: NetworkStatus | None  # None at a light gateway without a source.
     last_minute: Traffic
+    model_latencies: list[ModelLatency]
     rejection_counts: dict[int, int]  # Since the gateway started, by HTTP status.

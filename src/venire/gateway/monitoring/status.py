@@ -11,6 +11,7 @@ from venire.feed.peer_errors import NO_RESPONSE
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.registrar import Registrar
 from venire.gateway.driver import Driver
+from venire.gateway.executor.effects import STAGE_NAMES
 from venire.gateway.monitoring.certificates import (
     collect_expiry_times,
     describe_expiring_certificates,
@@ -23,11 +24,25 @@ from venire.gateway.monitoring.diagnosis import (
     remove_symptoms,
 )
 from venire.gateway.monitoring.health import HUNG_CHILD_ERROR, Health
+from venire.gateway.monitoring.latency import (
+    RECENT_WINDOW_S,
+    TimedLog,
+    compute_latency,
+    explain_slow_batches,
+    group_traces,
+)
 from venire.gateway.monitoring.links import derive_dashboard_urls
 from venire.gateway.monitoring.overview import Overview
 from venire.gateway.monitoring.response_counts import ResponseCounts
 from venire.gateway.monitoring.traffic import MAX_WINDOW_S, TrafficHistory
-from venire.protocol.api import Diagnosis, GatewayStatus, NetworkStatus, RoleName, RoleStatus
+from venire.protocol.api import (
+    Diagnosis,
+    GatewayStatus,
+    ModelLatency,
+    NetworkStatus,
+    RoleName,
+    RoleStatus,
+)
 from venire.protocol.eligibility import compute_eligible_floor
 from venire.protocol.threshold import compute_threshold
 from venire.tenancy.secret_file import SecretFile
@@ -50,7 +65,9 @@ class StatusReporter:
         response_counts: ResponseCounts,
         shipped_model_id: bytes,
         secret_file: SecretFile,
+        log: TimedLog,
     ) -> None:
+        self._log = log
         self._secret_file = secret_file
         self._start_time_s = time.monotonic()
         self._config = config
@@ -67,12 +84,14 @@ class StatusReporter:
         )
 
     def build_overview(self, network: NetworkStatus | None) -> Overview:
-        roles, traffic = self._describe_roles(), self.history.compute_recent_traffic(MAX_WINDOW_S)
+        roles, latencies = self._describe_roles(), self._list_model_latencies()
+        traffic = self.history.compute_recent_traffic(MAX_WINDOW_S, (*STAGE_NAMES, "total"))
         self._api_ports |= self._store.get_api_ports()
         return Overview(
             name=self._config.name,
             time_ms=traffic.time_ms,
-            diagnosis=self._diagnose_service(roles),
+            diagnosis=self._diagnose_service(roles, latencies),
+            model_latencies=latencies,
             roles=remove_symptoms(roles, is_current=self._store.is_current()),
             low_margin_roles=list_low_margin_roles(roles),
             dashboard_urls=derive_dashboard_urls(
@@ -99,12 +118,13 @@ class StatusReporter:
         names = {spec.name for spec in epoch.policy.signers} | {
             spec.name for spec in epoch.policy.gateways
         }
-        roles = self._describe_roles()
+        roles, latencies = self._describe_roles(), self._list_model_latencies()
         return GatewayStatus(
             **asdict(network),
             name=name,
             roles=remove_symptoms(roles, is_current=self._store.is_current()),
-            diagnosis=self._diagnose_service(roles),
+            diagnosis=self._diagnose_service(roles, latencies),
+            model_latencies=latencies,
             is_ready=readiness_error is None,
             readiness_error=readiness_error,
             secret_count=self._secret_file.generation_count,
@@ -184,7 +204,28 @@ class StatusReporter:
         is_settling = model_id in health.served_model_ids or model_id in health.degraded_model_ids
         return None if is_settling else "batches are not settling"
 
-    def _diagnose_service(self, roles: Mapping[RoleName, RoleStatus]) -> Diagnosis:
+    def _list_model_latencies(self) -> list[ModelLatency]:
+        policy, latencies = self._store.get_epoch().policy, []
+        groups = group_traces(self.statistics.list_traces(RECENT_WINDOW_S))
+        for (model_id, is_background), traces in sorted(groups.items()):
+            latency, cause = compute_latency(traces), None
+            normal_ms = None if is_background else self.history.compute_normal_p99_ms(model_id)
+            if normal_ms:
+                cause = explain_slow_batches(traces, normal_p99_ms=normal_ms, log=self._log)
+            item = ModelLatency(
+                model=policy.get_model_name(model_id) or model_id.hex(),
+                is_background=is_background,
+                p50_ms=latency.p50_ms or 0,
+                p99_ms=latency.p99_ms or 0,
+                normal_p99_ms=normal_ms,
+                slow_cause=cause,
+            )
+            latencies.append(item)
+        return latencies
+
+    def _diagnose_service(
+        self, roles: Mapping[RoleName, RoleStatus], latencies: list[ModelLatency]
+    ) -> Diagnosis:
         health, policy = self._health, self._store.get_epoch().policy
         (default_id, default_error), *others = health.serving_errors.items()
         errors = [
@@ -203,6 +244,7 @@ class StatusReporter:
             is_current=self._store.is_current(),
             log_error=self._store.log.latest_error,
             other_errors=errors,
+            latencies=latencies,
             certificate_errors=describe_expiring_certificates(
                 self._collect_expiry_times(), now_s=time.time()
             ),

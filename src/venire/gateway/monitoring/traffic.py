@@ -3,12 +3,11 @@
 import asyncio
 import math
 import time
-from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
 from operator import sub
 from pathlib import Path
+from statistics import median
 from typing import Final, NamedTuple
 
 import msgspec
@@ -17,23 +16,24 @@ from msgspec.structs import replace
 from venire.feed.interface import Store
 from venire.gateway.monitoring.batches import BatchStatistics
 from venire.gateway.monitoring.history_file import HistoryFile
+from venire.gateway.monitoring.latency import compute_latency, group_traces, is_slow
 from venire.gateway.monitoring.overview import (
     HISTORY_SAMPLE_COUNT,
     SAMPLE_INTERVAL_S,
-    Latency,
     Traffic,
 )
 from venire.gateway.monitoring.response_counts import ResponseCounts
-from venire.protocol.api import DurationHistogram
+from venire.protocol.encoding import format_key
 
 MAX_WINDOW_S: Final = 60
+# The fewest samples whose median ignores an outlier.
+_MIN_NORMAL_SAMPLE_COUNT: Final = 3
 
 
 class _Snapshot(NamedTuple):
     time_s: float
     outcome_counts: tuple[int, int] | None
     rejection_counts: dict[int, int]
-    stage_durations: dict[str, DurationHistogram]
     is_restored: bool = False  # From before a restart, so only `outcome_counts` was measured.
 
 
@@ -51,11 +51,12 @@ class TrafficHistory:
         self._file = HistoryFile(data_directory)
         self._snapshots = deque[_Snapshot](maxlen=MAX_WINDOW_S // SAMPLE_INTERVAL_S + 1)
         self._encoded_samples = deque[bytes](maxlen=HISTORY_SAMPLE_COUNT)
+        self._normal_p99s_ms = deque[dict[str, float]](maxlen=HISTORY_SAMPLE_COUNT)
         start = self._take_snapshot()
         for sample in self._file.read_samples():
             age_s = time.time() - sample.time_ms / 1000
             if 0 <= age_s < HISTORY_SAMPLE_COUNT * SAMPLE_INTERVAL_S:
-                self._encoded_samples.append(msgspec.json.encode(sample))
+                self._add_sample(sample)
                 # Only the network's totals continue across a restart.
                 self._snapshots.append(
                     start._replace(
@@ -75,8 +76,19 @@ class TrafficHistory:
     def record_sample(self) -> None:
         previous, latest = self._snapshots[-1], self._take_snapshot()
         self._snapshots.append(latest)
-        sample = _compute_traffic([previous, latest], stages=["total"])
-        self._encoded_samples.append(msgspec.json.encode(sample))
+        sample = self._add_latencies(_compute_traffic([previous, latest]), ["total"])
+        p99s_ms, traces = {}, self._statistics.list_traces(sample.duration_ms / 1000)
+        for (model_id, is_background), group in group_traces(traces).items():
+            p99_ms, normal_ms = compute_latency(group).p99_ms, self.compute_normal_p99_ms(model_id)
+            if p99_ms and not is_background and not (normal_ms and is_slow(p99_ms, normal_ms)):
+                p99s_ms[format_key(model_id)] = p99_ms
+        self._add_sample(replace(sample, normal_p99s_ms=p99s_ms))
+
+    def compute_normal_p99_ms(self, model_id: bytes) -> float | None:
+        """Slow samples are omitted, so a slowdown becomes normal only after a whole hour."""
+        key = format_key(model_id)
+        p99s_ms = [sample[key] for sample in self._normal_p99s_ms if key in sample]
+        return median(p99s_ms) if len(p99s_ms) >= _MIN_NORMAL_SAMPLE_COUNT else None
 
     def check_catch_up(self) -> None:
         """End an interval of catch-up at once, so that the outcomes after it are all counted."""
@@ -86,26 +98,31 @@ class TrafficHistory:
     def encode_samples(self) -> bytes:
         return b"[%s]\n" % b",".join(self._encoded_samples)
 
-    def compute_recent_traffic(self, window_s: int) -> Traffic:
+    def compute_recent_traffic(self, window_s: int, stages: Iterable[str] = ()) -> Traffic:
         """The window ends now and starts at a sample, so it can be one interval longer."""
         latest = self._take_snapshot()
         start_s = latest.time_s - window_s - SAMPLE_INTERVAL_S
         snapshots = [item for item in (*self._snapshots, latest) if item.time_s > start_s]
-        return _compute_traffic(snapshots, stages=self._statistics.stage_durations)
+        return self._add_latencies(_compute_traffic(snapshots), stages)
+
+    def _add_sample(self, sample: Traffic) -> None:
+        self._encoded_samples.append(msgspec.json.encode(sample))
+        self._normal_p99s_ms.append(sample.normal_p99s_ms)
+
+    def _add_latencies(self, traffic: Traffic, stages: Iterable[str]) -> Traffic:
+        traces = self._statistics.list_traces(traffic.duration_ms / 1000)
+        latencies = {stage: compute_latency(traces, stage) for stage in stages if traces}
+        return replace(traffic, latencies=latencies)
 
     def _take_snapshot(self) -> _Snapshot:
         return _Snapshot(
             time.monotonic(),
             self._store.get_outcome_counts(),
             self._response_counts.get_rejection_totals(),
-            {
-                stage: replace(histogram, counts=histogram.counts.copy())
-                for stage, histogram in self._statistics.stage_durations.items()
-            },
         )
 
 
-def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -> Traffic:
+def _compute_traffic(snapshots: Sequence[_Snapshot]) -> Traffic:
     first, last = next(item for item in snapshots if not item.is_restored), snapshots[-1]
     duration_s = last.time_s - first.time_s
     # Between two readings of a current ledger, every new outcome belongs to that time.
@@ -119,7 +136,6 @@ def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -
         _compute_rate(last.rejection_counts[status] - first.rejection_counts[status], duration_s)
         for status in (429, 503)
     )
-    old, new = first.stage_durations, last.stage_durations
     return Traffic(
         time_ms=int(time.time() * 1000),
         duration_ms=int(duration_s * 1000),
@@ -129,22 +145,10 @@ def _compute_traffic(snapshots: Sequence[_Snapshot], *, stages: Iterable[str]) -
         outcome_counts=last.outcome_counts,
         overloaded=overloaded,
         unavailable=unavailable,
-        latencies={
-            stage: latency
-            for stage in stages
-            if (latency := _compute_latency(old=old[stage], new=new[stage]))
-        },
+        latencies={},
     )
 
 
 def _compute_rate(increase: int, duration_s: float) -> int:
     """Round up, so that one request shows. A count can fall when a light gateway changes source."""
     return math.ceil(60 * max(increase, 0) / max(duration_s, 1))
-
-
-def _compute_latency(*, old: DurationHistogram, new: DurationHistogram) -> Latency | None:
-    cumulative_counts = list(accumulate(map(sub, new.counts, old.counts)))
-    if not (request_count := cumulative_counts[-1]):
-        return None
-    p99_ms = (*new.bounds_ms, None)[bisect_left(cumulative_counts, 0.99 * request_count)]
-    return Latency(round((new.sum_ms - old.sum_ms) / request_count, 1), p99_ms)

@@ -10,13 +10,9 @@ const RATE_SERIES = [
   ["503", "secondary", (sample) => sample.unavailable || null],
   ["429", "warning", (sample) => sample.overloaded || null],
 ];
-// The last bound of the gateway's latency histograms.
-const MAX_LATENCY_BOUND_MS = 10_000;
-const readP99 = ({ latencies: { total } }) =>
-  total && (total.p99_ms ?? Math.max(total.mean_ms, MAX_LATENCY_BOUND_MS));
 const LATENCY_SERIES = [
-  ["mean", "primary", (sample) => sample.latencies.total?.mean_ms],
-  ["p99", "secondary", readP99],
+  ["p50", "primary", (sample) => sample.latencies.total?.p50_ms],
+  ["p99", "secondary", (sample) => sample.latencies.total?.p99_ms],
 ];
 
 function createShape(tag, attributes, ...children) {

@@ -94,13 +94,28 @@ function createRoleRow(role, overview) {
   return createRow([...cells, faults || nodeFaults.join(", ")], isStale ? "stale" : "");
 }
 
+const formatDuration = (durationMs) => (durationMs === null ? "–" : `${formatNumber(durationMs)} ms`);
+
+function renderModels(latencies) {
+  const rows = latencies.map((item) =>
+    createRow(
+      [
+        item.is_background ? `${item.model}, background` : item.model,
+        ...[item.p50_ms, item.p99_ms, item.normal_p99_ms].map(formatDuration),
+        item.slow_cause ?? "",
+      ],
+      item.slow_cause ? "warning" : "",
+    ),
+  );
+  updateChildren("models", rows.length ? rows : [createRow(["None settled", "", "", "", ""])]);
+}
+
 function renderStages(latencies) {
-  const rows = Object.entries(latencies).map(([stage, { mean_ms: meanMs, p99_ms: p99Ms }]) =>
+  const rows = Object.entries(latencies).map(([stage, latency]) =>
     createRow([
       stage,
-      `${formatNumber(meanMs, 1)} ms`,
-      p99Ms ? `≤ ${formatNumber(p99Ms)} ms` : `> ${formatNumber(MAX_LATENCY_BOUND_MS)} ms`,
-      createElement("progress", { value: meanMs / latencies.total.mean_ms || 0 }),
+      ...[latency.p50_ms, latency.p99_ms].map(formatDuration),
+      createElement("progress", { value: latency.mean_ms / latencies.total.mean_ms || 0 }),
     ]),
   );
   updateChildren("stages", rows.length ? rows : [createRow(["None settled"])]);
@@ -141,6 +156,7 @@ function renderOverview(overview) {
     (role) => !["light_gateways", "roster"].includes(role) || roles[role]?.total_count,
   );
   updateChildren("roles", shownRoles.map((role) => createRoleRow(role, overview)));
+  renderModels(overview.model_latencies);
   renderStages(overview.last_minute.latencies);
   if (network) renderLedger(network);
   if (network) renderEvictions(network.eviction_count);
