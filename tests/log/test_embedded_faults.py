@@ -9,7 +9,6 @@ import sys
 import pytest
 
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records
-from venire.log.embedded.end_position import write_end_position
 from venire.log.embedded.store import LogStore
 from venire.log.interface import LogError, LogUnavailableError
 
@@ -57,18 +56,13 @@ async def test_restore_of_only_the_database_is_refused(cluster):
     assert "is older than the member's last run" in cluster.read_output(0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the end position is recorded once a second"
-)
 async def test_database_from_the_last_second_before_a_crash_is_refused(cluster):
     config = cluster.configs[0]
     await cluster.log.append(b"kept")
-    recorded_position = await cluster.log.get_end_position()
     snapshot = {path: path.read_bytes() for path in config.data_directory.glob("log.sqlite*")}
     await cluster.log.append(b"lost")
     acknowledged_position = await cluster.log.get_end_position()
     cluster.kill_members(0)
-    write_end_position(config, recorded_position)  # The crash precedes the next recording.
     for path, content in snapshot.items():
         path.write_bytes(content)
     cluster.start_members(0)

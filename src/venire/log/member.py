@@ -3,13 +3,12 @@
 from contextlib import closing
 
 from venire.log.config import LogMemberConfig
-from venire.log.embedded import end_position
 from venire.log.embedded.backend import EmbeddedBackend
+from venire.log.embedded.end_position import EndPositionFile
 from venire.log.embedded.store import LogStore
 from venire.log.interface import LogError
 from venire.log.rollback import DataState, RollbackDetector
 from venire.log.server import LogServer
-from venire.runtime import run_together
 from venire.service import run_service
 
 
@@ -26,20 +25,18 @@ def run_member(config: LogMemberConfig, *, trust_data: bool = False) -> None:
     if state in (DataState.EMPTY, DataState.OUTDATED) and not trust_data:
         raise _create_rollback_error(config, state)
     store = LogStore(detector.database_path, quota_size_bytes=config.quota_size_bytes)
-
-    async def serve_clients() -> None:
-        await run_together(
-            LogServer(config, EmbeddedBackend(store)).run(),
-            detector.run_counter(),
-            end_position.record_end_positions(config, store),
-        )
-
-    with closing(store):
-        if store.end_position < end_position.read_end_position(config) and not trust_data:
+    with closing(store), closing(EndPositionFile(config.state_directory)) as end_position_file:
+        if store.end_position < end_position_file.read_position() and not trust_data:
             raise _create_rollback_error(config, DataState.OUTDATED)
+        end_position_file.write_position(store.end_position)
         detector.mark_current()
-        run_service(serve_clients(), name=config.name)
-        end_position.write_end_position(config, store.end_position)
+        run_service(_serve_clients(config, store, end_position_file), name=config.name)
+
+
+async def _serve_clients(
+    config: LogMemberConfig, store: LogStore, end_position_file: EndPositionFile
+) -> None:
+    await LogServer(config, EmbeddedBackend(store, end_position_file)).run()
 
 
 def _create_rollback_error(config: LogMemberConfig, state: DataState) -> LogError:

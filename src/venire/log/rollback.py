@@ -1,7 +1,7 @@
 """Detection of a data directory that was emptied or replaced with an older copy.
 
-A counter advances in the data and state directories while the member runs, and once more when it
-stops. It cannot reveal a restore of both directories, against which only other members protect.
+A counter in the data and state directories advances at each start, and also while an etcd member
+runs and stops. It cannot reveal a restore of both, against which only other members protect.
 """
 
 import asyncio

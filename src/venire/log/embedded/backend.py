@@ -11,6 +11,7 @@ from typing import Final
 
 from venire.log.backend import MAX_LISTED_WRITER_COUNT, Backend
 from venire.log.buffer import RecordBuffer
+from venire.log.embedded.end_position import EndPositionFile
 from venire.log.embedded.store import LogStore, LogStoreError, Write
 from venire.log.interface import LogTrimmedError
 from venire.log.messages import WriteId
@@ -21,8 +22,9 @@ _RETRY_DELAY_S: Final = 0.25
 
 
 class EmbeddedBackend(Backend):
-    def __init__(self, store: LogStore) -> None:
+    def __init__(self, store: LogStore, end_position_file: EndPositionFile) -> None:
         self._store = store
+        self._end_position_file = end_position_file
         self._pending_writes: dict[object, Write] = {}
         self._commit_event = asyncio.Event()
         self._storage_error: str | None = None
@@ -74,6 +76,7 @@ class EmbeddedBackend(Backend):
     def _commit_writes(self) -> None:
         if self._pending_writes:
             self._store.append_records(self._pending_writes.values())
+            self._end_position_file.write_position(self._store.end_position)
             self._pending_writes.clear()
             self._storage_error = None
             self._commit_event.set()

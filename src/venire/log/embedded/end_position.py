@@ -1,33 +1,31 @@
-"""Detects a database file that alone was replaced with an older copy, or that lost its WAL."""
+"""Detects a database that lacks an acknowledged record: an older copy, or one that lost its WAL."""
 
-import asyncio
-import logging
+import os
+from pathlib import Path
 from typing import Final
 
 from venire.files import write_file_atomically
-from venire.log.config import LogMemberConfig
-from venire.log.embedded.store import LogStore
-from venire.log.rollback import COUNTER_INTERVAL_S
-
-logger = logging.getLogger(__name__)
 
 _FILE_NAME: Final = "log-end-position"
+# The position fits one sector, so overwriting it is atomic and allocates no space.
+_POSITION_SIZE_BYTES: Final = 8
 
 
-def read_end_position(config: LogMemberConfig) -> int:
-    """Return a position that the database has reached."""
-    path = config.state_directory / _FILE_NAME
-    return int.from_bytes(path.read_bytes()) if path.exists() else 0
+class EndPositionFile:
+    """A second copy of the database's end position, outside the data directory."""
 
+    def __init__(self, state_directory: Path) -> None:
+        path = state_directory / _FILE_NAME
+        if not path.exists():
+            write_file_atomically(path, bytes(_POSITION_SIZE_BYTES))
+        self._descriptor = os.open(path, os.O_RDWR | os.O_DSYNC)
 
-def write_end_position(config: LogMemberConfig, position: int) -> None:
-    try:
-        write_file_atomically(config.state_directory / _FILE_NAME, position.to_bytes(8))
-    except OSError as error:
-        logger.warning("cannot record the end position", extra={"error": error})
+    def read_position(self) -> int:
+        return int.from_bytes(os.pread(self._descriptor, _POSITION_SIZE_BYTES, 0))
 
+    def write_position(self, position: int) -> None:
+        """Durable on return. No client may learn of a record at `position` earlier."""
+        os.pwrite(self._descriptor, position.to_bytes(_POSITION_SIZE_BYTES), 0)
 
-async def record_end_positions(config: LogMemberConfig, store: LogStore) -> None:
-    while True:
-        await asyncio.to_thread(write_end_position, config, store.end_position)
-        await asyncio.sleep(COUNTER_INTERVAL_S)
+    def close(self) -> None:
+        os.close(self._descriptor)
