@@ -16,6 +16,7 @@ import struct
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -27,11 +28,34 @@ from tests.log.harness import LogCluster
 from venire.log.client import LogClient
 from venire.log.etcd.channel import messages
 from venire.log.interface import LogUnavailableError
+from venire.protocol.entries import Accept, encode_record
+from venire.protocol.limits import MAX_BATCH_SIZE
+from venire.protocol.payloads import ItemizedPayload
 
-# Each record starts with its scheduled send time on the machine's monotonic clock.
+# Each record ends with its scheduled send time on the machine's monotonic clock.
 TIMESTAMP = struct.Struct("d")
+# With its key, commitment and deadline, a request takes this much of an `Accept` or a `Settle`.
+REQUEST_SIZE_BYTES, ITEM_SIZE_BYTES = 245, 166
 END_RECORD = b"end"
 FAULTS = ["none", "kill-leader", "pause-leader", "kill-follower", "pause-follower", "catch-up"]
+
+
+@cache
+def build_record(request_count):
+    """Return an `Accept`, less the last bytes of its payload, which hold the timestamp."""
+    generator = random.Random(request_count)
+    items = [generator.randbytes(ITEM_SIZE_BYTES) for _ in range(request_count)]
+    keys = tuple(item[:32] for item in items)
+    payload = ItemizedPayload(b"", items).encode() + bytes(TIMESTAMP.size)
+    accept = Accept(
+        gateway="gateway-0",
+        model_id=keys[0],
+        request_keys=keys,
+        input_commitments=keys,
+        deadlines_ms=(2**40,) * request_count,
+        payload_hash=keys[0],
+    )
+    return encode_record(accept, payload)[: -TIMESTAMP.size]
 
 
 async def run_client(config, tls, options, start_s, seed):
@@ -49,13 +73,13 @@ async def run_client(config, tls, options, start_s, seed):
     async def append_records():
         scheduled_s = start_s
         min_size, max_size = options.sizes
-        padding = generator.randbytes(max_size)
         while scheduled_s < start_s + options.duration:
             await asyncio.sleep(max(0, scheduled_s - time.monotonic()))
             size_bytes = int(min_size * (max_size / min_size) ** generator.random())
             # uvloop's timers can fire up to 1 ms early.
             timestamp = TIMESTAMP.pack(min(scheduled_s, time.monotonic()))
-            tasks.create_task(append_record(timestamp + padding[:size_bytes]))
+            request_count = min(max(size_bytes // REQUEST_SIZE_BYTES, 1), MAX_BATCH_SIZE)
+            tasks.create_task(append_record(build_record(request_count) + timestamp))
             scheduled_s += generator.expovariate(options.rate / options.clients)
 
     async def receive_records():
@@ -63,8 +87,9 @@ async def run_client(config, tls, options, start_s, seed):
             for record in records:
                 if record.data == END_RECORD:
                     return
-                latencies_s.append(time.monotonic() - TIMESTAMP.unpack_from(record.data)[0])
-                digest.update(record.data[: TIMESTAMP.size])
+                timestamp = record.data[-TIMESTAMP.size :]
+                latencies_s.append(time.monotonic() - TIMESTAMP.unpack(timestamp)[0])
+                digest.update(timestamp)
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(receive_records())
@@ -139,6 +164,10 @@ async def describe_members(cluster):
     paths = cluster.configs[0].data_directory.rglob("*")
     report = {
         "member_rss_mib": [member.memory_info().rss >> 20 for member in members],
+        # The rest is the mapped database, which the kernel can reclaim.
+        "member_heap_mib": [
+            member.memory_info().rss - member.memory_info().shared >> 20 for member in members
+        ],
         "disk_mib": sum(path.stat().st_size for path in paths) >> 20,
     }
     if cluster.backend == "etcd":
@@ -183,6 +212,7 @@ async def run_benchmark(directory, options):
         name: round(1000 * latencies_s[int(quantile * (len(latencies_s) - 1))], 1)
         for name, quantile in quantiles.items()
     } | {
+        "failed_share": round(latencies_s.count(math.inf) / len(latencies_s), 4),
         "client_cores": round(sum(cpu_times_s) / options.clients / options.duration, 3),
         "load_average": round(psutil.getloadavg()[0]),
         **report,
