@@ -172,7 +172,9 @@ async def test_log_port_survives_mutated_messages_of_signers(cluster, tmp_path, 
     address, random = list_operator_addresses(cluster)["log"], Random(seed)
     tick = entries.Tick(bytes(32), entries.ClockReading(round=1, time_ms=1), bytes(64))
     samples = [
-        log_messages.Append(1, log_messages.WriteId(b"writer", 0), [entries.encode_record(tick)]),
+        log_messages.Append(
+            1, log_messages.WriteId(b"writer", 0), [entries.encode_record(tick)], 2**62
+        ),
         log_messages.GetEndPosition(1),
         log_messages.Trim(1, 1),
         log_messages.Subscribe(1),

@@ -1,6 +1,7 @@
 from random import Random
 from typing import get_args
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -60,3 +61,36 @@ def test_mutated_record_is_applied_without_error_and_fails_its_signature(seed):
     log.advance_epoch()
     assert Ledger(log.keys.genesis, log.store).header == log.ledger.header
     assert len(list(log.ledger.tables.entries.scan())) == log.ledger.header.log_position
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_record_head_agrees_with_the_decoded_entry(seed):
+    random, decoded_count = Random(seed), 0
+    for record in generate_log(seed, cycle_count=2, rules_version=3).records:
+        if isinstance(decode_record(record)[0], Malformed):
+            continue
+        for data in (record, *(mutate_record(record, random) for _ in range(20))):
+            (entry, _), head = decode_record(data), entries.decode_record_head(data)
+            if not isinstance(entry, Malformed):
+                decoded_count += 1
+                assert head.entry_type is type(entry)
+                assert head.gateway == getattr(entry, "gateway", None)
+    assert decoded_count > 100
+
+
+@pytest.mark.parametrize(
+    ("pairs", "expected_entry"),
+    [
+        ([("gateway", "a"), ("gateway", "b")], entries.Commit(bytes(32), "b")),
+        ([("gateway", None), ("gateway", "b")], entries.Commit(bytes(32), "b")),
+        ([("gateway", "b"), ("type", "commit")], entries.Commit(bytes(32), "b")),
+        ([("gateway", "b"), ("type", "sync")], None),
+    ],
+)
+def test_record_head_treats_repeated_keys_as_the_entry_does(pairs, expected_entry):
+    pairs = [("type", "commit"), ("commitment", bytes(32)), *pairs]
+    fields = b"".join(msgspec.msgpack.encode(item) for pair in pairs for item in pair)
+    data = b"\x01\x92" + bytes([0x80 + len(pairs)]) + fields + msgspec.msgpack.encode(b"")
+    assert decode_record(data)[0] == (expected_entry or Malformed(entries.hash_payload(data)))
+    if expected_entry:
+        assert entries.decode_record_head(data) == entries.RecordHead("commit", "b")

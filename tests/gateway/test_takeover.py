@@ -122,7 +122,7 @@ def test_gateway_that_falsely_reports_serving_is_passed_over(
     def report_serving(follower):
         status = get_status(follower)
         is_hostile = follower.name == gateways[hostile_index].name
-        return replace(status, is_serving=True, node_count=10**6) if is_hostile else status
+        return replace(status, is_serving=True) if is_hostile else status
 
     def adopt_unless_hostile(*arguments, **options):
         is_hostile = CURRENT_PROCESS.get().name == gateways[hostile_index].name

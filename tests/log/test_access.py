@@ -23,7 +23,10 @@ from venire.transport.tls import create_client_context
 TICK = encode_record(
     entries.Tick(bytes(32), entries.ClockReading(round=2**53 - 1, time_ms=2**53 - 1), bytes(64))
 )
-WRITE_ID = messages.WriteId(b"writer", 0)
+
+
+def build_append(records):
+    return messages.Append(0, messages.WriteId(b"writer", 0), records, expiry_ms=2**62)
 
 
 class RawConnection(messages.LogConnection):
@@ -81,22 +84,22 @@ def build_named_appends(gateway):
         payload_hash=entries.hash_payload(b""),
     )
     named_entries = (accept, entries.Ban(gateway, ()), entries.ReportAbsence(gateway, ()))
-    return [messages.Append(0, WRITE_ID, [encode_record(entry)]) for entry in named_entries]
+    return [build_append([encode_record(entry)]) for entry in named_entries]
 
 
 async def test_rights_follow_the_role_and_name_of_the_certificate(cluster):
     config, signer_tls = cluster.configs[0], issue_signer_files(cluster, "signer-0")
-    assert await is_permitted(config, signer_tls, messages.Append(0, WRITE_ID, [TICK]))
+    assert await is_permitted(config, signer_tls, build_append([TICK]))
     commit, sync = encode_record(entries.Commit(bytes(32))), encode_record(entries.Sync(bytes(32)))
     for request in (
         *build_named_appends("gateway-0"),
-        *(messages.Append(0, WRITE_ID, data) for data in ([commit], [sync], [b""], [TICK, commit])),
+        *(build_append(data) for data in ([commit], [sync], [b""], [TICK, commit])),
         messages.Revocations(build_crl(create_authority(), cluster.client_tls)),
     ):
         assert not await is_permitted(config, signer_tls, request), request
     for request in build_named_appends("gateway-1"):
         assert not await is_permitted(config, cluster.client_tls, request), request
-    # The signer's use of WRITE_ID has not made this append a repetition.
+    # The signer's use of this write ID has not made this append a repetition.
     own_append = build_named_appends("gateway-0")[0]
     assert await is_permitted(config, cluster.client_tls, own_append)
     records = await read_records(cluster.open_client(signer_tls))

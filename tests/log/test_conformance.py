@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import random
 import signal
+import time
 
 import msgspec
 import pytest
 
-from tests.log.harness import LogCluster, WriteLoad, read_records, retry_until_available
+from tests.log.harness import TIMEOUT_S, LogCluster, WriteLoad, read_records, retry_until_available
 from venire.log.buffer import MAX_BUFFER_SIZE_BYTES
 from venire.log.interface import (
     MAX_RECORD_SIZE_BYTES,
@@ -135,8 +136,10 @@ async def test_pause_and_crash_of_all_members_lose_and_repeat_nothing(cluster):
 
 async def test_repeated_attempt_is_ignored_even_after_a_trim(cluster):
     async def send_writes(log):
-        await log._send_write(WriteId(b"writer", 0), [b"first"])
-        await log._send_write(WriteId(b"writer", 1), [b"second", b"third"])
+        await log._send_write(WriteId(b"writer", 0), [b"first"], time.monotonic() + TIMEOUT_S)
+        await log._send_write(
+            WriteId(b"writer", 1), [b"second", b"third"], time.monotonic() + TIMEOUT_S
+        )
 
     await send_writes(cluster.log)
     end_position = await cluster.log.get_end_position()

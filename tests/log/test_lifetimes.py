@@ -11,8 +11,10 @@ import pytest
 from tests.log.harness import TIMEOUT_S, LogCluster, read_records
 from tests.support.waiting import wait_until_async
 from venire.log import messages, quota, writers
+from venire.log.access import ClientAccess
 from venire.log.connections import CallConnection
 from venire.log.embedded.backend import EmbeddedBackend
+from venire.log.embedded.end_position import EndPositionFile
 from venire.log.embedded.store import LogStore
 from venire.log.etcd.backend import EtcdBackend
 from venire.log.etcd.channel import create_channel_context
@@ -21,11 +23,12 @@ from venire.log.etcd.layout import WRITER_KEY_PREFIX
 from venire.log.etcd.local import LocalEtcd
 from venire.log.failover import MemberPool
 from venire.log.interface import LogError, LogUnavailableError
-from venire.log.messages import EXPIRING_WRITER_PREFIX, WriteId
+from venire.log.messages import WriteId
 from venire.log.signer_reports import SignerReports
 from venire.log.transfer_timeouts import TransferTimeouts
 from venire.protocol.entries import ChangeTenants, encode_record
 from venire.runtime import cancel_tasks
+from venire.transport.messaging import PeerError
 
 
 async def read_payloads(log):
@@ -97,8 +100,11 @@ def open_store(directory):
 @pytest.fixture(params=["embedded", "etcd"])
 async def backend(request, tmp_path):
     if request.param == "embedded":
-        with contextlib.closing(open_store(tmp_path)) as store:
-            yield EmbeddedBackend(store)
+        with (
+            contextlib.closing(open_store(tmp_path)) as store,
+            contextlib.closing(EndPositionFile(tmp_path)) as end_position_file,
+        ):
+            yield EmbeddedBackend(store, end_position_file)
         return
     async with LogCluster(tmp_path, "etcd") as cluster:
         backend = EtcdBackend(cluster.configs[0], create_channel_context(cluster.configs[0].tls))
@@ -107,13 +113,13 @@ async def backend(request, tmp_path):
         await cancel_tasks(task)
 
 
-async def test_only_idle_expiring_writers_are_deleted(backend, monkeypatch):
+async def test_only_idle_writers_are_deleted(backend, monkeypatch):
     async def write_between_collections(duration_s):
         await intervals.put(None)
         await intervals.join()
 
-    idle_id, busy_id, old_id = EXPIRING_WRITER_PREFIX + b"a", EXPIRING_WRITER_PREFIX + b"b", b"old"
-    for writer_id in (idle_id, busy_id, old_id):
+    idle_id, busy_id = b"\xff" * 16, b"busy"
+    for writer_id in (idle_id, busy_id):
         await backend.write_records(WriteId(writer_id, 0), [b"record"])
     intervals = asyncio.Queue()
     monkeypatch.setattr(writers, "asyncio", type("Clock", (), {"sleep": write_between_collections}))
@@ -126,14 +132,14 @@ async def test_only_idle_expiring_writers_are_deleted(backend, monkeypatch):
 
     position = await backend.write_records(None, [b"clock reading"])
     assert list(await backend.read_writer_counters()) == [busy_id]
-    await backend.write_records(WriteId(old_id, 0), [b"repeated"])
+    await backend.write_records(WriteId(busy_id, 1), [b"repeated"])
     assert await backend.read_end_position() == position
 
 
 @pytest.mark.parametrize("backend", ["etcd"], indirect=True)
 async def test_write_with_a_deleted_counter_is_not_acknowledged(backend):
     with pytest.raises(TimeoutError, match="deleted"):
-        await backend.write_records(WriteId(EXPIRING_WRITER_PREFIX, 5), [b"record"])
+        await backend.write_records(WriteId(b"deleted", 5), [b"record"])
     assert await backend.read_end_position() == 0
 
 
@@ -200,24 +206,15 @@ async def test_write_in_a_paused_etcd_is_not_applied_after_a_change_of_tenants(
     assert (record.data, record.position) == (b"next", await backend.read_end_position())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a client of 0.3.0 may use its ID at any time"
-)
-async def test_counter_of_an_earlier_release_is_collected(tmp_path):
-    with contextlib.closing(open_store(tmp_path)) as store:
-        store.append_records([(WriteId(bytes(16), 0), [b"record"])])
-        assert list(await EmbeddedBackend(store).read_writer_counters()) == [bytes(16)]
-
-
 async def test_append_on_a_new_connection_waits_for_the_clock_of_its_member():
     """Without a deadline, a write that is repeated over a slow link is applied however late."""
     connection = CallConnection(MagicMock(digest=b""), print, print, print, TransferTimeouts())
-    sent_messages = []
+    sent_messages, transfer = [], messages.TransferState(0, 0)
     connection.is_open, connection.send_message = True, sent_messages.append
     async with asyncio.timeout(TIMEOUT_S) as expiry:
         connection.send_request(messages.Append(0, WriteId(b"writer", 0), [b"record"]), expiry)
         for _ in range(2):
-            connection.handle_message(messages.Heartbeat(0, b"", "", monotonic_ms=1_000))
+            connection.handle_message(messages.Heartbeat(0, b"", "", False, 1_000, transfer))
     [append] = sent_messages
     assert 1_000 < append.expiry_ms <= 1_001 + 1_000 * TIMEOUT_S
 
@@ -236,3 +233,12 @@ async def test_changes_of_tenants_wait_beyond_their_rate(monkeypatch):
     assert not change.done() and write.call_count == quota.TENANTS_CHANGE_BURST_COUNT + 1
     clock.monotonic.return_value += 1 / quota.TENANTS_CHANGES_PER_SECOND
     await asyncio.wait_for(change, TIMEOUT_S)
+
+
+async def test_member_and_client_of_an_older_release_are_named_as_such():
+    connection = CallConnection(MagicMock(digest=b""), print, print, print, TransferTimeouts())
+    with pytest.raises(PeerError, match="release older than"):
+        connection.handle_message(messages.Heartbeat(0, b"", ""))
+    append = messages.Append(0, WriteId(b"writer", 0), [b"record"])
+    with pytest.raises(PeerError, match="release older than"):
+        ClientAccess("gateway", "gateway-0").check_message(append, 0.0)

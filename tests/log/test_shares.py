@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.log.harness import LogCluster, read_records, retry_until_available
+from tests.log.harness import TIMEOUT_S, LogCluster, read_records, retry_until_available
 from venire.log.interface import LogTrimmedError, LogUnavailableError
 from venire.log.messages import WriteId
 from venire.log.quota import MAX_UNREAD_COST_MS
@@ -68,7 +68,7 @@ async def test_costly_write_of_an_old_gateway_is_stored_and_followed_by_a_pause(
             time.monotonic(),
             sum(map(estimate_record_cost, records)) - MAX_UNREAD_COST_MS,
         )
-        await log._send_write(WriteId(b"writer", 0), records)
+        await log._send_write(WriteId(b"writer", 0), records, time.monotonic() + TIMEOUT_S)
         await log.append(b"next")
         assert time.monotonic() - start_s > 10 * excess_ms / 1000 > 0
         assert [record.data for record in await read_records(log)] == [*records, b"next"]

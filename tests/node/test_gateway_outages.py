@@ -10,7 +10,7 @@ from venire.files import read_json
 from venire.node import node
 from venire.node.config import Identity
 from venire.node.signals import LEAVE_SIGNAL
-from venire.protocol.entries import Join, decode_entry_type
+from venire.protocol.entries import Join, decode_record_head
 from venire.protocol.epochs import Epoch
 from venire.protocol.header import SignedHeader
 from venire.protocol.messages import Depart, MembershipUpdate
@@ -225,7 +225,7 @@ def test_repeated_leave_signs_no_later_use_count(monkeypatch):
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_leave_during_a_return_outlasts_the_delayed_join(monkeypatch, is_restarted):
     def delay_join(data):
-        if decode_entry_type(data) is Join and not is_released:
+        if decode_record_head(data).entry_type is Join and not is_released:
             delayed_records.append(data)
         else:
             append_record(data)

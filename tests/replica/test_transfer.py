@@ -48,7 +48,7 @@ def read_rounds(log):
 
 def is_accepted(log, rounds):
     previous = log.ledger.tables.rounds[rounds[0].header.round - 1].header
-    frames = [msgspec.msgpack.encode(Transfer([stored], None)) for stored in rounds]
+    frames = [msgspec.msgpack.encode(Transfer([stored])) for stored in rounds]
     return verify_later_rounds(frames, log.keys.genesis.beacon_key, dict) and verify_first_rounds(
         frames, log.ledger.tables, previous
     )
@@ -163,7 +163,7 @@ def test_staged_ranges_give_the_same_store_and_a_crash_undoes_them(tmp_path, see
         ledger = Ledger(genesis, store)
         while chunk := rounds[ledger.header.round :][: log.keys.random.randint(1, 30)]:
             frames, previous_rows = (
-                [msgspec.msgpack.encode(Transfer(chunk, None))],
+                [msgspec.msgpack.encode(Transfer(chunk))],
                 read_rows(store),
             )
             store.ingest_rows(verify_later_rounds(frames, genesis.beacon_key, store.stage_rows)[1])

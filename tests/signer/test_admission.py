@@ -116,11 +116,3 @@ def test_four_signers_restart_without_the_fifth(cluster, clients):
     for machine in signers[:4]:
         cluster.start_machine(machine)
     assert clients.wait_for_service(timeout_s=5)
-
-
-def test_signers_of_an_earlier_release_confirm_by_their_signed_rounds(cluster):
-    cluster.loop.intercept_messages(Status, lambda *link: [replace(link[-1], last_round=None)])
-    crash_machines(cluster, [cluster.machines["signer-0"]])
-    shares = cluster.loop.record_messages(Share, "signer-0")
-    cluster.start_machine(cluster.machines["signer-0"])
-    assert cluster.loop.run_until(lambda: shares, timeout_s=5)

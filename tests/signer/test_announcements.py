@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.simulation.storage import LOG_NAME
 from venire.protocol import bls
 from venire.protocol.entries import Settle
-from venire.replica.messages import Announcement, Status
+from venire.replica.messages import Announcement
 from venire.signer.signer import Signer
 
 
@@ -73,13 +73,3 @@ def test_variants_of_one_announcement_are_not_verified(cluster, clients, submit_
     cluster.loop.intercept_messages(Announcement, add_variants)
     verdicts = certify_request(cluster, clients)
     assert submit_check.call_count == 2 * len(verdicts)
-
-
-def test_signer_of_an_earlier_release_gets_no_announcement(cluster, clients):
-    def report_version_2(source, destination, status):
-        return [replace(status, rules_version=2)]
-
-    cluster.loop.intercept_messages(Status, report_version_2)
-    cluster.loop.run_for(0.5)
-    announcements = cluster.loop.record_messages(Announcement, "gateway-0")
-    assert certify_request(cluster, clients) and announcements == []

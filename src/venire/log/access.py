@@ -7,8 +7,8 @@ import asyncio
 from typing import Final, NamedTuple
 
 from venire.log import messages
-from venire.log.messages import Append, ClientMessage, WriteId
-from venire.protocol.entries import Tick, decode_record, get_author
+from venire.log.messages import Append, ClientMessage, OlderPeerError, WriteId
+from venire.protocol.entries import Tick, decode_record, decode_record_head
 from venire.transport.dialing import read_round_trip_ms
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import PeerError
@@ -78,6 +78,8 @@ class ClientAccess:
             case _:
                 self._take_token(self._calls, now_s)
         if isinstance(message, Append):
+            if message.expiry_ms < 0:
+                raise OlderPeerError(self.name)
             self._check_records(message.records)
 
     def get_write_id(self, append: Append) -> WriteId | None:
@@ -97,7 +99,7 @@ class ClientAccess:
                 raise PeerError(f"{self.name} is a signer, which may only append clock readings")
             return
         for data in records:
-            if (author := get_author(decode_record(data)[0])) not in (None, self.name):
+            if (author := decode_record_head(data).gateway) not in (None, self.name):
                 raise PeerError(f"{self.name} sent an entry with {author=}")
 
     def _take_token(self, bucket: TokenBucket, now_s: float) -> None:

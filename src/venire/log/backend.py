@@ -31,7 +31,7 @@ class Backend(ABC):
 
     @abstractmethod
     async def read_writer_counters(self) -> dict[bytes, int]:
-        """Return up to MAX_LISTED_WRITER_COUNT counters whose IDs have EXPIRING_WRITER_PREFIX."""
+        """Return up to MAX_LISTED_WRITER_COUNT counters, by writer ID."""
 
     @abstractmethod
     async def delete_writers(self, writer_ids: list[bytes]) -> None:

@@ -155,7 +155,7 @@ class LogClient(OrderedLog):
         return batch
 
     async def _send_write(
-        self, write_id: messages.WriteId, records: list[bytes], deadline_s: float | None = None
+        self, write_id: messages.WriteId, records: list[bytes], deadline_s: float
     ) -> None:
         request = messages.Append(next(self._call_ids), write_id, records)
         async with self._members.transfer_timeouts.limit_transfer(deadline_s) as expiry:
@@ -183,7 +183,4 @@ class LogClient(OrderedLog):
 
 
 def _create_write_id() -> messages.WriteId:
-    prefix = messages.EXPIRING_WRITER_PREFIX
-    return messages.WriteId(
-        prefix + secrets.token_bytes(messages.WRITER_ID_SIZE_BYTES - len(prefix)), 0
-    )
+    return messages.WriteId(secrets.token_bytes(messages.WRITER_ID_SIZE_BYTES), 0)

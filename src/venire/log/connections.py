@@ -47,7 +47,7 @@ class CallConnection(LogConnection[MemberMessage]):
         self.has_heartbeat = False
         self._heartbeat_s = 0.0
         # Only a heartbeat tells the member's clock, on which their deadlines are expressed.
-        self._deferred_appends: list[tuple[messages.Append, asyncio.Timeout | None]] = []
+        self._deferred_appends: list[tuple[messages.Append, asyncio.Timeout]] = []
 
     @property
     def is_silent(self) -> bool:
@@ -55,19 +55,22 @@ class CallConnection(LogConnection[MemberMessage]):
 
     def send_request(self, request: messages.Request, expiry: asyncio.Timeout | None) -> None:
         """An append carries its deadline, because a socket or a paused member can delay it."""
-        if isinstance(request, messages.Append) and not self.has_heartbeat:
-            if self.is_open:
-                self._deferred_appends.append((request, expiry))
+        if not isinstance(request, messages.Append):
+            self.send_message(request)
             return
-        member_ms, deadline_s = self.heartbeat.monotonic_ms, expiry.when() if expiry else None
-        if isinstance(request, messages.Append) and not (deadline_s is None or member_ms is None):
-            extension_ms = int(1000 * self._timeouts.get_extension_s(expiry)) if expiry else 0
-            expiry_ms = member_ms + int(1000 * (deadline_s - self._heartbeat_s)) - extension_ms
-            transfer = self.heartbeat.transfer if expiry in self._timeouts else None
-            request = msgspec.structs.replace(
-                request, expiry_ms=max(expiry_ms, 0), transfer=transfer, extension_ms=extension_ms
+        assert expiry is not None
+        if self.has_heartbeat:
+            extension_ms = int(1000 * self._timeouts.get_extension_s(expiry))
+            remaining_ms = int(1000 * ((expiry.when() or 0) - self._heartbeat_s)) - extension_ms
+            append = msgspec.structs.replace(
+                request,
+                expiry_ms=max(self.heartbeat.monotonic_ms + remaining_ms, 0),
+                transfer=self.heartbeat.transfer if expiry in self._timeouts else None,
+                extension_ms=extension_ms,
             )
-        self.send_message(request)
+            self.send_message(append)
+        elif self.is_open:
+            self._deferred_appends.append((request, expiry))
 
     def check_silence(self) -> None:
         self._silent_check_count += self.is_open
@@ -88,7 +91,10 @@ class CallConnection(LogConnection[MemberMessage]):
             case messages.Reply():
                 self._handle_reply(message)
             case messages.Heartbeat():
-                self._timeouts.handle_states(self.heartbeat.transfer, message.transfer)
+                if message.monotonic_ms < 0:
+                    raise messages.OlderPeerError(self.member_name)
+                previous = self.heartbeat.transfer if self.has_heartbeat else None
+                self._timeouts.handle_states(previous, message.transfer)
                 self.heartbeat, self._silent_check_count = message, 0
                 self.has_heartbeat, self._heartbeat_s = True, self._loop.time()
                 while self._deferred_appends:

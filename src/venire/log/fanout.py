@@ -15,7 +15,7 @@ from venire.log.backend import Backend
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.interface import LogRecord, LogTrimmedError
 from venire.log.messages import BATCH_SIZE_BYTES, Records, Trimmed
-from venire.protocol.entries import ChangeTenants, decode_entry_type
+from venire.protocol.entries import changes_tenants
 from venire.runtime import BackgroundTasks
 from venire.transport.framing import FrameConnection
 from venire.transport.messaging import encode_message
@@ -67,7 +67,7 @@ class Fanout:
                     async for records in subscription:
                         for batch in _encode_batches(self.delivered_position, records):
                             self._deliver_batch(batch)
-                        if any(decode_entry_type(item.data) is ChangeTenants for item in records):
+                        if changes_tenants(record.data for record in records):
                             self.tenants_change_count += 1
 
     def add_subscriber(

@@ -5,7 +5,7 @@ from typing import Annotated, Final, TypeAlias
 import msgspec
 
 from venire.log.interface import MAX_RECORD_SIZE_BYTES, LogRecord
-from venire.transport.messaging import Incoming, MessageConnection
+from venire.transport.messaging import Incoming, MessageConnection, PeerError
 from venire.transport.revocation import RevocationSet
 
 # A batch ends with the record that takes it to this size.
@@ -16,14 +16,19 @@ MAX_WRITE_RECORD_COUNT: Final = 100
 # The sum of `estimate_record_cost` up to which a client adds records to a write.
 MAX_WRITE_COST_MS: Final = 64
 WRITER_ID_SIZE_BYTES: Final = 16
-# A client never uses an ID with this prefix again after this idle time, so members may delete its
-# counter. The IDs of 0.3.0 and earlier are wholly random, and stay in use.
-EXPIRING_WRITER_PREFIX: Final = b"\xffexp"
+# A client never uses an ID again after this idle time, so members may delete its counter.
 MAX_WRITER_IDLE_TIME_S: Final = 600.0
 HEARTBEAT_INTERVAL_S: Final = 0.05
 
 # SQLite integers are signed and 64 bits wide.
 _Counter = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+
+
+class OlderPeerError(PeerError):
+    """A message lacks a field that every supported release sends."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(f"{name} runs a release older than 0.4.0; upgrade it to 0.4.0 first")
 
 
 class WriteId(msgspec.Struct, frozen=True, array_like=True):
@@ -55,8 +60,8 @@ class Append(Message, frozen=True):
     call_id: int
     write_id: WriteId
     records: Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_WRITE_RECORD_COUNT)]
-    # The member drops the write once its `Heartbeat.monotonic_ms` has passed this.
-    expiry_ms: _Counter | None = None
+    # The member drops the write once its `Heartbeat.monotonic_ms` has passed this. It rejects -1.
+    expiry_ms: _Counter = -1
     # That of the latest heartbeat, if `expiry_ms` may move.
     transfer: TransferState | None = None
     # How far earlier transfers of the write have moved it. A change of the tenants ends that too.
@@ -109,9 +114,9 @@ class Heartbeat(Message, frozen=True):
     failure: str
     # Whether the client should answer with its `Progress`, if that has changed.
     requests_progress: bool = False
-    # The member's clock. A member of 0.3.0 or earlier reports none.
-    monotonic_ms: int | None = None
-    transfer: TransferState | None = None
+    # The member's clock. A client rejects -1.
+    monotonic_ms: int = -1
+    transfer: TransferState = TransferState(0, 0)
 
 
 class Records(Message, frozen=True):

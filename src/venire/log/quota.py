@@ -10,14 +10,14 @@ from typing import Final
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.config import LogMemberConfig
 from venire.log.signer_reports import SignerReports
-from venire.protocol.entries import ChangeTenants, decode_entry_type, estimate_record_cost
+from venire.protocol.entries import changes_tenants, estimate_record_cost
 from venire.transport.rates import TokenBucket
 
 # Other gateways' entries queue behind at most this much of one gateway's `estimate_record_cost`,
 # per member. The signers' round trip is added, because their reports take that long to arrive.
 MAX_UNREAD_COST_MS: Final = 128
-# A write that alone exceeds the limit, as one of version 0.1 can, is followed by a pause of this
-# multiple of the excess.
+# A write that alone exceeds the limit, which no honest client sends, is followed by a pause of
+# this multiple of the excess.
 _EXCESS_PAUSE_FACTOR: Final = 10
 # Each change of the tenants, valid or not, makes etcd members repeat their writes in flight.
 TENANTS_CHANGES_PER_SECOND: Final = 1
@@ -72,7 +72,7 @@ class GatewayQuota:
         """Call `write`, which returns the position of `records`, once they fit the share."""
         size_bytes = sum(len(data) + RECORD_OVERHEAD_BYTES for data in records)
         cost_ms = sum(map(estimate_record_cost, records))
-        if ChangeTenants in map(decode_entry_type, records):
+        if changes_tenants(records):
             while not self._tenants_changes.take_token(time.monotonic()):
                 await asyncio.sleep(0.2 / TENANTS_CHANGES_PER_SECOND)
         async with self._lock:

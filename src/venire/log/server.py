@@ -39,7 +39,7 @@ _MAX_TRANSFER_GAP_S: Final = 1.0
 
 def _compute_timeout_s(request: messages.Request, transfer: messages.TransferState) -> float:
     """Raise TimeoutError if `request` has expired."""
-    if not isinstance(request, messages.Append) or request.expiry_ms is None:
+    if not isinstance(request, messages.Append):
         return _CALL_TIMEOUT_S
     expiry_ms, start = request.expiry_ms, request.transfer
     if start and start.tenants_change_count == transfer.tenants_change_count:

@@ -38,9 +38,9 @@ class TransferTimeouts:
             finally:
                 self.remove_timeout(timeout)
 
-    def handle_states(self, previous: TransferState | None, latest: TransferState | None) -> None:
+    def handle_states(self, previous: TransferState | None, latest: TransferState) -> None:
         """Take those of two consecutive heartbeats. A new connection may have missed a change."""
-        if latest is None or latest == previous:
+        if latest == previous:
             return
         deadlines_s = self._original_deadlines_s
         if previous is None or previous.tenants_change_count != latest.tenants_change_count:

@@ -1,8 +1,9 @@
 """The entries of the ordered log. The public log holds them as `redact_entry` returns them."""
 
 import struct
+from collections.abc import Iterable
 from hashlib import sha256
-from typing import Annotated, Final, Literal, TypeAlias
+from typing import Annotated, Final, Literal, TypeAlias, get_args
 
 import msgspec
 from msgspec import Meta
@@ -345,11 +346,6 @@ def _hash_requests(entry: Accept | Settle, deadlines: bytes) -> bytes:
     return hash_fields("requests", keys, commitments, deadlines, entry.items_hash)
 
 
-def get_author(entry: Entry) -> str | None:
-    """Return the name of the only gateway that may append `entry`, if it names one."""
-    return getattr(entry, "gateway", None)
-
-
 def requires_version_2(entry: Entry) -> bool:
     """Return whether `entry` is outside the record format of version 1."""
     return (
@@ -366,6 +362,20 @@ def restrict_entry(entry: Entry, rules_version: int) -> Entry:
     return Malformed(hash_payload(encode_record(entry)))
 
 
+class RecordHead(msgspec.Struct, frozen=True, gc=False):
+    """The fields that the log reads. Of repeated keys the last counts, as in `Entry`."""
+
+    tag: str = msgspec.field(name="type")
+    # The only gateway that may append the entry, if it names one.
+    gateway: str | None = None
+
+    @property
+    def entry_type(self) -> type:
+        return _ENTRY_TYPES_BY_TAG.get(self.tag, Malformed)
+
+
+_ENTRY_TYPES_BY_TAG: Final = {item.__struct_config__.tag: item for item in get_args(Entry)}
+_HEAD_DECODER: Final = msgspec.msgpack.Decoder(tuple[RecordHead, msgspec.Raw])
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
 _CHECK_COSTS_MS: Final[dict[type, int]] = {
     # Their validation takes pairings or other curve arithmetic.
@@ -412,15 +422,21 @@ def decode_record(data: bytes) -> tuple[Entry, bytes]:
     return Malformed(hash_payload(data)), b""
 
 
-def decode_entry_type(data: bytes) -> type:
-    """Return the type that a record claims to have, without hashing its payload."""
+def decode_record_head(data: bytes) -> RecordHead:
+    """Read what a record claims, without an object or a hash per request.
+
+    Unless `decode_record` returns `Malformed`, its entry has this type and this gateway.
+    """
     try:
-        entry, _ = _RECORD_DECODER.decode(memoryview(data)[len(_RECORD_PREFIX) :])
+        return _HEAD_DECODER.decode(memoryview(data)[len(_RECORD_PREFIX) :])[0]
     except (msgspec.DecodeError, UnicodeError, RecursionError):
-        return Malformed
-    return type(entry)
+        return RecordHead("malformed")
+
+
+def changes_tenants(records: Iterable[bytes]) -> bool:
+    return any(decode_record_head(data).entry_type is ChangeTenants for data in records)
 
 
 def estimate_record_cost(data: bytes) -> int:
     """Return about how many milliseconds a signer may spend on a record, valid or not."""
-    return _CHECK_COSTS_MS.get(decode_entry_type(data), 1) + len(data) // _BYTES_PER_MS
+    return _CHECK_COSTS_MS.get(decode_record_head(data).entry_type, 1) + len(data) // _BYTES_PER_MS

@@ -9,7 +9,7 @@ from venire.ledger.history import MAX_ROUND_ENTRY_COUNT, StoredRound
 from venire.log.interface import MAX_RECORD_SIZE_BYTES
 from venire.protocol import bls
 from venire.protocol.encoding import Hash, Uint
-from venire.protocol.entries import ChangePolicy, Settle
+from venire.protocol.entries import Settle
 from venire.protocol.header import Header
 from venire.protocol.messages import Message
 
@@ -25,6 +25,8 @@ MAX_QUERY_KEY_COUNT: Final = 512
 # A gateway appends at most about 2,000 `Accept` entries between two publications of its usage.
 MAX_USAGE_ROW_COUNT: Final = 16_384
 
+_NIL: Final = msgspec.Raw(msgspec.msgpack.encode(None))
+
 _QueryKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_QUERY_KEY_COUNT)]
 
 
@@ -38,9 +40,9 @@ class Status(Message, frozen=True, kw_only=True):
     signed_round: Uint
     # The log position through which entries and beacon signatures are synced to disk.
     durable_position: Uint
-    # Gateways only: whether its own pending requests advance, and its connected nodes.
+    # Gateways only: whether its own pending requests advance.
     is_serving: bool = False
-    node_count: Uint = 0
+    unused: Uint = 0  # Keeps the positions of the later fields.
     # The highest version of the ledger's rules that the replica can apply.
     rules_version: Uint = 1
     # The wall clock, or log time if that is later.
@@ -50,9 +52,9 @@ class Status(Message, frozen=True, kw_only=True):
     # Signers only: whether it awaits admission, and has had none since its store was empty.
     is_waiting: bool = False
     has_new_store: bool = False
-    # Gateways only: the port of the client API. Releases up to 0.3.0 report none.
+    # Gateways only: the port of the client API.
     api_port: Uint = 0
-    # Gateways only. Up to 0.3.0, `FindUnboundKeys` or `ListErasedUsage` closes the connection.
+    # Gateways only, and always true. Without it, a gateway of 0.4.0 sends no `FindUnboundKeys`.
     supports_queries: bool = False
 
 
@@ -67,7 +69,7 @@ class Share(Message, frozen=True):
 
 
 class Announcement(Message, frozen=True):
-    """Tells a signer of rules version 3 about an entry that a gateway is appending."""
+    """Tells a signer about an entry that a gateway is appending."""
 
     entry: Settle
 
@@ -79,15 +81,14 @@ class FetchRounds(Message, frozen=True):
 
 class Transfer(Message, frozen=True):
     rounds: Annotated[list[StoredRound], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
-    # A replica of version 1 accepts omitted payloads only with the policy that pruned them.
-    policy_change: ChangePolicy | None
+    unused: msgspec.Raw = _NIL  # A replica of 0.4.0 requires a second field.
 
 
 class EncodedTransfer(Message, frozen=True, tag="Transfer"):
     """The same message as an event loop handles it, with each round left encoded."""
 
     rounds: Annotated[list[msgspec.Raw], Meta(max_length=MAX_TRANSFER_ROUND_COUNT)]
-    policy_change: ChangePolicy | None
+    unused: msgspec.Raw = _NIL
 
 
 class TakeSnapshot(Message, frozen=True):

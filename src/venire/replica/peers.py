@@ -240,9 +240,8 @@ class PeerMesh:
         """A signer without the announcement starts to verify `entry` one log write later."""
         frame, peers = encode_message(messages.Announcement(entry)), self.get_live_peers()
         if len(frame) <= messages.MAX_QUERY_SIZE_BYTES and self._announcements.take_token(now_s):
-            for peer, status in (peers[spec.name] for spec in signers if spec.name in peers):
-                if status.rules_version >= 3:
-                    peer.send_frame(frame)
+            for peer, _ in (peers[spec.name] for spec in signers if spec.name in peers):
+                peer.send_frame(frame)
 
     def get_live_peers(self) -> dict[str, tuple[OutboundPeer, Status]]:
         return {

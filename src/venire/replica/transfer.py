@@ -40,7 +40,7 @@ def build_transfer(tables: Tables, round_numbers: range) -> EncodedTransfer:
         size_bytes += len(rounds[-1])
         if size_bytes >= TRANSFER_SIZE_BYTES:
             break
-    return EncodedTransfer(rounds, tables.get_policy_change())
+    return EncodedTransfer(rounds)
 
 
 def decode_rounds(frames: Iterable[bytes], min_count: float = math.inf) -> list[StoredRound]:

@@ -22,8 +22,7 @@ _WARNING_INTERVAL_S: Final = 10.0
 
 class _LastRound(NamedTuple):
     number: int
-    # None from a signer of 0.3.0 or earlier, which reports only its signed round.
-    header_hash: bytes | None
+    header_hash: bytes
 
 
 class Admission:
@@ -56,9 +55,11 @@ class Admission:
                 status.signed_round == 0 for name, status in statuses.items() if name in names
             )
             for name, status in statuses.items():
+                if status.last_round is None:  # A gateway.
+                    continue
                 is_witness = is_new_network or self._is_witness(status)
                 # Any report since this start suffices, and the lowest is reached first.
-                key, target = (name, is_witness), _get_last_round(status)
+                key, target = (name, is_witness), _LastRound(*status.last_round)
                 target = min(targets.pop(key, target), target, key=lambda item: item.number)
                 if target.number > replica.ledger.header.round:
                     targets[key] = target
@@ -95,11 +96,5 @@ class Admission:
         return self._trust_data or not is_unreliable
 
 
-def _get_last_round(status: Status) -> _LastRound:
-    return _LastRound(*(status.last_round or (status.signed_round, None)))
-
-
 def _has_round(replica: Replica, target: _LastRound) -> bool:
-    if target.header_hash is None:
-        return target.number <= replica.signed_header.round
     return replica.ledger.tables.rounds[target.number].header.compute_hash() == target.header_hash

@@ -12,7 +12,7 @@ from msgspec.structs import astuple
 
 from venire.log.buffer import RECORD_OVERHEAD_BYTES
 from venire.log.interface import LogError, LogRecord, LogTrimmedError
-from venire.log.messages import BATCH_SIZE_BYTES, EXPIRING_WRITER_PREFIX, WriteId
+from venire.log.messages import BATCH_SIZE_BYTES, WriteId
 
 logger = logging.getLogger(__name__)
 
@@ -126,9 +126,8 @@ class LogStore:
             self.trimmed_position = position
 
     def read_writer_counters(self, max_count: int) -> dict[bytes, int]:
-        query = "SELECT id, sequence_number FROM writers WHERE substr(id, 1, ?) = ? LIMIT ?"
-        prefix = EXPIRING_WRITER_PREFIX
-        return dict(self._database.execute(query, (len(prefix), prefix, max_count)))
+        query = "SELECT id, sequence_number FROM writers LIMIT ?"
+        return dict(self._database.execute(query, (max_count,)))
 
     def delete_writers(self, writer_ids: list[bytes]) -> None:
         with self._open_transaction():

@@ -23,8 +23,8 @@ from venire.log.etcd.layout import (
 from venire.log.etcd.local import LocalEtcd, RevisionRangeError
 from venire.log.etcd.maintenance import Maintenance
 from venire.log.etcd.subscription import Subscription
-from venire.log.messages import EXPIRING_WRITER_PREFIX, WriteId
-from venire.protocol.entries import ChangeTenants, decode_entry_type
+from venire.log.messages import WriteId
+from venire.protocol.entries import changes_tenants
 from venire.runtime import run_together
 
 # etcd allows 128 operations in a transaction.
@@ -48,7 +48,7 @@ class EtcdBackend(Backend):
             for _ in range(min(len(self._unused_writer_ids), _MAX_DELETION_COUNT)):
                 writer_key = WRITER_KEY_PREFIX + self._unused_writer_ids.pop()
                 request.success.add().request_delete_range.key = writer_key
-        if ChangeTenants in map(decode_entry_type, records):
+        if changes_tenants(records):
             request.success.add().request_put.key = FENCE_KEY
         batch = encode_batch(records)
         for key, value in ((CHECKSUM_KEY, compute_checksum(batch)), (RECORD_KEY, batch)):
@@ -119,10 +119,9 @@ class EtcdBackend(Backend):
             await self._etcd.send_request(request)
 
     async def read_writer_counters(self) -> dict[bytes, int]:
-        prefix = WRITER_KEY_PREFIX + EXPIRING_WRITER_PREFIX
-        range_end = prefix[:-1] + bytes([prefix[-1] + 1])
+        range_end = WRITER_KEY_PREFIX[:-1] + bytes([WRITER_KEY_PREFIX[-1] + 1])
         request = messages.RangeRequest(
-            key=prefix, range_end=range_end, limit=MAX_LISTED_WRITER_COUNT
+            key=WRITER_KEY_PREFIX, range_end=range_end, limit=MAX_LISTED_WRITER_COUNT
         )
         response = await self._etcd.send_request(request)
         return {item.key.removeprefix(WRITER_KEY_PREFIX): item.version for item in response.kvs}

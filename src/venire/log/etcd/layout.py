@@ -14,7 +14,7 @@ from venire.log.etcd.channel import messages
 from venire.log.messages import MAX_WRITE_RECORD_COUNT
 
 RECORD_KEY: Final = b"venire/1/record"
-# Written before each batch, in its revision. Members up to 0.3.0 ignore it, and write none.
+# Written before each batch, in its revision. A batch stored without one is not checked.
 CHECKSUM_KEY: Final = b"venire/1/checksum"
 # The arguments of a read or a watch of exactly these two keys, in this order.
 BATCH_KEY_RANGE: Final = {"key": CHECKSUM_KEY, "range_end": RECORD_KEY + b"\0"}
