@@ -207,7 +207,7 @@ def commit_on_small_roster(network):
 
 
 def rebind_pending_keys(self, entry, bind=RequestRegistry.bind_requests, **options):
-    self.pending.clear()
+    self.pending.accepts_by_key.clear()
     bind(self, entry, **options)
 
 

@@ -1,3 +1,5 @@
+import pickle
+
 import pytest
 
 from tests.support.batches import ManualBatch
@@ -97,3 +99,25 @@ def test_pending_summary_follows_bindings_outcomes_and_restarts(log):
     assert_summary({other_model_id: 1}, position + 2)
     log.advance_time(200)
     assert_summary({}, None)
+
+
+@pytest.mark.parametrize("is_bound_earlier", [False, True])
+def test_pending_request_does_not_keep_its_whole_accept_in_memory(log, is_bound_earlier):
+    request_ids = list(map(str, range(MAX_BATCH_SIZE)))
+    batch, others = ManualBatch(log, request_ids), ManualBatch(log, request_ids[1:])
+    assert not is_bound_earlier or others.accept()
+    assert batch.accept() and others.commit() and others.settle()
+    [accept] = log.ledger.requests.open_accepts.values()
+    assert len(pickle.dumps(accept)) < 1_000
+    state = batch.get_states()[0]
+    assert state.input_commitment == batch.inputs["input_commitments"][0]
+    log.set_time(state.deadline_ms + 1)
+    assert isinstance(batch.get_states()[0], Outcome)
+
+
+def test_refusals_of_several_accepts_are_ordered_by_deadline_and_key(log):
+    late, early = ManualBatch(log, ["a", "b", "c"]), ManualBatch(log, ["d", "e", "f"])
+    assert late.accept(deadline_ms=20) and early.accept(deadline_ms=10)
+    log.advance_time(100)
+    keys = sorted(early.request_keys) + sorted(late.request_keys)
+    assert [log.ledger.requests.get_state(key).outcome_index for key in keys] == list(range(6))

@@ -60,22 +60,18 @@ class Erasures:
         return decode_mask(self._tables.dropped_items.get(position) or b"")
 
     def compute_used_masks(
-        self, payload_changes: Sequence[PayloadChange], runs: Sequence[OutcomeRun]
+        self,
+        payload_changes: Sequence[PayloadChange],
+        bound_masks: Mapping[int, int],
+        runs: Sequence[OutcomeRun],
     ) -> dict[int, int]:
         """Return, by position, the items in use of the round that has just been applied."""
-        masks, pending = {change.position: 0 for change in payload_changes}, self._outcomes.pending
-        for _, position, entry, _ in payload_changes:
-            if isinstance(entry, Accept):
-                for request in map(pending.get, entry.request_keys):
-                    if request and request.accept_position == position:
-                        masks[position] |= 1 << request.accept_index
+        masks = {change.position: 0 for change in payload_changes} | dict(bound_masks)
         for position, index, settle_position, leaf_index, request_count in runs:
-            run_mask = (1 << request_count) - 1
-            if position in masks:
-                masks[position] |= run_mask << index
             if settle_position:
-                erased_mask = self.get_dropped_mask(position) >> index
-                masks[settle_position] |= (run_mask & ~erased_mask) << leaf_index
+                # The round's own erasures are applied afterward.
+                erased_mask = 0 if position in masks else self.get_dropped_mask(position) >> index
+                masks[settle_position] |= ((1 << request_count) - 1 & ~erased_mask) << leaf_index
         return masks
 
     def apply_rounds(

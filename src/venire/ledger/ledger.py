@@ -470,7 +470,9 @@ class Ledger:
                 del self._outcome_trees[next(iter(self._outcome_trees))]
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
-        used_masks = self.erasures.compute_used_masks(self._payload_changes, effects.outcome_runs)
+        used_masks = self.erasures.compute_used_masks(
+            self._payload_changes, requests.bound_masks, effects.outcome_runs
+        )
         self._apply_erasures(self._payload_changes, used_masks, header.rules_version)
         completed = CompletedRound(
             header, self._entries, commitments, requests.bound_keys, list(requests.outcome_leaves)

@@ -7,11 +7,11 @@ derived from that round's effects and entries.
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import count
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
+from venire.ledger.pending import PendingRequests
 from venire.ledger.schema import Outcome, PendingRequest, Tables
 from venire.ledger.store import OUTCOME_PREFIX
 from venire.protocol.effects import OutcomeRun, decode_effects
@@ -23,30 +23,63 @@ _CACHED_ROW_COUNT: Final = 64
 _CACHED_OUTCOME_COUNT: Final = 16_384
 
 
+class FinishedRun(NamedTuple):
+    run: OutcomeRun
+    # Those of the run's requests.
+    request_keys: Sequence[bytes]
+    input_commitments: Sequence[bytes]
+
+
+class RoundOutcomes:
+    """The outcomes of one round. Their objects are created only if one of them is read."""
+
+    def __init__(self, round_number: int) -> None:
+        self.round_number = round_number
+        # In the order of `outcomes_root`. An open round appends to it.
+        self.runs: list[FinishedRun] = []
+        self._expanded_run_count = 0
+        self._outcomes: dict[bytes, Outcome] = {}
+
+    def expand_runs(self) -> dict[bytes, Outcome]:
+        """Return the outcomes by request key, in the order of `runs`."""
+        outcomes = self._outcomes
+        while self._expanded_run_count < len(self.runs):
+            run, keys, commitments = self.runs[self._expanded_run_count]
+            self._expanded_run_count += 1
+            position, first_index, settle_position, first_leaf_index, _ = run
+            for offset, key in enumerate(keys):
+                outcomes[key] = Outcome(
+                    commitments[offset],
+                    position,
+                    first_index + offset,
+                    self.round_number,
+                    len(outcomes),
+                    settle_position or None,
+                    settle_position and first_leaf_index + offset,
+                )
+        return outcomes
+
+
 class OutcomeIndex:
     def __init__(self, tables: Tables) -> None:
         self._tables = tables
-        # By request key. Only `RequestRegistry` changes these two.
-        self.pending: dict[bytes, PendingRequest] = {}
-        self.open_outcomes: dict[bytes, Outcome] = {}
-        self._recent_outcomes: dict[bytes, Outcome] = {}
+        self.pending = PendingRequests()
+        # By request key. It includes the open round, whose rows are not yet written.
+        self._recent_rounds: dict[bytes, RoundOutcomes] = {}
         self._get_round_outcomes = lru_cache(_CACHED_ROW_COUNT)(self._load_round_outcomes)
         self.get_accept = lru_cache(_CACHED_ROW_COUNT)(self._load_accept)
 
     def get_state(self, request_key: bytes) -> PendingRequest | Outcome | None:
-        row = (
-            self.pending.get(request_key)
-            or self.open_outcomes.get(request_key)
-            or self._recent_outcomes.get(request_key)
-            or self._tables.outcomes.get(request_key)
-        )
+        if recent_round := self._recent_rounds.get(request_key):
+            return recent_round.expand_runs()[request_key]
+        row = self.pending.get(request_key) or self._tables.outcomes.get(request_key)
         return self._get_round_outcomes(row)[request_key] if isinstance(row, int) else row
 
-    def cache_open_outcomes(self) -> None:
-        """Keep the outcomes of the round that has just been completed, for their replies."""
-        if len(self._recent_outcomes) > _CACHED_OUTCOME_COUNT:
-            self._recent_outcomes.clear()
-        self._recent_outcomes |= self.open_outcomes
+    def add_recent_keys(self, request_keys: Sequence[bytes], open_round: RoundOutcomes) -> None:
+        """`request_keys` are those of the run that has just been added to `open_round`."""
+        if len(open_round.runs) == 1 and len(self._recent_rounds) > _CACHED_OUTCOME_COUNT:
+            self._recent_rounds.clear()
+        self._recent_rounds.update(dict.fromkeys(request_keys, open_round))
 
     def compute_leaves(self, round_number: int) -> list[bytes]:
         """Return the leaves of the `outcomes_root` of a completed round of version 2."""
@@ -108,17 +141,10 @@ class OutcomeIndex:
         return entry
 
     def _load_round_outcomes(self, round_number: int) -> dict[bytes, Outcome]:
-        outcomes, outcome_indices = {}, count()
+        outcomes = RoundOutcomes(round_number)
         for run in decode_effects(self._tables.state_changes[round_number]).outcome_runs:
             accept = self.get_accept(run.accept_position)
-            for index in range(run.accept_index, run.accept_index + run.request_count):
-                outcomes[accept.request_keys[index]] = Outcome(
-                    accept.input_commitments[index],
-                    run.accept_position,
-                    index,
-                    round_number,
-                    next(outcome_indices),
-                    run.settle_position or None,
-                    run.settle_position and run.leaf_index + index - run.accept_index,
-                )
-        return outcomes
+            part = slice(run.accept_index, run.accept_index + run.request_count)
+            keys, commitments = accept.request_keys[part], accept.input_commitments[part]
+            outcomes.runs.append(FinishedRun(run, keys, commitments))
+        return outcomes.expand_runs()

@@ -34,7 +34,7 @@ class _Row(Struct, frozen=True, array_like=True, gc=False):
 
 
 class PendingRequest(_Row, frozen=True):
-    """Held in memory only. A restart derives it from `open_accepts`."""
+    """Never stored. It is derived from `open_accepts` when it is read."""
 
     input_commitment: bytes
     accept_position: int

@@ -374,7 +374,9 @@ class RecordHead(msgspec.Struct, frozen=True, gc=False):
         return _ENTRY_TYPES_BY_TAG.get(self.tag, Malformed)
 
 
-_ENTRY_TYPES_BY_TAG: Final = {item.__struct_config__.tag: item for item in get_args(Entry)}
+_ENTRY_TYPES_BY_TAG: Final[dict[str, type]] = {
+    item.__struct_config__.tag: item for item in get_args(Entry)
+}
 _HEAD_DECODER: Final = msgspec.msgpack.Decoder(tuple[RecordHead, msgspec.Raw])
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
 _CHECK_COSTS_MS: Final[dict[type, int]] = {
