@@ -11,8 +11,8 @@ from unittest.mock import patch
 from experiments.hostile.designs import use_weak_design
 from experiments.hostile.gateway import HOSTILE_GATEWAY_NAME
 from venire.config import load_config
+from venire.ledger.validation import verify_committees
 from venire.protocol import bls
-from venire.protocol.entries import Settle
 from venire.signer.config import SignerConfig
 from venire.signer.main import run_signer
 from venire.signer.signer import Signer
@@ -43,11 +43,14 @@ class CorruptingSigner(Signer):
 class WeakSigner(Signer):
     seeding = "beacon"
 
-    def _start_checks(self, entry):
-        if not isinstance(entry, Settle):
-            return super()._start_checks(entry)
-        with use_weak_design(self.seeding, entry.evidence, self.ledger):
-            return super()._start_checks(entry)
+    def _submit_check(self, check):
+        """The patches do not reach the verifier processes."""
+        if check.function is not verify_committees:
+            return super()._submit_check(check)
+        verdict = self._loop.create_future()
+        with use_weak_design(self.seeding, check.arguments[0], self.ledger):
+            verdict.set_result(verify_committees(*check.arguments))
+        return verdict
 
 
 if __name__ == "__main__":

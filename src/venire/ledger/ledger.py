@@ -52,6 +52,8 @@ HEARTBEAT_INTERVAL_MS: Final = 400
 READING_LIFETIME_MS: Final = 1_000
 # Replies are assembled within a few rounds of their outcome.
 _CACHED_TREE_COUNT: Final = 64
+# A round is signed, and its commits are settled, within about a second.
+_CACHED_HEADER_COUNT: Final = 512
 _BATCH_TYPES: Final = (entries.Accept, entries.Settle)
 _PAYLOAD_CHANGE_TYPES: Final = (*_BATCH_TYPES, entries.Erase, entries.Reseal)
 
@@ -80,6 +82,7 @@ class Ledger:
         self._store = store
         self._outcome_trees: dict[int, MerkleTree] = {}
         self._pruned_header = (0, 0)
+        self._recent_headers: dict[int, Header] = {}
         self.epochs = EpochHistory(lambda number: self.tables.epochs.get(number))
         self._load_state()
 
@@ -132,6 +135,10 @@ class Ledger:
     def get_operator_key(self) -> bytes:
         """A rotation applies from its entry on, without waiting for an epoch."""
         return self.membership.get_latest_policy().operator_key or self.genesis.operator_key
+
+    def get_header(self, round_number: int) -> Header:
+        """Return the header of a completed round."""
+        return self._recent_headers.get(round_number) or self.tables.rounds[round_number].header
 
     def get_outcome_tree(self, round_number: int) -> MerkleTree:
         """Return the tree of a completed round's `outcomes_root`."""
@@ -468,6 +475,9 @@ class Ledger:
             self._outcome_trees[header.round] = outcome_tree
             if len(self._outcome_trees) > _CACHED_TREE_COUNT:
                 del self._outcome_trees[next(iter(self._outcome_trees))]
+        self._recent_headers[header.round] = header
+        if len(self._recent_headers) > _CACHED_HEADER_COUNT:
+            del self._recent_headers[next(iter(self._recent_headers))]
         self.tables.rounds[header.round] = Round(header, commitments, leaves)
         self.tables.state_changes[header.round] = state_changes
         used_masks = self.erasures.compute_used_masks(

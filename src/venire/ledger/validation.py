@@ -1,7 +1,7 @@
 """Decides whether an entry is valid in a ledger's present state.
 
-State conditions are checked here. Signature checks are returned as values, so that a signer can
-run them in other processes while it applies earlier entries.
+State conditions are checked here. Quorums and signatures are checks that are returned as values,
+so that a signer can run them in other processes while it applies earlier entries.
 """
 
 from collections.abc import Callable
@@ -16,8 +16,9 @@ from venire.protocol.authorization import (
     verify_entry_signatures,
     verify_holder_signatures,
 )
+from venire.protocol.epochs import Epoch
 from venire.protocol.errors import VerificationError
-from venire.protocol.evidence import Evidence, resolve_statements
+from venire.protocol.evidence import Evidence, resolve_statements, resolve_workers
 from venire.protocol.header import Header, SignedHeader
 from venire.protocol.policy import Policy
 from venire.protocol.threshold import are_shares_of_key
@@ -31,8 +32,8 @@ class SignatureCheck(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class _DrawSignature:
-    statement: bls.Statement
+class _Draw:
+    signed: SignedHeader
     # A stored signature was verified when it arrived. That changes no verdict, so a check that
     # started before its arrival is not repeated.
     is_stored: bool = field(compare=False)
@@ -184,7 +185,7 @@ def find_open_draw(ledger: Ledger, evidence: Evidence) -> Header | None:
         or evidence.model_id not in ledger.membership.epoch.manifests
     ):
         return None
-    return ledger.tables.rounds[location.round].header
+    return ledger.get_header(location.round)
 
 
 def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[SignatureCheck] | None:
@@ -192,26 +193,34 @@ def _list_settle_checks(ledger: Ledger, entry: entries.Settle) -> list[Signature
     if (header := find_open_draw(ledger, evidence)) is None:
         return None
     epoch = ledger.epochs.get_epoch(header.epoch)
-    try:
-        statements = resolve_statements(evidence, SignedHeader(header, entry.randomness), epoch)
-    except VerificationError:
-        return None
-    draw = _DrawSignature(
-        ((ledger.genesis.beacon_key,), header.compute_hash(), entry.randomness),
-        is_stored=ledger.tables.signatures.get(header.round) == entry.randomness,
-    )
+    signed = SignedHeader(header, entry.randomness)
+    draw = _Draw(signed, is_stored=ledger.tables.signatures.get(header.round) == entry.randomness)
     # Two checks run in parallel. One would save a tenth of their CPU time and double the wait.
     return [
-        SignatureCheck(bls.verify_statements, (statements.committees,)),
-        SignatureCheck(_verify_opening, (entry, statements.workers, draw)),
+        SignatureCheck(verify_committees, (evidence, signed, epoch)),
+        SignatureCheck(_verify_opening, (entry, draw, ledger.genesis.beacon_key, epoch)),
     ]
 
 
-def _verify_opening(
-    entry: entries.Settle, workers: tuple[bls.Statement, ...], draw: _DrawSignature
-) -> bool:
-    return entry.has_matching_root() and (
-        bls.verify_statements(workers)
-        if draw.is_stored
-        else bls.verify_statements_and_signature(workers, draw.statement)
-    )
+def verify_committees(evidence: Evidence, draw_round: SignedHeader, epoch: Epoch) -> bool:
+    """Check the span, the eligible set, the quorums and the committees' signatures."""
+    try:
+        # No process sees one `evidence` twice, and the cache would keep 64 epochs.
+        statements = resolve_statements.__wrapped__(evidence, draw_round, epoch)
+    except VerificationError:
+        return False
+    return bls.verify_statements(statements.committees)
+
+
+def _verify_opening(entry: entries.Settle, draw: _Draw, beacon_key: bytes, epoch: Epoch) -> bool:
+    header = draw.signed.header
+    try:
+        workers = resolve_workers(entry.evidence, header.network_id, epoch)
+    except VerificationError:
+        return False
+    if not entry.has_matching_root():
+        return False
+    if draw.is_stored:
+        return bls.verify_statements(workers)
+    beacon = ((beacon_key,), header.compute_hash(), draw.signed.signature)
+    return bls.verify_statements_and_signature(workers, beacon)

@@ -149,13 +149,7 @@ def resolve_statements(
         raise VerificationError("the evidence excludes members, which rules_version=1 forbids")
     eligible = EligibleSet(epoch, header, evidence.excluded)
     draw = Draw(evidence.compute_commitment(), draw_round.signature)
-    workers: list[bls.Statement] = []
-    for segment_index, worker_index in enumerate(evidence.workers):
-        worker_keys = epoch.keys_by_index[worker_index : worker_index + 1]
-        if not any(worker_keys):
-            raise VerificationError(f"{worker_index=} of {segment_index=} is outside the roster")
-        claim = evidence.get_execution(segment_index).compute_message(header.network_id, None)
-        workers.append((worker_keys, claim, evidence.worker_signatures[segment_index]))
+    workers = resolve_workers(evidence, header.network_id, epoch)
     committees: list[bls.Statement] = []
     for segments, bitmap, aggregate in zip(
         epoch.policy.list_committee_segments(model_id),
@@ -166,7 +160,20 @@ def resolve_statements(
         signer_keys = _resolve_signers(eligible, draw, segments.start, bitmap)
         vote = build_execution(model_id, roots, segments).compute_message(header.network_id, draw)
         committees.append((signer_keys, vote, aggregate))
-    return EvidenceStatements(tuple(workers), tuple(committees), len(eligible.keys))
+    return EvidenceStatements(workers, tuple(committees), len(eligible.keys))
+
+
+def resolve_workers(
+    evidence: Evidence, network_id: bytes, epoch: Epoch
+) -> tuple[bls.Statement, ...]:
+    workers: list[bls.Statement] = []
+    for segment_index, worker_index in enumerate(evidence.workers):
+        worker_keys = epoch.keys_by_index[worker_index : worker_index + 1]
+        if not any(worker_keys):
+            raise VerificationError(f"{worker_index=} of {segment_index=} is outside the roster")
+        claim = evidence.get_execution(segment_index).compute_message(network_id, None)
+        workers.append((worker_keys, claim, evidence.worker_signatures[segment_index]))
+    return tuple(workers)
 
 
 def _resolve_signers(

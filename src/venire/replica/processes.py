@@ -14,16 +14,16 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from types import SimpleNamespace
-from typing import Any, Final, TypeAlias, TypeVar
+from typing import Any, Final, NamedTuple, TypeAlias, TypeVar
 
 from venire.errors import VenireError
+from venire.protocol.epochs import Epoch
 from venire.transport.framing import FrameConnection
 
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 _Discard: TypeAlias = Callable[[Any], None] | None
-_Job: TypeAlias = tuple[list[bytes], asyncio.Future[Any], _Discard]
 
 # Both ends of a child's socket are trusted, so this only turns a defect into an error.
 MAX_CHILD_BUFFER_SIZE_BYTES: Final = 256 * 1024 * 1024
@@ -33,6 +33,18 @@ CHILD_TIMEOUT_TICK_COUNT: Final = 6
 CHILD_TICK_INTERVAL_S: Final = 0.1
 # A paused child misses the oldest broadcasts beyond this many.
 _MAX_BROADCAST_COUNT: Final = 4096
+# A child keeps the last epochs that it was sent, so that a job need not carry a roster.
+_CACHED_EPOCH_COUNT: Final = 4
+
+# In a child: those epochs, by their `id` in the parent, oldest first.
+_epochs: dict[int, Epoch] = {}
+
+
+class _Job(NamedTuple):
+    parts: list[bytes]  # Of the pickled function and arguments.
+    epoch: Epoch | None  # The last argument, if that is an epoch. `parts` omits it.
+    future: asyncio.Future[Any]
+    discard_result: _Discard
 
 
 class ChildExitedError(VenireError):
@@ -76,12 +88,32 @@ def _run_job(function: Callable[..., Result], arguments: tuple[Any, ...]) -> Res
         return None
 
 
+def _store_epoch(epoch_id: int, *epoch_arguments: Any) -> None:
+    _epochs[epoch_id] = Epoch(*epoch_arguments)
+    if len(_epochs) > _CACHED_EPOCH_COUNT:
+        del _epochs[next(iter(_epochs))]
+
+
+def _call_with_epoch(epoch_id: int, function: Callable[..., Result], *arguments: Any) -> Result:
+    return function(*arguments, _epochs[epoch_id])
+
+
+def _pickle_call(function: Callable[..., Any], arguments: tuple[Any, ...]) -> list[bytes]:
+    """A pickler passes large byte strings to `write` without copying them."""
+    parts: list[bytes] = []
+    pickle.dump((function, arguments), SimpleNamespace(write=parts.append))
+    return parts
+
+
 def _serve_jobs(parent_socket: socket.socket) -> None:
     connection: Connection[Any, Any] = Connection(parent_socket.detach())
     with suppress(EOFError, ConnectionError):
         while True:
             function, arguments = connection.recv()
-            connection.send(_run_job(function, arguments))
+            if function is _store_epoch:
+                _store_epoch(*arguments)
+            else:
+                connection.send(_run_job(function, arguments))
 
 
 class _Child(FrameConnection):
@@ -94,10 +126,18 @@ class _Child(FrameConnection):
         self.job: _Job | None = None
         self.own_jobs: deque[_Job] = deque(maxlen=_MAX_BROADCAST_COUNT)
         self.job_tick_count = 0
+        # Mirrors the child's `_epochs`, and keeps their IDs from being reused.
+        self._epochs: deque[Epoch] = deque(maxlen=_CACHED_EPOCH_COUNT)
 
     def start_job(self, job: _Job) -> None:
-        parts, *_ = self.job = job
-        self.job_tick_count = 0
+        self.job, self.job_tick_count = job, 0
+        if (epoch := job.epoch) and epoch not in self._epochs:
+            self._epochs.append(epoch)
+            arguments = (id(epoch), epoch.number, epoch.keys_by_index, epoch.policy)
+            self._send_parts(_pickle_call(_store_epoch, arguments))
+        self._send_parts(job.parts)
+
+    def _send_parts(self, parts: list[bytes]) -> None:
         if self.is_open:
             self.transport.writelines([sum(map(len, parts)).to_bytes(4), *parts])
 
@@ -107,7 +147,7 @@ class _Child(FrameConnection):
     def handle_frame(self, payload: bytes | memoryview) -> None:
         job, self.job = self.job, None
         if job is not None:
-            _, future, discard_result = job
+            _, _, future, discard_result = job
             if not future.done():
                 future.set_result(pickle.loads(payload))
             elif discard_result:
@@ -151,6 +191,7 @@ class ProcessPool:
         """The result is None if `function` raises an exception, which the child logs.
 
         A slow job runs more than once. `discard_result` gets each result but the future's.
+        If the last argument is an `Epoch`, each child receives that only once.
         """
         return self._enqueue_job(self._jobs, function, arguments, discard_result)
 
@@ -175,16 +216,15 @@ class ProcessPool:
         discard_result: _Discard = None,
     ) -> asyncio.Future[Result]:
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-        # A pickler passes large byte strings to `write` without copying them.
-        parts: list[bytes] = []
-        pickle.dump((function, arguments), SimpleNamespace(write=parts.append))
-        jobs.append((parts, future, discard_result))
+        epoch = arguments[-1] if arguments and isinstance(arguments[-1], Epoch) else None
+        if epoch:
+            function, arguments = _call_with_epoch, (id(epoch), function, *arguments[:-1])
+        jobs.append(_Job(_pickle_call(function, arguments), epoch, future, discard_result))
         self._dispatch_jobs()
         return future
 
     def _dispatch_jobs(self) -> None:
         for child in self._children:
             while child.job is None and (jobs := self._jobs or child.own_jobs):
-                _, future, _ = job = jobs.popleft()
-                if not future.done():
+                if not (job := jobs.popleft()).future.done():
                     child.start_job(job)

@@ -205,8 +205,10 @@ class Replica(ABC):
         for logged, payload in entries:
             if logged.position > self.ledger.position:
                 completed = self.ledger.apply_entry(logged, payload)
-        own_round = tables.rounds.get(header.round)
-        if own_round is None or own_round.header != header:
+        if (
+            self.ledger.header.round < header.round
+            or self.ledger.get_header(header.round) != header
+        ):
             raise LogContradictionError(header)
         tables.write_signature(header.round, signed.signature, with_round=completed is not None)
         self._advance_signed_header(header, completed)
