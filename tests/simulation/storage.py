@@ -42,13 +42,18 @@ class DiskStore(MemoryStore):
         self.begin_operation()
         self.undo_batches.clear()
 
+    def start_sync(self):
+        return self._sync_batches(list(self.undo_batches), duration_s=0.0005)
+
     async def sync_in_thread(self):
+        await self._sync_batches(list(self.undo_batches), duration_s=0.02)
+
+    async def _sync_batches(self, batches, *, duration_s):
         """Covers only the writes that precede the call."""
-        batches = list(self.undo_batches)
-        await asyncio.sleep(0.02)
+        await asyncio.sleep(duration_s)
         self.begin_operation()
-        if batches and self.undo_batches and self.undo_batches[0] is batches[0]:
-            del self.undo_batches[: len(batches)]
+        synced_ids = set(map(id, batches))
+        self.undo_batches[:] = [item for item in self.undo_batches if id(item) not in synced_ids]
 
     async def purge_in_thread(self):
         await self.sync_in_thread()

@@ -223,7 +223,7 @@ class RocksStore:
         self.stage_rows: RowStager = partial(
             _write_table_files, directory / _STAGING_DIRECTORY_NAME
         )
-        self._executor = ThreadPoolExecutor(2)
+        self._executor, self._sync_executor = ThreadPoolExecutor(2), ThreadPoolExecutor(1)
         # Serving history to a peer must not evict the filters that new requests need.
         self._scan_options = ReadOptions()
         self._scan_options.fill_cache(False)  # type: ignore[call-arg]
@@ -378,6 +378,10 @@ class RocksStore:
         with self._errors:
             self._database.flush_wal(True)
 
+    def start_sync(self) -> asyncio.Future[None]:
+        """Start `sync` at once, on a thread that no purge can occupy."""
+        return asyncio.get_running_loop().run_in_executor(self._sync_executor, self.sync)
+
     async def sync_in_thread(self) -> None:
         await self._run_in_thread(self.sync)
 
@@ -473,6 +477,7 @@ class RocksStore:
 
     def _close_database(self) -> None:
         self._executor.shutdown()
+        self._sync_executor.shutdown()
         self._handles.clear()
         # Each of these holds the database open, and is released even if its flush fails.
         for family in self._families.values():

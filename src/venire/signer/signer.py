@@ -52,6 +52,10 @@ class _EncodedShare(NamedTuple):
     frame: bytes
 
 
+def _build_proposal(header: Header, entries: Iterable[LoggedEntry]) -> Proposal:
+    return Proposal(header, tuple(logged.position for logged in entries if not logged.is_valid))
+
+
 class Signer(Replica):
     _poll_interval_s = SIGNER_POLL_INTERVAL_S
 
@@ -71,7 +75,8 @@ class Signer(Replica):
         self._admission = Admission(self, config.get_new_store_path(), trust_data=trust_data)
         self.is_clock_confirmed = False
         self._synced_round = 0
-        self._last_cut_round: CompletedRound | None = None
+        # By round number, for the rounds that this process has cut and that may lack a signature.
+        self._cut_proposals: dict[int, Proposal] = {}
         self._round_event = asyncio.Event()
         self._signature_event = asyncio.Event()
 
@@ -162,7 +167,10 @@ class Signer(Replica):
                 LoggedEntry(position, entry, is_valid), payload
             ):
                 self.ledger.tables.buffer.flush()
-                self._last_cut_round = completed
+                header, proposals = completed.header, self._cut_proposals
+                proposals[header.round] = _build_proposal(header, completed.entries)
+                if len(proposals) > SIGNATURE_LAG_ROUND_COUNT:
+                    del proposals[next(iter(proposals))]
                 self._handle_new_round(completed)
 
     def _can_cut_round(self) -> bool:
@@ -206,21 +214,24 @@ class Signer(Replica):
 
     async def _sign_rounds(self) -> None:
         while True:
-            # One fsync covers all the rounds that were cut without yielding to the loop.
-            self.store.sync()
-            shared_round = max(self._synced_round, self.signed_header.round)
-            self._synced_round = self.ledger.header.round
+            self._round_event.clear()
+            last_round = self.ledger.header.round
+            first_round = max(self._synced_round, self.signed_header.round) + 1
+            # The rounds that are cut during this fsync share the next one.
+            synced = self.store.start_sync()
+            shares: list[_EncodedShare | None] = []
+            with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
+                shares += map(self._get_share, range(first_round, last_round + 1))
+            await synced
+            self._synced_round = last_round
             for peer in self.peers.inbound.values():
-                unsent_count = self._synced_round - peer.last_shared_round
+                unsent_count = last_round - peer.last_shared_round
                 if peer.role == "gateway" or unsent_count >= _MAX_UNSENT_SHARE_COUNT:
                     self._send_shares(peer)
             # With its own shares, a bare threshold of signers needs no gateway to advance.
-            with suppress(ConfigError, InvalidFileError):  # `_send_shares` logs these.
-                for round_number in range(shared_round + 1, self._synced_round + 1):
-                    if share := self._get_share(round_number):
-                        self._handle_share(self.name, share.message)
+            for share in filter(None, shares):
+                self._handle_share(self.name, share.message)
             await self._round_event.wait()
-            self._round_event.clear()
 
     async def _read_end_position(self) -> int:
         header, end_position = self.ledger.header, None
@@ -256,21 +267,18 @@ class Signer(Replica):
 
     def _sign_round(self, round_number: int) -> _EncodedShare | None:
         """Return None if the policy or the guard rules out a share of `round_number`."""
-        tables = self.ledger.tables
-        previous = tables.rounds[round_number - 1].header
+        previous = self.ledger.get_header(round_number - 1)
         signers = {signer.name: signer for signer in self.get_signers_after(previous)}
         if self.name not in signers:
             return None
-        header = tables.rounds[round_number].header
+        header = self.ledger.get_header(round_number)
         if not self._guard.record_header(header):
             return None
-        entries: Iterable[LoggedEntry]
-        if self._last_cut_round and self._last_cut_round.header.round == round_number:
-            entries = self._last_cut_round.entries
-        else:
+        proposal = self._cut_proposals.get(round_number)
+        if proposal is None:
             positions = range(previous.log_position + 1, header.log_position + 1)
-            entries = (row for _, row in tables.entries.scan(positions))
-        proposal = Proposal(header, tuple(row.position for row in entries if not row.is_valid))
+            rows = self.ledger.tables.entries.scan(positions)
+            proposal = _build_proposal(header, (logged for _, logged in rows))
         secret_share = self._get_secret_share(signers[self.name].share_key)
         share = Share(proposal, bls.sign_message(secret_share, header.compute_hash()))
         return _EncodedShare(share, encode_message(share))
