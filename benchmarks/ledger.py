@@ -2,8 +2,8 @@
 
 python -m benchmarks.ledger DIR [--batches 5000] [--batch-size 100] [--stored 20000000]
 
-Each batch is an `Accept`, a `Commit` and a `Settle` in two rounds, applied as a gateway applies
-them. Signatures are placeholders, because the ledger verifies none. With `--stored`, a store is
+Each batch is an `Accept`, a `Commit` and a `Settle` in two rounds, decoded and applied as at a
+gateway. Signatures are placeholders, because the ledger verifies none. With `--stored`, a store is
 first filled with that many answers, 550 bytes each, and then timed alternately with empty ones.
 """
 
@@ -20,6 +20,7 @@ from venire.ledger.rocks import RocksStore
 from venire.protocol import entries
 from venire.protocol.evidence import Evidence
 from venire.protocol.limits import RULES_VERSION
+from venire.protocol.payloads import ItemizedPayload, hash_items
 from venire.runtime import tune_garbage_collector
 
 BATCH_INTERVAL_MS = 20
@@ -37,8 +38,13 @@ def generate_batch(log, batch_size):
     leaves = {
         "request_keys": generate_values(batch_size),
         "input_commitments": generate_values(batch_size),
-        "payload_hash": bytes(32),
     }
+
+    def build_record(entry_type, item_size_bytes, **fields):
+        payload = ItemizedPayload(b"", list(generate_values(batch_size, item_size_bytes))).encode()
+        hashes = {"payload_hash": entries.hash_payload(payload), "items_hash": hash_items(payload)}
+        return entries.encode_record(entry_type(**leaves, **hashes, **fields), payload)
+
     evidence = Evidence(
         nonce=bytes(32),
         model_id=model_id,
@@ -49,18 +55,14 @@ def generate_batch(log, batch_size):
         aggregates=generate_values(6, 48),
     )
     deadlines_ms = (time_ms + 10_000,) * batch_size
-    yield (
-        entries.Accept(gateway="gateway-0", model_id=model_id, deadlines_ms=deadlines_ms, **leaves),
-        random.randbytes(TEXT_SIZE_BYTES * batch_size),
-    )
-    yield log.build_commit(evidence.compute_commitment()), b""
+    fields = {"gateway": "gateway-0", "model_id": model_id, "deadlines_ms": deadlines_ms}
+    yield build_record(entries.Accept, TEXT_SIZE_BYTES, **fields)
+    yield entries.encode_record(log.build_commit(evidence.compute_commitment()))
     if batch_index % 2:
         time_ms += 6 * BATCH_INTERVAL_MS
-        yield log.keys.sign_tick(batch_index % 5, round_number=batch_index, time_ms=time_ms), b""
-    yield (
-        entries.Settle(evidence=evidence, randomness=bytes(48), **leaves),
-        random.randbytes(OUTPUT_SIZE_BYTES * batch_size),
-    )
+        tick = log.keys.sign_tick(batch_index % 5, round_number=batch_index, time_ms=time_ms)
+        yield entries.encode_record(tick)
+    yield build_record(entries.Settle, OUTPUT_SIZE_BYTES, evidence=evidence, randomness=bytes(48))
 
 
 @contextmanager
@@ -76,7 +78,7 @@ def time_batches(label, log, *, batch_count, batch_size):
     for _ in range(batch_count):
         batch = list(generate_batch(log, batch_size))
         start_s, start_cpu_s = time.monotonic(), time.thread_time()
-        for entry, payload in batch:
+        for entry, payload in map(entries.decode_record, batch):
             if ledger.apply_entry(entries.LoggedEntry(ledger.position + 1, entry, True), payload):
                 ledger.tables.write_signature(ledger.header.round, bytes(48), with_round=True)
         loop_cpu_s += time.thread_time() - start_cpu_s
