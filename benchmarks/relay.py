@@ -29,7 +29,7 @@ from venire.replica.processes import fork_child
 from venire.runtime import cancel_tasks, tune_garbage_collector
 from venire.service import raise_open_file_limit
 from venire.transport.authority import create_authority, issue_tls_files
-from venire.transport.compression import compress_task, decompress_task
+from venire.transport.compression import compress_inputs
 from venire.transport.dialing import maintain_connection
 from venire.transport.tls import create_client_context
 
@@ -56,7 +56,7 @@ class StubNode:
         else:
             delay_us = 1000 * random.randrange(VOTE_SPREAD_MS)
             # The task ID is the send time. The reported latency excludes this delay.
-            task_id = decompress_task(message).task_id
+            task_id = message.task_id
             vote = messages.Vote(task_id + delay_us, bytes(32), bytes(96))
             asyncio.get_running_loop().call_later(delay_us / 1e6, session.send_message, vote)
 
@@ -123,7 +123,7 @@ class StubGateway:
                 inputs=tuple(random.randbytes(INPUT_SIZE_BYTES) for _ in range(request_count)),
             )
             if len(self.links) >= COMMITTEE_SIZE:
-                deliver_message(compress_task(task), random.sample(self.links, COMMITTEE_SIZE))
+                deliver_message(compress_inputs(task), random.sample(self.links, COMMITTEE_SIZE))
 
     def take_latency_quantiles(self):
         values, self.latencies_ms = sorted(self.latencies_ms), []

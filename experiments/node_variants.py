@@ -10,12 +10,12 @@ import ctypes
 import os
 
 from benchmarks import node as benchmark
+from venire.model.packing import PackedBytes
 from venire.node import execution, hashing
 from venire.node.engines import load_shipped_engine
 from venire.node.session import Session
 from venire.protocol import bls
-from venire.protocol.messages import CompressedTask
-from venire.transport.compression import decompress_task
+from venire.protocol.messages import Task
 from venire.transport.messaging import encode_message
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
@@ -27,29 +27,25 @@ def retain_freed_memory():
         ctypes.CDLL(None).mallopt(parameter, 2**24)
 
 
-def run_in_one_buffer(run, execution_count, run_executions=execution.TaskRun.run_executions):
-    """Hash, compute and hash an inner segment in place, without an object per activation."""
-    engine, task = run.engine, run._task
-    if not 0 < task.segment_index < 5 or execution_count < len(task.inputs):
-        run_executions(run, execution_count)
-        return
-    buffer, salts, mixer = (
-        bytearray().join(task.inputs),
-        b"".join(task.keyed_salts),
-        engine._network,
+def split_activations():
+    """Use an object per activation instead of one buffer."""
+    engine = load_shipped_engine()[1]
+    engine.run_segment = lambda *arguments, run=engine.run_segment: list(run(*arguments))
+    execution.decompress_inputs = lambda task, run=execution.decompress_inputs: list(run(task))
+
+
+def skip_decompression():
+    execution.decompress_inputs = lambda task, run=execution.decompress_inputs: (
+        PackedBytes(bytes(sum(task.input_sizes)), task.input_sizes[0])
+        if task.segment_index
+        else run(task)
     )
-    digests, kernel = bytearray(32 * (len(task.inputs) + 16)), hashing.compile_hash_kernel()
-    kernel(hashing._LEAF_TAG, hashing._NODE_TAG, salts, buffer, digests)
-    input_root = bytes(digests[:32])
-    mixer._run_layers(mixer._segments[task.segment_index], buffer)
-    kernel(hashing._LEAF_TAG, hashing._NODE_TAG, salts, buffer, digests)
-    run.roots += [input_root, bytes(digests[:32])]
 
 
 def handle_without_checks(session, message, handle_message=Session.handle_message):
-    if type(message) is not CompressedTask:
+    if type(message) is not Task:
         return handle_message(session, message)
-    node, task = session._handler, decompress_task(message)
+    node, task = session._handler, message
     reply = node.sign_result(task, execution.run_task(node.engines[task.model_id], task))
     return session.transport.write(encode_message(reply))
 
@@ -59,7 +55,8 @@ VARIANTS = {
     "node_again": lambda: None,
     "hashlib": lambda: setattr(hashing, "compile_hash_kernel", lambda: None),
     "retained_memory": retain_freed_memory,
-    "one_buffer": lambda: setattr(execution.TaskRun, "run_executions", run_in_one_buffer),
+    "split_activations": split_activations,
+    "no_decompression": skip_decompression,
     "no_dispatch": lambda: setattr(Session, "handle_message", handle_without_checks),
     "no_square_root": lambda: setattr(bls, "uncompress_signature", lambda signature: bytes(96)),
     "no_signing": lambda: setattr(bls, "sign_message", lambda key, message: SIGNATURE),

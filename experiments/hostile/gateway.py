@@ -39,7 +39,7 @@ from venire.replica.replica import VerifierPools
 from venire.runtime import BackgroundTasks
 from venire.service import run_service
 from venire.tenancy.keyring import Keyring
-from venire.transport.compression import compress_task, decode_claim_outputs
+from venire.transport.compression import compress_inputs, decode_claim_outputs
 
 HOSTILE_GATEWAY_NAME = "gateway-1"
 TENANT_ID = bytes(16)
@@ -181,7 +181,7 @@ class HostileGateway:
         futures = [
             self._replies.setdefault((task.task_id, key), asyncio.Future()) for key in public_keys
         ]
-        deliver_message(compress_task(task), [self.registrar.links[key] for key in public_keys])
+        deliver_message(compress_inputs(task), [self.registrar.links[key] for key in public_keys])
         return await asyncio.wait_for(asyncio.gather(*futures), TIMEOUT_S)
 
     async def execute_request(self, request, *, is_forged, model_id=None):

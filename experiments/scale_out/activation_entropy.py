@@ -11,7 +11,7 @@ import numpy as np
 import zstandard
 
 from venire.model.engine import Engine
-from venire.model.interface import split_buffer
+from venire.model.packing import PackedBytes
 from venire.model.weights import ACTIVATION_SIZE_BYTES, load_model
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.runtime import split_chunks
@@ -57,11 +57,7 @@ def main() -> None:
             f"{position_entropy_bits:.2f} given its position"
         )
         batches = [
-            b"".join(
-                engine.run_segment(
-                    segment_index, split_buffer(batch, len(batch) // ACTIVATION_SIZE_BYTES)
-                )
-            )
+            b"".join(engine.run_segment(segment_index, PackedBytes(batch, ACTIVATION_SIZE_BYTES)))
             for batch in batches
         ]
 

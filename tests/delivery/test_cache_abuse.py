@@ -12,6 +12,7 @@ from tests.delivery.harness import count_open_streams, get_cache_url, list_keys,
 from tests.delivery.test_tasks import FAULTS
 from tests.support.ports import allocate_address
 from venire.clock import read_clock_ms
+from venire.gateway.delivery.links import deliver_message
 from venire.protocol import messages
 from venire.transport import blobs
 from venire.transport.blob_client import BlobClient
@@ -22,34 +23,29 @@ from venire.transport.dialing import parse_address
 LATE_DELAY_S = 0.3
 
 
-@pytest.mark.parametrize(("majority_version", "minority_version"), [(3, 2), (2, 3)])
-async def test_minority_with_its_own_link_version_excludes_no_cache(
-    network, majority_version, minority_version
-):
-    network.start_gateway()
-    nodes, _ = await network.add_nodes(25), await network.add_caches(1)
-    links = [network.links[key] for key in list_keys(nodes)]
-    for index, link in enumerate(links):
-        link.version = minority_version if index < 5 else majority_version
-    await network.run_task(nodes)
-    for digest in list(network.sender._publisher._publications):
-        for link in links[:5]:
-            network.sender.handle_message(link, messages.CacheMiss(digest))
-    assert network.sender.get_failed_addresses() == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task's reports suffice")
 async def test_fifth_that_is_half_of_one_task_excludes_no_cache(network):
     network.start_gateway()
     nodes, _ = await network.add_nodes(50), await network.add_caches(1)
     links = [network.links[key] for key in list_keys(nodes)]
-    for link in links[:10]:
-        link.version = 2
     await network.run_task(nodes[:19])
     for digest in list(network.sender._publisher._publications):
         for link in links[:10]:
             network.sender.handle_message(link, messages.CacheMiss(digest))
     assert network.sender.get_failed_addresses() == []
+
+
+@pytest.mark.parametrize(("period", "is_excluded"), [(1, True), (6, False)])
+async def test_reports_of_half_of_the_checkers_exclude_a_cache_only_if_they_recur(
+    network, period, is_excluded
+):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(19), await network.add_caches(1)
+    for index in range(6 * period):
+        await network.run_task(nodes, network.build_task(text_size=500))
+        *_, digest = network.sender._publisher._publications
+        for key in list_keys(nodes[:10]) if index % period == 0 else ():
+            network.sender.handle_message(network.links[key], messages.CacheMiss(digest))
+    assert bool(network.sender.get_failed_addresses()) == is_excluded
 
 
 async def test_node_does_not_reopen_a_stream_that_sent_unrequested_stripes(network):
@@ -78,10 +74,16 @@ async def test_node_reopens_a_stream_that_sent_the_stripes_of_expired_tasks(netw
     await network.open_streams(nodes)
 
 
-async def test_node_does_not_redial_a_cache_that_sent_oversized_descriptions(network):
+async def test_node_does_not_redial_a_cache_that_sent_oversized_descriptions(network, monkeypatch):
     network.start_gateway()
     [node], [cache] = await network.add_nodes(1), await network.add_caches(1)
-    network.links[cache.identity.join.public_key].version = 2  # It gets no streams.
+    # Like an HTTP cache, it gets no streams.
+    message = messages.ConnectCaches((0,))
+    monkeypatch.setattr(
+        network.sender._subscriptions,
+        "connect_nodes",
+        lambda links: deliver_message(message, links),
+    )
     cache._cache._description = encode_response(HTTPStatus.OK, bytes(200_000))
     quota = node._blob_client.get_quota(blobs.parse_cache_url(get_cache_url(cache)))
     async with asyncio.timeout(60):

@@ -4,6 +4,8 @@ import asyncio
 import shutil
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,8 +13,9 @@ from msgspec.structs import replace
 from tests.delivery.harness import count_open_streams, get_cache_url, list_keys, wait_until
 from tests.support.fakes import FakeEngine
 from tests.support.ports import allocate_address
-from venire.gateway.delivery import subscriptions
+from venire.gateway.delivery import sender, subscriptions
 from venire.node.execution import run_task
+from venire.node.node import MembershipEndedError
 from venire.protocol import messages
 from venire.protocol.messages import CacheMiss, FetchTask
 from venire.runtime import cancel_tasks
@@ -165,17 +168,6 @@ async def test_large_stripes_are_sent_only_on_request(network):
     assert network.message_counts == {}
 
 
-async def test_cache_of_link_version_2_gets_requests_on_an_open_connection(network, monkeypatch):
-    network.start_gateway()
-    nodes = await network.add_nodes(5)
-    monkeypatch.setattr(messages, "LINK_VERSION", 2)
-    await network.add_caches(1)
-    network.sender._subscriptions.connect_nodes(network.links.values())
-    await wait_until(lambda: all(node._blob_client.idle_connections for node in nodes))
-    assert (await network.run_task(nodes)).round_trip_count == 2
-    assert not any(map(count_open_streams, nodes))
-
-
 @pytest.mark.parametrize("data", [b"1\r\nx\r\n" * 5, b"fffff\r\n" + bytes(200_000)], ids=len)
 async def test_node_closes_a_stream_that_sends_unexpected_data(network, data):
     network.start_gateway()
@@ -202,30 +194,30 @@ async def test_largest_task_and_a_large_claim_arrive_whole(network):
     await network.run_task(nodes)
 
 
-async def test_nodes_of_link_version_2_get_references_to_two_whole_copies(network, monkeypatch):
-    network.start_gateway()
-    nodes, _ = await network.add_nodes(8), await network.add_caches(6)
-    monkeypatch.setattr(messages, "LINK_VERSION", 2)
-    old_nodes, references = await network.add_nodes(8), []
-    for node in old_nodes:
-        node.handle_cached_task = lambda session, message, handle=node.handle_cached_task: (
-            references.append(message.reference) or handle(session, message)
-        )
-    assert len((await network.run_task(nodes + old_nodes)).cached_keys) == 16
-    assert {(item.stripe_digests, len(item.cache_indices)) for item in references} == {((), 2)}
-    assert len({item.cache_indices[0] for item in references}) == 2
-    assert network.message_counts[FetchTask] == 0
-
-
-async def test_node_of_link_version_1_is_refused(network, monkeypatch, caplog):
-    monkeypatch.setattr(messages, "LINK_VERSION", 1)
-    caplog.set_level("DEBUG")
-    network.start_gateway()
-    network.start_node(network.create_node_config())
-    await wait_until(
-        lambda: any("link version 1" in str(vars(item).get("error")) for item in caplog.records)
+async def test_outdated_node_is_told_to_upgrade(network, monkeypatch):
+    monkeypatch.setattr(
+        "venire.node.node.messages", SimpleNamespace(**vars(messages) | {"LINK_VERSION": 3})
     )
+    network.start_gateway()
+    node = network.start_node(network.create_node_config())
+    with pytest.raises(MembershipEndedError, match=r"link version 3.*upgrade venire"):
+        await network.tasks.pop(node)
     assert not network.links
+
+
+@pytest.mark.parametrize("cache_count", [0, 3])
+async def test_inputs_are_compressed_once_for_workers_and_checkers(
+    network, monkeypatch, cache_count
+):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(8), await network.add_caches(cache_count)
+    monkeypatch.setattr(sender, "_COMPRESSION_REUSE_TIME_S", 3_600)
+    monkeypatch.setattr(sender, "compress_inputs", compress := Mock(wraps=sender.compress_inputs))
+    inputs = network.build_task().inputs
+    for node in nodes[:2]:
+        await network.run_task([node], network.build_task(inputs=inputs, draw=None))
+    await network.run_task(nodes, network.build_task(inputs=inputs))
+    assert compress.call_count == 1
 
 
 @pytest.mark.skipif(not shutil.which("nginx"), reason="needs nginx")

@@ -13,12 +13,12 @@ from tests.fuzz.mutation import SEEDS, mutate_bytes, mutate_message
 from tests.support.fakes import use_fake_curve
 from tests.support.histories import generate_log
 from tests.transport.test_compression import TASK
-from venire.protocol.messages import Claim, CompressedTask, Task
+from venire.protocol.messages import Claim, Task
 from venire.protocol.strict_json import decode_strict_json
 from venire.replica.messages import Transfer
 from venire.replica.transfer import build_transfer, verify_first_rounds, verify_later_rounds
 from venire.transport.authority import create_authority, issue_crl
-from venire.transport.compression import decode_claim_outputs, decompress_task
+from venire.transport.compression import decode_claim_outputs, decode_task, decompress_inputs
 from venire.transport.messaging import PeerError
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import TlsError
@@ -76,7 +76,12 @@ def test_mutated_compressed_frames_are_decoded_or_rejected(seed):
             zstandard.compress(mutate_message(data, random)),
         ):
             with suppress(PeerError):
-                assert isinstance(decompress_task(CompressedTask(frame)), Task)
+                assert isinstance(decode_task(frame, is_compressed=True), Task)
+            with suppress(PeerError):
+                task = msgspec.structs.replace(
+                    TASK, input_sizes=(len(data),), compressed_inputs=frame
+                )
+                assert list(map(len, decompress_inputs(task))) == [len(data)]
             claim = Claim(1, frame, bytes(48), is_compressed=True)
             outputs = decode_claim_outputs(claim, request_count=1, max_size_bytes=len(data))
             assert outputs is None or len(outputs[0]) <= len(data)

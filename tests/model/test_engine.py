@@ -105,7 +105,7 @@ def test_no_buffer_type_triggers_compilation(engine):
             memoryview(data).cast("I"),
         ]
         outputs = engine.run_segment(5, views)
-    assert outputs == engine.run_segment(5, [data]) * len(views)
+    assert outputs == [*engine.run_segment(5, [data])] * len(views)
     assert recorder.buffer == []
 
 

@@ -179,15 +179,6 @@ def start_member(cluster):
     return machine
 
 
-def test_final_status_has_no_use_count_that_an_earlier_release_would_sign():
-    with SimulatedCluster(gateway_count=3) as cluster:
-        machine = start_member(cluster)
-        updates = cluster.loop.record_messages(MembershipUpdate, "gateway-0")
-        leave_network(cluster, machine)
-        cluster.loop.run_for(1)
-        assert {update.use_count for update in updates if update.status == "left"} == {0}
-
-
 def test_stale_gateway_does_not_lower_the_stored_use_count():
     def report_stale_status(source, destination, update):
         return [MembershipUpdate("active") if source.name == "gateway-1" else update]

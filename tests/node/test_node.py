@@ -1,11 +1,15 @@
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation.sockets import read_message_type
+from venire.model.architecture import ACTIVATION_SIZE_BYTES
 from venire.node.node import MembershipEndedError
 from venire.node.signals import LEAVE_SIGNAL, STATUS_SIGNAL
 from venire.node.status import read_status
 from venire.protocol.entries import encode_record
-from venire.protocol.messages import Claim, CompressedTask, Decline, Ready, Task, Vote
+from venire.protocol.messages import Claim, Decline, Ready, Task, Vote
 
 
 @pytest.mark.parametrize("is_expired", [False, True])
@@ -103,13 +107,11 @@ def test_revoked_node_exits_with_the_reason(cluster):
 
 
 def test_tasks_and_claims_are_compressed(cluster, clients):
-    def record_message(source, destination, message):
-        messages.append(message)
-        return [message]
+    def record_frame(source, destination, frame):
+        sizes[read_message_type(frame)].append(len(frame))
+        return [(frame, 0.0)]
 
-    messages = []
-    for message_type in (CompressedTask, Claim):
-        cluster.loop.intercept_messages(message_type, record_message)
+    sizes = defaultdict(list)
+    cluster.loop.frame_filters.append(record_frame)
     assert clients.wait_for_service(timeout_s=1)
-    assert {type(message) for message in messages} == {CompressedTask, Claim}
-    assert all(message.is_compressed for message in messages if isinstance(message, Claim))
+    assert max(max(sizes["Task"]), max(sizes["Claim"])) < ACTIVATION_SIZE_BYTES

@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import msgspec
 
 from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop
-from venire.protocol.messages import CompressedTask, Task
-from venire.transport.compression import compress_task, decompress_task
+from venire.protocol.messages import Task
+from venire.transport.compression import compress_inputs, decompress_inputs
 from venire.transport.dialing import parse_address
 from venire.transport.messaging import encode_message
 from venire.transport.tls import format_identity
@@ -29,7 +29,10 @@ def _split_frames(data):
 
 def read_message_type(frame):
     """Return the tag of the framed MessagePack array, without decoding the other fields."""
-    return frame[6 : 6 + (frame[5] & 0x1F)].decode("latin-1") if len(frame) > 5 else ""
+    start = 7 if frame[4:5] == b"\xdc" else 5  # An array of over 15 items has a longer header.
+    if len(frame) <= start:
+        return ""
+    return frame[start + 1 : start + 1 + (frame[start] & 0x1F)].decode("latin-1")
 
 
 class Endpoint(asyncio.Transport):
@@ -179,12 +182,15 @@ class NetworkLoop(SimulatedLoop):
         """Replace each such message with the list `rewrite(source, destination, message)`."""
 
         def filter_frame(source, destination, frame):
-            wire_type = CompressedTask if message_type is Task else message_type
-            if read_message_type(frame) != wire_type.__name__:
+            if read_message_type(frame) != message_type.__name__:
                 return [(frame, 0.0)]
-            message = msgspec.msgpack.decode(frame[4:], type=wire_type)
+            message = msgspec.msgpack.decode(frame[4:], type=message_type)
             if message_type is Task:
-                items = map(compress_task, rewrite(source, destination, decompress_task(message)))
+                inputs = tuple(decompress_inputs(message))
+                task = msgspec.structs.replace(
+                    message, inputs=inputs, input_sizes=(), compressed_inputs=b""
+                )
+                items = map(compress_inputs, rewrite(source, destination, task))
             else:
                 items = rewrite(source, destination, message)
             return [(encode_message(item), 0.0) for item in items]

@@ -1,12 +1,15 @@
+import msgspec
 import pytest
 import zstandard
+from msgspec.structs import replace
 
-from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, CompressedTask, Task
+from venire.protocol.messages import MAX_TASK_SIZE_BYTES, Claim, Task
 from venire.transport.compression import (
     compress_claim,
-    compress_task,
+    compress_inputs,
     decode_claim_outputs,
-    decompress_task,
+    decode_task,
+    decompress_inputs,
 )
 from venire.transport.messaging import PeerError
 
@@ -22,17 +25,37 @@ TASK = Task(
 )
 
 
-def test_task_survives_compression():
-    message = compress_task(TASK)
-    assert len(message.data) < len(TASK.inputs[0])
-    assert decompress_task(message) == TASK
+ENCODED_TASK = msgspec.msgpack.encode(TASK)
+
+
+@pytest.mark.parametrize("inputs", [TASK.inputs * 3, (b"", *TASK.inputs, b"text")])
+def test_inputs_survive_compression(inputs):
+    task = compress_inputs(replace(TASK, inputs=inputs))
+    assert len(msgspec.msgpack.encode(task)) < len(TASK.inputs[0])
+    assert tuple(decompress_inputs(task)) == inputs
+
+
+def test_message_that_fits_one_packet_is_not_compressed():
+    task, claim = replace(TASK, inputs=(bytes(500),)), Claim(1, bytes(500), bytes(48))
+    assert (compress_inputs(task), compress_claim(claim)) == (task, claim)
+
+
+def test_task_of_link_version_3_is_read():
+    data = msgspec.msgpack.encode(msgspec.msgpack.decode(ENCODED_TASK)[:13])
+    assert decode_task(zstandard.compress(data), is_compressed=True) == TASK
+
+
+@pytest.mark.parametrize("sizes", [(1535,), (1537,), (1536, 1536)])
+def test_inputs_whose_sizes_do_not_fit_are_rejected(sizes):
+    with pytest.raises(PeerError, match="hold 1536 bytes"):
+        decompress_inputs(replace(compress_inputs(TASK), input_sizes=sizes))
 
 
 @pytest.mark.parametrize(
     ("data", "expected_error"),
     [
         pytest.param(b"", "malformed", id="empty"),
-        pytest.param(compress_task(TASK).data[:-1], "malformed", id="truncated"),
+        pytest.param(zstandard.compress(ENCODED_TASK)[:-1], "malformed", id="truncated"),
         pytest.param(zstandard.compress(b"text"), "malformed", id="not_a_task"),
         pytest.param(zstandard.compress(bytes(MAX_TASK_SIZE_BYTES + 1)), "at most", id="large"),
         pytest.param(
@@ -44,7 +67,9 @@ def test_task_survives_compression():
 )
 def test_invalid_compressed_task_is_rejected(data, expected_error):
     with pytest.raises(PeerError, match=expected_error):
-        decompress_task(CompressedTask(data))
+        decode_task(data, is_compressed=True)
+    with pytest.raises(PeerError):
+        decompress_inputs(replace(TASK, input_sizes=(1536,), compressed_inputs=data))
 
 
 @pytest.mark.parametrize("size_difference", [-1, 0, 1])

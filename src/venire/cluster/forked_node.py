@@ -29,10 +29,10 @@ from venire.protocol.committee import Draw
 from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.invitation import Invitation
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.messages import Claim, CompressedTask, Task
+from venire.protocol.messages import Claim, Task
 from venire.runtime import tune_garbage_collector
 from venire.transport.authority import create_authority
-from venire.transport.compression import compress_claim, compress_task, decompress_task
+from venire.transport.compression import compress_claim, compress_inputs
 from venire.transport.tls import create_anonymous_client_context
 
 
@@ -76,9 +76,9 @@ def _encode_sample_task(draw: Draw | None) -> bytes:
         segment_count=SEGMENT_COUNT,
         draw=draw,
         keyed_salts=(2 * ZERO_HASH,),
-        inputs=(b"sample",),
+        inputs=(b"sample " * 200,),
     )
-    return msgspec.msgpack.encode(compress_task(task))
+    return msgspec.msgpack.encode(compress_inputs(task))
 
 
 def copy_task_pages() -> None:
@@ -87,8 +87,7 @@ def copy_task_pages() -> None:
     A node that is not a fork has no such faults.
     """
     for draw in (None, Draw(ZERO_HASH, bytes(48))):
-        message = Session.decoder.decode(_encode_sample_task(draw))
-        task = decompress_task(cast(CompressedTask, message))
+        task = cast(Task, Session.decoder.decode(_encode_sample_task(draw)))
         result = run_task(load_shipped_engine()[1], task)
         reply = sign_result(task, result, network_id=ZERO_HASH, secret_key=1)
         msgspec.msgpack.encode(compress_claim(reply) if isinstance(reply, Claim) else reply)

@@ -7,7 +7,7 @@ from typing import Self
 
 from venire.model.architecture import ACTIVATION_SIZE_BYTES, EARLIER_ARITHMETIC_VERSION
 from venire.model.features import replace_typography
-from venire.model.interface import BaseEngine, split_buffer
+from venire.model.interface import BaseEngine
 from venire.model.kernels.backends import Backend, list_supported_backends
 from venire.model.kernels.embedding import compile_embedding_kernel
 from venire.model.kernels.head import compile_head_kernel
@@ -18,6 +18,7 @@ from venire.model.kernels.layout import (
     pack_head,
     pack_segments,
 )
+from venire.model.packing import PackedBytes, join_items
 from venire.model.segments import Footprint, SegmentCache
 from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
 from venire.model.weights import Model, Outline, Weights, derive_earlier_model
@@ -61,7 +62,7 @@ class Engine(BaseEngine):
         variant.model, variant.footprint = derive_earlier_model(self.model), Footprint()
         return [self, variant]
 
-    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> Sequence[bytes]:
         if segment_index == 0 and isinstance(self._network, TunedMixer):
             version = self.model.manifest.arithmetic_version
             inputs = [replace_typography(text, version) for text in inputs]
@@ -87,16 +88,16 @@ class TunedMixer:
         self._head = pack_head(weights)
         self._logits_size_bytes = weights.head_bias.nbytes
 
-    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> Sequence[bytes]:
         if segment_index == 0:
             activations = bytearray(len(inputs) * ACTIVATION_SIZE_BYTES)
             for index, text in enumerate(inputs):
                 self._embed_text(self._embeddings, text, activations, index)
         else:
-            activations = bytearray().join(inputs)
+            activations = bytearray(join_items(inputs))
         self._run_layers(self._segments[segment_index], activations)
         if segment_index < SEGMENT_COUNT - 1:
-            return split_buffer(activations, len(inputs))
+            return PackedBytes(activations, ACTIVATION_SIZE_BYTES)
         logits = bytearray(len(inputs) * self._logits_size_bytes)
         self._run_head(self._head, activations, logits)
-        return split_buffer(logits, len(inputs))
+        return PackedBytes(logits, self._logits_size_bytes)

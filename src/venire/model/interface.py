@@ -1,11 +1,11 @@
 """The interface that the reference engine and the tuned engine implement."""
 
-import struct
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import Self
 
 from venire.errors import VenireError
+from venire.model.packing import PackedBytes
 from venire.model.segments import Footprint
 from venire.model.weights import Model
 from venire.protocol.limits import SEGMENT_COUNT
@@ -26,14 +26,14 @@ class BaseEngine(ABC):
         # With cold CPU caches, asking the manifest again would cost more than the lookup.
         self._valid_sizes: set[int] = set()
 
-    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> Sequence[bytes]:
         """Return one output per input: a text for segment 0, and otherwise an activation.
 
         The result is defined for any bytes as a text, and for any activation of a valid size.
         """
         if not 0 <= segment_index < SEGMENT_COUNT:
             raise InvalidInputError(f"{segment_index=} must be between 0 and {SEGMENT_COUNT - 1}")
-        for data in inputs:
+        for data in inputs[:1] if type(inputs) is PackedBytes else inputs:
             # The kernels check no bounds, and another buffer type's length may not count bytes.
             if type(data) is not bytes:
                 return self.run_segment(segment_index, list(map(bytes, inputs)))
@@ -68,10 +68,5 @@ class BaseEngine(ABC):
         return values
 
     @abstractmethod
-    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
+    def _run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> Sequence[bytes]:
         """Run a segment on at least one validated input."""
-
-
-def split_buffer(buffer: bytes | bytearray, part_count: int) -> list[bytes]:
-    """Return `part_count` consecutive parts of equal size."""
-    return list(struct.unpack(f"{len(buffer) // part_count}s" * part_count, buffer))

@@ -41,9 +41,9 @@ def check_known_answers(engine: BaseEngine) -> None:
     inputs, cases = list(KNOWN_TEXTS), []
     # The reference finishes first, so its tensors are never in memory with the engine's segments.
     for segment_index in range(SEGMENT_COUNT):
-        expected = reference.run_segment(segment_index, inputs)
+        expected = list(reference.run_segment(segment_index, inputs))
         cases.append((inputs, expected))
         inputs = [*expected, *activations] if segment_index == 0 else expected
     for segment_index, (inputs, expected) in enumerate(cases):
-        if engine.run_segment(segment_index, inputs) != expected:
+        if list(engine.run_segment(segment_index, inputs)) != expected:
             raise KnownAnswerError(segment_index=segment_index)

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from venire.model.architecture import (
+    ACTIVATION_SIZE_BYTES,
     ARITHMETIC_VERSION,
     CHANNEL_COUNT,
     EXPAND_SHIFT,
@@ -24,7 +25,8 @@ from venire.model.architecture import (
     TOKEN_SHIFT,
 )
 from venire.model.features import extract_buckets
-from venire.model.interface import BaseEngine, split_buffer
+from venire.model.interface import BaseEngine
+from venire.model.packing import PackedBytes
 from venire.model.tensors import Tensor, multiply_matrices
 from venire.model.transformer.reference import ReferenceEncoder
 from venire.model.weights import Model, Weights
@@ -106,7 +108,7 @@ class ReferenceMixer:
         for offset in range(LAYERS_PER_SEGMENT):
             state = run_layer(weights, segment_index * LAYERS_PER_SEGMENT + offset, state)
         if segment_index < SEGMENT_COUNT - 1:
-            return split_buffer(encode_state(state), len(inputs))
+            return list(PackedBytes(encode_state(state), ACTIVATION_SIZE_BYTES))
         logits = apply_linear(state.sum(axis=1), weights.head_weights, weights.head_bias)
         return list(map(encode_logits, logits.tolist()))
 

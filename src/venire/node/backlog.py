@@ -176,7 +176,7 @@ class Backlog(Generic[PeerType]):
             task,
             speed,
             list_cumulative_macs(speed.manifest, task),
-            sum(map(len, task.inputs)),
+            len(task.compressed_inputs) + sum(map(len, task.inputs)),
             now_ms - age_ms,
             now_ms + task.acknowledgement_threshold_ms,
         )
@@ -227,7 +227,11 @@ class Backlog(Generic[PeerType]):
         return job if is_complete and not job.is_cancelled else None
 
     def _cut_step(self, job: Job[PeerType], now_ms: float) -> Step[PeerType]:
-        costs, start, request_count = job.cumulative_macs, job.started_count, len(job.task.inputs)
+        costs, start, request_count = (
+            job.cumulative_macs,
+            job.started_count,
+            len(job.task.keyed_salts),
+        )
         # By the best speed, or a busy machine would spend more of its time between steps.
         max_cost = costs[start] + self._step_ms / job.speed.best_ms_per_mac
         end = start - start % request_count + request_count

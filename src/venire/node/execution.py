@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
+from venire.model.packing import concatenate_batches, find_item_size, join_items
 from venire.node.hashing import compute_activation_root
 from venire.protocol import bls
 from venire.protocol.encoding import HASH_SIZE_BYTES
@@ -12,6 +13,7 @@ from venire.protocol.evidence import Execution
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
 from venire.protocol.requests import build_input_tree, compute_input_commitment
+from venire.transport.compression import decompress_inputs
 
 
 class InvalidTaskError(VenireError):
@@ -34,19 +36,25 @@ class TaskRun:
         self.outputs: list[Sequence[bytes]] = []
         self._task = task
         self._segment_index = task.input_segment_index
-        self._inputs: Sequence[bytes] = task.inputs
-        self._partial_outputs: list[bytes] = []
+        self._inputs: Sequence[bytes] | None = None
+        self._batches: list[Sequence[bytes]] = []  # The present segment's outputs, by step.
+        self._finished_count = 0
 
     def run_executions(self, execution_count: int) -> None:
         """Run the present segment for the next `execution_count` requests."""
-        task, index, outputs = self._task, self._segment_index, self._partial_outputs
-        if index == task.segment_index and not outputs:
-            self.roots.append(compute_root(index, task.keyed_salts, self._inputs))
-        inputs = self._inputs[len(outputs) : len(outputs) + execution_count]
-        outputs += self.engine.run_segment(index, inputs)
-        if len(outputs) < len(self._inputs):
+        task, index, start = self._task, self._segment_index, self._finished_count
+        if (inputs := self._inputs) is None:
+            inputs = self._inputs = decompress_inputs(task)
+        if index == task.segment_index and start == 0:
+            self.roots.append(compute_root(index, task.keyed_salts, inputs))
+        if execution_count < len(task.keyed_salts):
+            inputs = inputs[start : start + execution_count]
+        self._batches.append(self.engine.run_segment(index, inputs))
+        self._finished_count = (start + execution_count) % len(task.keyed_salts)
+        if self._finished_count:
             return
-        self._segment_index, self._inputs, self._partial_outputs = index + 1, outputs, []
+        outputs = concatenate_batches(self._batches)
+        self._segment_index, self._inputs, self._batches = index + 1, outputs, []
         if index >= task.segment_index:
             self.roots.append(compute_root(index + 1, task.keyed_salts, outputs))
             self.outputs.append(outputs)
@@ -57,7 +65,7 @@ def run_task(engine: BaseEngine, task: Task) -> TaskResult:
     check_inputs(task)
     run = TaskRun(engine, task)
     while len(run.outputs) < task.segment_count:
-        run.run_executions(len(task.inputs))
+        run.run_executions(len(task.keyed_salts))
     return TaskResult(run.roots, run.outputs)
 
 
@@ -109,14 +117,13 @@ def build_reply(
         )
     signatures = [sign_roots(index, index + 1) for index in range(segment_count)]
     returned_outputs = result.outputs if task.returns_inner_outputs else result.outputs[-1:]
-    outputs = [output for segment_outputs in returned_outputs for output in segment_outputs]
-    sizes = tuple(map(len, outputs))
+    outputs = concatenate_batches(returned_outputs)
     return Claim(
         task.task_id,
-        b"".join(outputs),
+        bytes(join_items(outputs)),
         signatures[-1],
         roots[0],
-        output_sizes=sizes if len(set(sizes)) > 1 else (),
+        output_sizes=tuple(map(len, outputs)) if find_item_size(outputs) is None else (),
         inner_roots=tuple(roots[1:-1]),
         inner_signatures=tuple(signatures[:-1]),
         duration_ms=result.duration_ms,
@@ -125,11 +132,11 @@ def build_reply(
 
 
 def check_inputs(task: Task) -> None:
-    inputs, request_count = task.inputs, len(task.keyed_salts)
+    sizes, request_count = task.list_input_sizes(), len(task.keyed_salts)
     if not (
         task.input_segment_index <= task.segment_index <= SEGMENT_COUNT - task.segment_count
-        and len(inputs) == request_count
-        and (task.input_segment_index > 0 or max(map(len, inputs)) <= MAX_TEXT_SIZE_BYTES)
+        and len(sizes) == request_count
+        and (task.input_segment_index > 0 or max(sizes) <= MAX_TEXT_SIZE_BYTES)
     ):
         raise InvalidTaskError(
             f"the inputs do not fit segment_index={task.segment_index}, "

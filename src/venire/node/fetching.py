@@ -167,8 +167,7 @@ class BlobFetch:
             for index, url in enumerate(self._urls)
             if index not in self._stripes or self._session.late_counts[url] >= _MAX_LATE_COUNT
         )
-        # A gateway of 0.2.0 sends no stripes, and attributes every report to the first cache.
-        if missed and not self._has_reported and (self._reference.stripe_digests or missed[0] == 0):
+        if missed and not self._has_reported:
             self._has_reported = True
             self._session.send_message(CacheMiss(self._reference.digest, missed))
 

@@ -22,6 +22,7 @@ from venire.model.kernels.compiler import (
 )
 from venire.model.kernels.target import detect_target_features
 from venire.model.kernels.vectors import INT32, LANE_COUNT, VECTOR, VectorBuilder
+from venire.model.packing import find_item_size, join_items
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
 from venire.protocol.requests import build_activation_tree
 
@@ -203,7 +204,7 @@ def _run_kernel(
     if len(salts) != leaf_count * _KEYED_SALT_SIZE_BYTES:
         raise ValueError(f"keyed_salts holds {len(salts)} bytes for {leaf_count=}")
     digests = bytearray((leaf_count + LANE_COUNT) * HASH_SIZE_BYTES)
-    kernel(_LEAF_TAG, _NODE_TAG, salts, b"".join(activations), digests)
+    kernel(_LEAF_TAG, _NODE_TAG, salts, join_items(activations), digests)
     return bytes(digests[:HASH_SIZE_BYTES])
 
 
@@ -222,7 +223,7 @@ def compile_hash_kernel() -> Callable[..., None] | None:
 def compute_activation_root(keyed_salts: Sequence[bytes], activations: Sequence[bytes]) -> bytes:
     if (
         len(activations) >= _MIN_LEAF_COUNT
-        and len(set(map(len, activations))) == 1
+        and find_item_size(activations) is not None
         and (kernel := compile_hash_kernel())
     ):
         return _run_kernel(kernel, keyed_salts, activations)

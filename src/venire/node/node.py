@@ -35,7 +35,7 @@ from venire.protocol.policy_proof import verify_absence
 from venire.transport.blob_client import BlobClient
 from venire.transport.blob_server import BlobConnection, BlobServer
 from venire.transport.blobs import CacheDescription, format_blob_path
-from venire.transport.compression import decompress_task
+from venire.transport.compression import decode_task
 from venire.transport.dialing import DialerSet, maintain_connection
 from venire.transport.revocation import RevocationSet
 from venire.transport.tls import create_anonymous_client_context, format_identity
@@ -191,8 +191,10 @@ class Node:
 
     def handle_message(self, session: Session, message: messages.GatewayMessage) -> None:
         match message:
+            case messages.Task():
+                self.handle_task(session, message)
             case messages.CompressedTask():
-                self.handle_task(session, decompress_task(message))
+                self.handle_task(session, decode_task(message.data, is_compressed=True))
             case messages.CachedTask():
                 self.handle_cached_task(session, message)
             case messages.CancelTask():
@@ -259,7 +261,7 @@ class Node:
                 session.send_message(messages.FetchTask(message.task_id))
                 return
             task = replace(
-                decompress_task(messages.CompressedTask(data)),
+                decode_task(data, is_compressed=message.is_compressed),
                 task_id=message.task_id,
                 sent_ms=message.sent_ms,
                 ttl_ms=message.ttl_ms,

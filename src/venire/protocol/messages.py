@@ -32,14 +32,12 @@ from venire.protocol.limits import (
     SEGMENT_COUNT,
 )
 
-# A node states its version in Hello. Version 2 is that of 0.2.0, 3 added stripes and streams,
-# and 4 acknowledgements and cancellations.
+# A node states its version in Hello, and a gateway refuses a lower one. A node also serves the
+# gateways of the previous version, so nodes are upgraded first.
 LINK_VERSION: Final = 4
-MIN_LINK_VERSION: Final = 2
-STRIPES_LINK_VERSION: Final = 3
 # 128 bytes per request for its key, its salt and lengths, and the other fields of a task or claim.
 MAX_METADATA_SIZE_BYTES: Final = 128 * MAX_BATCH_SIZE + 1024
-# Bounds every message of version 1, and every message but a task or a claim of version 2.
+# Bounds every message but a task or a claim.
 MAX_MESSAGE_SIZE_BYTES: Final = MAX_BATCH_TEXT_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
 # The inputs of a task or the outputs of a claim: 40 requests of 512 tokens for BERT-base. The
 # receiver of a larger message closes the connection.
@@ -47,7 +45,6 @@ MAX_TASK_DATA_SIZE_BYTES: Final = 16 * 1024 * 1024
 MAX_TASK_SIZE_BYTES: Final = MAX_TASK_DATA_SIZE_BYTES + MAX_METADATA_SIZE_BYTES
 # Per node, for all gateways together. Beyond it, the least recently used connection is closed.
 MAX_CACHE_CONNECTION_COUNT: Final = 128
-MAX_VERSION_2_CONNECTION_COUNT: Final = 96
 MAX_STRIPE_COUNT: Final = 16
 # A larger stripe is sent only on request, which bounds what a cache can make a node buffer.
 MAX_FORWARDED_SIZE_BYTES: Final = 64 * 1024
@@ -60,6 +57,7 @@ MAX_DURATION_MS: Final = 1e9
 Duration: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_DURATION_MS)]
 Speed: TypeAlias = Annotated[float, Meta(gt=0, le=1e18)]
 KeyedSalt: TypeAlias = Annotated[bytes, Meta(min_length=64, max_length=64)]
+InputSize: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_TASK_DATA_SIZE_BYTES)]
 InnerRoots: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=SEGMENT_COUNT - 1)]
 NodeStatus: TypeAlias = Literal["joining", "active", "suspended", "left", "evicted", "rejected"]
 FINAL_STATUSES: Final = ("left", "evicted", "rejected")
@@ -115,7 +113,7 @@ class BlobReference(Struct, frozen=True, array_like=True, kw_only=True, gc=False
     key: Hash  # For AES-256-GCM with a zero nonce.
     digest: Hash  # The SHA-256 of the ciphertext.
     size_bytes: Annotated[int, Meta(ge=1, le=2 * MAX_TASK_SIZE_BYTES)]
-    # Into the latest CacheList. A node asks all at once. One of version 2 asks up to 8 in order.
+    # Into the latest CacheList. A node asks all at once.
     cache_indices: Annotated[tuple[Uint, ...], Meta(min_length=1, max_length=MAX_STRIPE_COUNT)]
     # For the node's timeout: the caches' distance from the gateway, and their expected backlog.
     round_trip_ms: Uint
@@ -154,7 +152,7 @@ class CacheMiss(Message, frozen=True):
     """Some caches of a reference failed, or timed out."""
 
     digest: Hash
-    # Into the reference's `cache_indices`. A node of version 2 reports only the first.
+    # Into the reference's `cache_indices`.
     stripe_indices: Annotated[tuple[Uint, ...], Meta(max_length=MAX_STRIPE_COUNT)] = (0,)
 
 
@@ -194,8 +192,7 @@ class MembershipUpdate(Message, frozen=True):
     policy_proof: bytes = b""
     # The `keys_by_index` of that proof's epoch, if the status is final and a `Depart` needs them.
     roster: tuple[bytes, ...] = ()
-    # In a final status: what a later `Rejoin` must sign. A node of 0.3.0 would sign a leave for it
-    # if it were in `use_count`.
+    # In a final status: what a later `Rejoin` must sign. `use_count` is then 0.
     next_use_count: Uint = 0
 
 
@@ -234,14 +231,22 @@ class Task(Message, frozen=True, kw_only=True):
     deadline_ms: Uint = 0
     # A node sends no Acknowledgement while it expects to reply within this time of the arrival.
     acknowledgement_threshold_ms: Uint = 0
+    # If there are sizes, `inputs` is empty, and this is one Zstandard frame of their concatenation.
+    input_sizes: Annotated[tuple[InputSize, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
+    compressed_inputs: bytes = b""
+
+    def list_input_sizes(self) -> tuple[int, ...]:
+        return self.input_sizes or tuple(map(len, self.inputs))
 
 
 class CompressedTask(Message, frozen=True):
+    """How a gateway of link version 3 sends a task."""
+
     data: bytes  # One Zstandard frame of an encoded Task, with its content size.
 
 
 class CachedTask(Message, frozen=True):
-    """The blob holds a compressed Task. The other fields replace those of that Task."""
+    """The blob holds an encoded Task. The other fields replace those of that Task."""
 
     task_id: Uint
     sent_ms: float
@@ -250,6 +255,7 @@ class CachedTask(Message, frozen=True):
     reference: BlobReference
     deadline_ms: Uint = 0
     acknowledgement_threshold_ms: Uint = 0
+    is_compressed: bool = True  # Whether the blob is a CompressedTask's `data`, as in version 3.
 
 
 class CancelTask(Message, frozen=True):
@@ -314,6 +320,7 @@ GatewayMessage: TypeAlias = (
     | Directory
     | ModelChunk
     | MembershipUpdate
+    | Task
     | CompressedTask
     | CachedTask
     | CancelTask

@@ -18,21 +18,21 @@ def list_cumulative_macs(manifest: ModelManifest, task: Task) -> Sequence[int]:
 
     An execution is one segment of one request. They are ordered by segment, and then by request.
     """
-    inputs, profile = task.inputs, manifest.profile
+    sizes, profile = task.list_input_sizes(), manifest.profile
     segment_count = task.segment_index + task.segment_count - task.input_segment_index
     has_texts = task.input_segment_index == 0
     if profile is None:
         cost = manifest.compute_max_segment_macs(0)
         if not has_texts:
-            return range(0, cost * len(inputs) * segment_count + 1, cost)
-        costs = [cost] * len(inputs)
+            return range(0, cost * len(sizes) * segment_count + 1, cost)
+        costs = [cost] * len(sizes)
     elif has_texts:
-        costs = [manifest.estimate_segment_macs(len(text)) for text in inputs]
+        costs = list(map(manifest.estimate_segment_macs, sizes))
     else:
-        token_counts = [len(data) // profile.activation_bytes_per_token for data in inputs]
+        token_counts = [size // profile.activation_bytes_per_token for size in sizes]
         # A text of n bytes has at most n tokens besides the control tokens.
         text_sizes = [max(count - CONTROL_TOKEN_COUNT, 0) for count in token_counts]
         costs = list(map(manifest.compute_max_segment_macs, text_sizes))
     byte_macs = _MACS_PER_TEXT_BYTE * has_texts
-    first_costs = [cost + byte_macs * len(data) for cost, data in zip(costs, inputs, strict=True)]
+    first_costs = [cost + byte_macs * size for cost, size in zip(costs, sizes, strict=True)]
     return list(accumulate(first_costs + costs * (segment_count - 1), initial=0))

@@ -58,6 +58,7 @@ class Cache:
     idle_time_s: float = 0.0  # When it will have served every reference to it.
     suspended_until_s: float = 0.0  # While the reports on a failed blob are outstanding.
     saturated_until_s: float = 0.0  # Until then, no model chunk waits for it.
+    evidence: float = 0.0  # That it fails its nodes: see `Publication.compute_evidence`.
     backoff_s: float = 0.0
     excluded_until_s: float = 0.0
 
@@ -145,8 +146,6 @@ class CachePool:
     def exclude_cache(self, cache: Cache) -> None:
         """The back-off grows fourfold, after the time since the last one has been deducted."""
         now_s = time.monotonic()
-        if cache.excluded_until_s > now_s:
-            return
         backoff_s = 4 * (cache.backoff_s - (now_s - cache.excluded_until_s))
         cache.backoff_s = min(max(backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
         cache.excluded_until_s = now_s + cache.backoff_s

@@ -21,7 +21,6 @@ class Link:
     link_id: int
     join: Join
     round_trip_ms: float
-    version: int = messages.LINK_VERSION
     is_open: bool = True
     model_ids: tuple[bytes, ...] = ()
     macs_per_ms: dict[bytes, float] = field(default_factory=dict)  # As stated, by model ID.
@@ -68,7 +67,7 @@ class RelayConnection(ChildConnection[RelayEvents]):
         for link_id, node_message in message:
             if isinstance(node_message, LinkOpened):
                 hello, round_trip_ms = node_message.hello, node_message.round_trip_ms
-                self._links[link_id] = Link(self, link_id, hello.join, round_trip_ms, hello.version)
+                self._links[link_id] = Link(self, link_id, hello.join, round_trip_ms)
                 node_message = hello
             link = self._links.pop(link_id) if node_message is None else self._links[link_id]
             events.append((link, node_message))

@@ -92,7 +92,7 @@ class ModelServer:
             ]
             cache = min(caches, key=lambda cache: cache.idle_time_s, default=None)
             if cache and cache.idle_time_s <= now_s + _POLL_INTERVAL_S:
-                reference = self._publisher.build_reference(publication, [cache], [link])
+                reference = self._publisher.build_reference(publication, cache, link)
                 deliver_message(ModelChunk(b"", reference), [link])
                 return True
             delay_s = (self._poll_count - self._queues[query][link]) * _POLL_INTERVAL_S

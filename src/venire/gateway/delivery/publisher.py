@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from venire.gateway.config import GatewayConfig
 from venire.gateway.delivery.caches import Cache, CachePool
 from venire.gateway.delivery.links import Link, deliver_message
+from venire.protocol.limits import DISHONEST_DIVISOR
 from venire.protocol.messages import MAX_STRIPE_COUNT, BlobReference, CacheMiss, StoreBlob
 from venire.runtime import BackgroundTasks, run_together
 from venire.transport.blob_client import BlobClient
@@ -28,9 +29,13 @@ from venire.transport.stripes import encode_stripes
 
 # This many of a task's caches can fail without delaying a checker: journal/caches.md.
 SPARE_CACHE_COUNT: Final = 3
-# A cache has failed if half of a blob's recipients say so, which a dishonest fifth cannot fake
-# unless the recipients are few.
+# A cache has failed a blob if half of its recipients, and at least this many, say so.
 _MIN_MISS_COUNT: Final = 5
+# A draw can make a dishonest fifth half of a blob's recipients, so a cache is excluded only once
+# the evidence of its failures sums to this: a chance of 2e-9. All of 13 recipients suffice for it.
+# Each further blob on the cache deducts a part, so rare bad draws never add up.
+_EXCLUSION_EVIDENCE: Final = 20.0
+_EVIDENCE_PER_BLOB: Final = 1.0
 # A checker's report on an incomplete blob follows its fallback within this many fetch timeouts.
 _REPORT_TIMEOUT_COUNT: Final = 4
 # Each site of a CDN pulls a blob. The bound keeps a dishonest checker from draining the uplink.
@@ -47,8 +52,6 @@ class Publication:
     data_stripe_count: int
     # Whether a beacon draws the recipients. Nodes that select themselves can exclude no cache.
     is_drawn: bool
-    # The checkers of its task, in all link versions and in the one that it serves.
-    checker_count: int = 0
     recipient_count: int = 0
     fallback_count: int = 0  # Of the checkers that have asked the gateway instead.
     # The caches that each node may still report, in the order of its reference.
@@ -59,10 +62,14 @@ class Publication:
     def has_failed(self, cache: Cache) -> bool:
         return self.miss_counts[cache] >= max(_MIN_MISS_COUNT, self.request_counts[cache] / 2)
 
-    def has_majority_against(self, cache: Cache) -> bool:
-        """Nodes choose their link version, so its reports are weighted by its share of checkers."""
-        weighted_count = self.miss_counts[cache] * self.recipient_count
-        return 2 * weighted_count >= self.request_counts[cache] * self.checker_count
+    def compute_evidence(self, cache: Cache) -> float:
+        """Return -ln of Chernoff's bound on the chance that dishonest nodes sent its reports."""
+        if not self.has_failed(cache):
+            return 0.0
+        count, miss_count = self.request_counts[cache], self.miss_counts[cache]
+        expected_count = count / DISHONEST_DIVISOR
+        terms = (miss_count, expected_count), (count - miss_count, count - expected_count)
+        return sum(actual * math.log(actual / expected) for actual, expected in terms if actual)
 
 
 def count_stripes(size_bytes: int) -> int:
@@ -123,6 +130,7 @@ class Publisher:
         )
         for cache, digest, stripe in zip(caches, publication.stripe_digests, stripes, strict=True):
             self._store_stripe(cache, StoreBlob(digest, stripe, math.ceil(1000 * ttl_s)))
+            cache.evidence = max(cache.evidence - _EVIDENCE_PER_BLOB * is_drawn, 0.0)
         self._publications[publication.digest] = publication
         asyncio.get_running_loop().call_later(ttl_s, self._publications.pop, publication.digest)
         return publication
@@ -135,29 +143,21 @@ class Publisher:
         holders = [cache for cache in caches if not publication.has_failed(cache)]
         return holders if len(holders) >= publication.data_stripe_count else []
 
-    def build_reference(
-        self, publication: Publication, caches: Sequence[Cache], links: Collection[Link]
-    ) -> BlobReference:
-        """Return a reference to whole copies. Nodes request, and may report, only `caches[0]`."""
-        return self._assign_caches(publication, caches, caches[:1], links, ())
+    def build_reference(self, publication: Publication, cache: Cache, link: Link) -> BlobReference:
+        """Return a reference to the whole copy that `cache` holds."""
+        return self._assign_caches(publication, [cache], [link], ())
 
     def build_striped_reference(
         self, publication: Publication, links: Collection[Link]
     ) -> BlobReference:
         caches, digests = publication.caches, tuple(publication.stripe_digests)
-        return self._assign_caches(publication, caches, caches, links, digests)
+        return self._assign_caches(publication, caches, links, digests)
 
     def handle_miss(self, link: Link, miss: CacheMiss) -> None:
         if publication := self._publications.get(miss.digest):
             for index, cache in enumerate(publication.assignments.pop(link, ())):
                 if index in miss.stripe_indices:
-                    publication.miss_counts[cache] += 1
-                    if (
-                        publication.is_drawn
-                        and publication.has_failed(cache)
-                        and publication.has_majority_against(cache)
-                    ):
-                        self.pool.exclude_cache(cache)
+                    self._record_miss(publication, cache)
 
     def handle_fallback(self, publication: Publication, timeout_ms: float) -> None:
         """Once most checkers have fallen back, name none of its caches until they have reported.
@@ -165,24 +165,32 @@ class Publisher:
         That adds no back-off, because the uplink or the checkers may have been slow.
         """
         publication.fallback_count += 1
-        if publication.fallback_count == max(_MIN_MISS_COUNT, publication.checker_count // 2 + 1):
+        if publication.fallback_count == max(_MIN_MISS_COUNT, publication.recipient_count // 2 + 1):
             end_s = time.monotonic() + _REPORT_TIMEOUT_COUNT * timeout_ms / 1000
             for cache in publication.caches:
                 cache.suspended_until_s = end_s
+
+    def _record_miss(self, publication: Publication, cache: Cache) -> None:
+        previous_evidence = publication.compute_evidence(cache)
+        publication.miss_counts[cache] += 1
+        if publication.is_drawn and cache.excluded_until_s <= time.monotonic():
+            cache.evidence += publication.compute_evidence(cache) - previous_evidence
+            if cache.evidence >= _EXCLUSION_EVIDENCE:
+                cache.evidence = 0.0
+                self.pool.exclude_cache(cache)
 
     def _assign_caches(
         self,
         publication: Publication,
         caches: Sequence[Cache],
-        requested_caches: Sequence[Cache],
         links: Collection[Link],
         stripe_digests: tuple[bytes, ...],
     ) -> BlobReference:
-        publication.assignments.update(dict.fromkeys(links, requested_caches))
-        for cache in requested_caches:
+        publication.assignments.update(dict.fromkeys(links, caches))
+        for cache in caches:
             publication.request_counts[cache] += len(links)
             cache.reserve_time(len(links) * publication.size_bytes / publication.data_stripe_count)
-        idle_time_s = max(cache.idle_time_s for cache in requested_caches)
+        idle_time_s = max(cache.idle_time_s for cache in caches)
         return BlobReference(
             key=publication.key,
             digest=publication.digest,

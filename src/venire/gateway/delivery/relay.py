@@ -203,8 +203,15 @@ class _NodeLink(MessageConnection[NodeMessage], AnonymousConnection):
         if self._has_sent_hello:
             raise PeerError("the node sent a second Hello")
         self._has_sent_hello = True
-        if hello.version < messages.MIN_LINK_VERSION:
-            raise PeerError(f"the node has link version {hello.version}, and must be upgraded")
+        if hello.version < messages.LINK_VERSION:
+            reason = (
+                f"this node has link version {hello.version}, and the gateway needs "
+                f"{messages.LINK_VERSION}: upgrade venire, and start the node again"
+            )
+            logger.info("refusing an outdated node", extra={"error": reason})
+            self.send_message(messages.MembershipUpdate("rejected", reason))
+            self.close()
+            return
         self._revocations_digest = hello.revocations_digest
         relay = self._relay
         message = self._challenge.compute_message(relay.network_id, relay.config.name)

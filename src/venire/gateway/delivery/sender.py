@@ -3,9 +3,10 @@
 import asyncio
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Final, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from venire.clock import read_clock_ms
@@ -23,15 +24,17 @@ from venire.gateway.delivery.subscriptions import Subscriptions
 from venire.protocol import messages
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
-from venire.protocol.messages import STRIPES_LINK_VERSION, BlobReference, Task
+from venire.protocol.messages import Task
 from venire.runtime import run_together
 from venire.transport.blobs import compute_fetch_timeout_ms
-from venire.transport.compression import compress_task
+from venire.transport.compression import compress_inputs
 from venire.transport.messaging import encode_message
 from venire.transport.rates import BYTES_PER_MBIT, TokenBucket
 
 # A smaller task fits one packet, as its reference would.
 _MIN_BLOB_SIZE_BYTES: Final = 1024
+# Inputs that are sent again later belong to a model for which compression costs little.
+_COMPRESSION_REUSE_TIME_S: Final = 2.0
 
 
 class Delivery(NamedTuple):
@@ -53,8 +56,7 @@ class _TaskBlob:
 
     data: bytes
     is_within_budget: bool
-    # By whether it is striped. Nodes of 0.2.0 need whole copies.
-    publications: dict[bool, Publication] = field(default_factory=dict)
+    publication: Publication | None = None
 
 
 class TaskSender:
@@ -73,7 +75,8 @@ class TaskSender:
         # By task ID: the task that each node may still fetch from the gateway, once.
         self._fallbacks: dict[int, dict[Link, _Fallback]] = {}
         self._subscriptions = Subscriptions(self._pool)
-        self._was_striped = True  # Whether most nodes of the latest committee took stripes.
+        # By the `id` of `inputs`, which each entry keeps alive.
+        self._compressed_tasks: dict[int, tuple[tuple[bytes, ...], Task]] = {}
         self._relays: set[RelayConnection] = set()
         self._counts = {
             "direct_tasks": 0,
@@ -110,32 +113,24 @@ class TaskSender:
     def prepare_inputs(self, task: Task, recipient_count: int) -> None:
         """Announce a task that will differ only in its ID, its times and its draw."""
         if self._epoch.policy.caches and recipient_count:
-            self._publish_inputs(task, recipient_count, is_striped=self._was_striped)
+            self._publish_inputs(self._compress_inputs(task), recipient_count)
 
     def send_task(self, task: Task, public_keys: Iterable[bytes]) -> Delivery:
         """Send `task` to those of `public_keys` that are connected."""
-        links = list(filter(None, map(self._links.get, public_keys)))
-        groups: dict[bool, list[Link]] = {True: [], False: []}
-        for link in filter(self._subscriptions.secrets.__contains__, links):
-            groups[link.version >= STRIPES_LINK_VERSION].append(link)
-        if task.draw:
-            self._was_striped = len(groups[True]) >= len(groups[False])
-        cached_links: set[Link] = set()
-        fallback_ms, round_trip_count = 0.0, 1
-        for is_striped, group in groups.items():
-            if group and (item := self._publish_inputs(task, len(group), is_striped=is_striped)):
-                cached_links.update(group)
-                item.checker_count += sum(map(len, groups.values()))
-                item.recipient_count += len(group)
-                if not (is_striped and self._subscriptions.forward_stripes(item, group)):
-                    round_trip_count = 2
-                for reference, recipients in self._build_references(item, group, is_striped):
-                    fallback = _Fallback(task, item, compute_fetch_timeout_ms(reference, 0))
-                    self._send_reference(fallback, reference, recipients)
-                    fallback_ms = max(fallback_ms, fallback.timeout_ms)
-        self._send_directly(task, [link for link in links if link not in cached_links])
+        task, links = (
+            self._compress_inputs(task),
+            list(filter(None, map(self._links.get, public_keys))),
+        )
+        secrets = self._subscriptions.secrets
+        cached_links = [link for link in links if link in secrets]
+        if not (cached_links and (publication := self._publish_inputs(task, len(cached_links)))):
+            self._send_directly(task, links)
+            return Delivery([], 0.0, 1)
+        is_forwarded = self._subscriptions.forward_stripes(publication, cached_links)
+        timeout_ms = self._send_reference(task, publication, cached_links)
+        self._send_directly(task, [link for link in links if link not in secrets])
         cached_keys = [link.join.public_key for link in cached_links]
-        return Delivery(cached_keys, fallback_ms, round_trip_count)
+        return Delivery(cached_keys, timeout_ms, 1 if is_forwarded else 2)
 
     def cancel_task(self, task_id: int, public_keys: Iterable[bytes]) -> None:
         links = filter(None, map(self._links.get, public_keys))
@@ -172,8 +167,22 @@ class TaskSender:
         self._pool.set_urls(policy.caches, gateway_index=gateway_index, gateway_count=len(names))
         # A stripe on a cache that is no longer listed has no index.
         for blob in self._blobs.values():
-            blob.publications.clear()
+            blob.publication = None
         self._subscriptions.set_urls(policy.caches, self._links.values())
+
+    def _compress_inputs(self, task: Task) -> Task:
+        """A stage's workers and checkers get the same tuple of inputs, which is compressed once."""
+        if (key := id(task.inputs)) not in self._compressed_tasks:
+            self._compressed_tasks[key] = task.inputs, compress_inputs(task)
+            loop = asyncio.get_running_loop()
+            loop.call_later(_COMPRESSION_REUSE_TIME_S, self._compressed_tasks.pop, key)
+        _, sent = self._compressed_tasks[key]
+        return replace(
+            task,
+            inputs=sent.inputs,
+            input_sizes=sent.input_sizes,
+            compressed_inputs=sent.compressed_inputs,
+        )
 
     def _send_fallback(self, fallback: _Fallback, link: Link) -> None:
         task, now_ms = fallback.task, read_clock_ms()
@@ -186,7 +195,7 @@ class TaskSender:
 
     def _send_directly(self, task: Task, links: Sequence[Link]) -> None:
         if links:
-            self._deliver_task(task, compress_task(task), links)
+            self._deliver_task(task, task, links)
             self._counts["direct_tasks"] += len(links)
 
     def _deliver_task(self, task: Task, message: messages.Message, links: Sequence[Link]) -> None:
@@ -206,10 +215,11 @@ class TaskSender:
         )
         return min(size_bytes + messages.MAX_METADATA_SIZE_BYTES, messages.MAX_TASK_SIZE_BYTES)
 
-    def _send_reference(
-        self, fallback: _Fallback, reference: BlobReference, links: Sequence[Link]
-    ) -> None:
-        task = fallback.task
+    def _send_reference(self, task: Task, publication: Publication, links: Sequence[Link]) -> float:
+        """Return the timeout of the nodes' fetch."""
+        publication.recipient_count += len(links)
+        reference = self._publisher.build_striped_reference(publication, links)
+        fallback = _Fallback(task, publication, compute_fetch_timeout_ms(reference, 0))
         message = messages.CachedTask(
             task.task_id,
             task.sent_ms,
@@ -218,6 +228,7 @@ class TaskSender:
             reference,
             task.deadline_ms,
             task.acknowledgement_threshold_ms,
+            is_compressed=False,
         )
         self._deliver_task(task, message, links)
         if task.task_id not in self._fallbacks:
@@ -225,21 +236,9 @@ class TaskSender:
             loop.call_later(2 * task.ttl_ms / 1000, self._fallbacks.pop, task.task_id)
         self._fallbacks.setdefault(task.task_id, {}).update(dict.fromkeys(links, fallback))
         self._counts["cached_tasks"] += len(links)
+        return fallback.timeout_ms
 
-    def _build_references(
-        self, publication: Publication, links: list[Link], is_striped: bool
-    ) -> list[tuple[BlobReference, list[Link]]]:
-        if is_striped:
-            return [(self._publisher.build_striped_reference(publication, links), links)]
-        caches, results = self._publisher.list_holders(publication), []
-        for index in range(len(caches)):
-            order, group = caches[index:] + caches[:index], links[index :: len(caches)]
-            results.append((self._publisher.build_reference(publication, order, group), group))
-        return results
-
-    def _publish_inputs(
-        self, task: Task, recipient_count: int, *, is_striped: bool
-    ) -> Publication | None:
+    def _publish_inputs(self, task: Task, recipient_count: int) -> Publication | None:
         """Return a publication that caches can serve, or None if direct delivery is better."""
         template = replace(
             task,
@@ -252,14 +251,14 @@ class TaskSender:
         )
         ttl_s = task.ttl_ms / 1000
         if (blob := self._blobs.get(template)) is None:
-            data = compress_task(template).data
+            data = msgspec.msgpack.encode(template)
             is_within_budget = self._budget.take_token(
                 time.monotonic(), len(data) * recipient_count
             )
             blob = self._blobs[template] = _TaskBlob(data, is_within_budget)
             asyncio.get_running_loop().call_later(ttl_s, self._blobs.pop, template)
-        if self._publisher.list_holders(publication := blob.publications.get(is_striped)):
-            return publication
+        if self._publisher.list_holders(blob.publication):
+            return blob.publication
         size_bytes = len(blob.data)
         if (
             blob.is_within_budget
@@ -268,17 +267,16 @@ class TaskSender:
         ):
             return None
         usable_caches = self._pool.list_usable_caches()
-        # A node of 0.2.0 asks one cache, and then a second.
-        max_count = min(count_stripes(size_bytes) if is_striped else 2, len(usable_caches))
+        max_count = min(count_stripes(size_bytes), len(usable_caches))
         for count in range(max_count, 0, -1):
             data_count = count_data_stripes(count)
-            load_bytes = size_bytes * recipient_count / (data_count if is_striped else count)
+            load_bytes = size_bytes * recipient_count / data_count
             caches = self._pool.choose_caches(
                 usable_caches, count, size_bytes=load_bytes, max_time_s=ttl_s / 2
             )
             if len(caches) == count:
-                publication = blob.publications[is_striped] = self._publisher.publish_blob(
+                blob.publication = self._publisher.publish_blob(
                     blob.data, caches, ttl_s=2 * ttl_s, data_stripe_count=data_count, is_drawn=True
                 )
-                return publication
+                return blob.publication
         return None

@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Iterable
 from typing import Final
 
-from venire.gateway.delivery.caches import CONNECT_INTERVAL_S, Cache, CachePool
+from venire.gateway.delivery.caches import CONNECT_INTERVAL_S, CachePool
 from venire.gateway.delivery.links import Link, deliver_message
 from venire.gateway.delivery.publisher import Publication
 from venire.protocol import messages
@@ -44,7 +44,7 @@ class Subscriptions:
         ]
         stripe_count = 0
         for cache, digest in zip(publication.caches, publication.stripe_digests, strict=True):
-            if cache_link := self._get_forwarding_link(cache):
+            if cache_link := self._pool.get_link(cache):
                 tokens = tuple([compute_stream_token(item, cache.address) for item in link_secrets])
                 deliver_message(messages.ForwardBlob(digest, tokens), [cache_link])
                 stripe_count += 1
@@ -60,16 +60,7 @@ class Subscriptions:
     def connect_nodes(self, links: Iterable[Link]) -> None:
         caches = self._pool.working_set
         indices = tuple([cache.index for cache in caches])
-        stream_indices = tuple([item.index for item in caches if self._get_forwarding_link(item)])
+        stream_indices = tuple([item.index for item in caches if self._pool.get_link(item)])
         for link in links:
             if secret := self.secrets.get(link):
-                message = messages.ConnectCaches(indices, stream_indices, secret)
-                if link.version < messages.STRIPES_LINK_VERSION:
-                    message = messages.ConnectCaches(
-                        indices[: messages.MAX_VERSION_2_CONNECTION_COUNT]
-                    )
-                deliver_message(message, [link])
-
-    def _get_forwarding_link(self, cache: Cache) -> Link | None:
-        link = self._pool.get_link(cache)
-        return link if link and link.version >= messages.STRIPES_LINK_VERSION else None
+                deliver_message(messages.ConnectCaches(indices, stream_indices, secret), [link])
