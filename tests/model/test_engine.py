@@ -11,11 +11,19 @@ from llvmlite import binding
 from numba.core import event
 
 from tests.model.samples import CLAUSES, PATTERNS, generate_int8, generate_model
-from venire.model.architecture import ACTIVATION_SIZE_BYTES, BUCKET_COUNT
+from venire.model.architecture import (
+    ACTIVATION_SIZE_BYTES,
+    BUCKET_COUNT,
+    CHANNEL_COUNT,
+    NORMALIZATION_EPSILON,
+    NORMALIZATION_NUMERATOR,
+)
 from venire.model.engine import Engine
 from venire.model.features import extract_buckets
 from venire.model.kernels.backends import BACKENDS, list_supported_backends
+from venire.model.kernels.compiler import OUTPUT_BUFFER, compile_kernel, define_intrinsic
 from venire.model.kernels.target import resolve_features
+from venire.model.kernels.vectors import VECTOR_SIZE_BYTES, VectorBuilder
 from venire.model.known_answers import KnownAnswerError, check_known_answers
 from venire.model.reference import ReferenceEngine
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
@@ -37,6 +45,25 @@ def test_backend_matches_reference_on_extreme_values(backend, weight_pattern):
         inputs = activations if segment_index else texts
         expected = reference.run_segment(segment_index, inputs)
         assert engine.run_segment(segment_index, inputs) == expected
+
+
+def test_vector_division_is_exact_for_every_norm():
+    @define_intrinsic
+    def divide_vector(builder, values, index):
+        vectors = VectorBuilder(builder)
+        divisors = vectors.load_vector(values, index)
+        vectors.store_vector(
+            vectors.divide_lanes(NORMALIZATION_NUMERATOR, divisors, 14), values, index
+        )
+
+    def divide_values(values):
+        for index in range(len(values) // VECTOR_SIZE_BYTES):
+            divide_vector(values, index)
+
+    divisors = np.arange(128 * CHANNEL_COUNT + 16, dtype=np.int32) + NORMALIZATION_EPSILON
+    values = bytearray(divisors.tobytes())
+    compile_kernel(divide_values, OUTPUT_BUFFER)(values)
+    assert values == (NORMALIZATION_NUMERATOR // divisors).tobytes()
 
 
 @pytest.fixture(scope="module")

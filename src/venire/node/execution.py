@@ -6,13 +6,11 @@ from typing import NamedTuple
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
 from venire.model.packing import concatenate_batches, find_item_size, join_items
-from venire.node.hashing import compute_activation_root
+from venire.node.hashing import compute_activation_root, compute_input_root
 from venire.protocol import bls
-from venire.protocol.encoding import HASH_SIZE_BYTES
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
-from venire.protocol.requests import build_input_tree, compute_input_commitment
 from venire.transport.compression import decompress_inputs
 
 
@@ -72,13 +70,7 @@ def run_task(engine: BaseEngine, task: Task) -> TaskResult:
 def compute_root(root_index: int, keyed_salts: Sequence[bytes], values: Sequence[bytes]) -> bytes:
     if root_index > 0:
         return compute_activation_root(keyed_salts, values)
-    return build_input_tree(
-        request_keys=[keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts],
-        input_commitments=[
-            compute_input_commitment(salt=keyed_salt[HASH_SIZE_BYTES:], text=text)
-            for keyed_salt, text in zip(keyed_salts, values, strict=True)
-        ],
-    ).root
+    return compute_input_root(keyed_salts, values)
 
 
 def sign_result(

@@ -1,6 +1,6 @@
-"""Computes an activation root with 16 SHA-256 instances in the lanes of one vector.
+"""Computes a batch's roots with 16 SHA-256 instances in the lanes of one vector.
 
-`protocol.requests.build_activation_tree` defines the result. See journal/node-cost.md.
+`venire.protocol.requests` defines the results. See journal/node-cost.md.
 """
 
 import math
@@ -24,7 +24,12 @@ from venire.model.kernels.target import detect_target_features
 from venire.model.kernels.vectors import INT32, LANE_COUNT, VECTOR, VectorBuilder
 from venire.model.packing import find_item_size, join_items
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
-from venire.protocol.requests import build_activation_tree
+from venire.protocol.requests import (
+    INPUT_TAG,
+    build_activation_tree,
+    build_input_tree,
+    compute_input_commitment,
+)
 
 # With fewer leaves, most lanes are idle and hashlib is as fast.
 _MIN_LEAF_COUNT: Final = 8
@@ -198,13 +203,16 @@ def _hash_tree(
 
 
 def _run_kernel(
-    kernel: Callable[..., None], keyed_salts: Sequence[bytes], activations: Sequence[bytes]
+    kernel: Callable[..., None],
+    leaf_tag: bytes,
+    keyed_salts: Sequence[bytes],
+    activations: Sequence[bytes],
 ) -> bytes:
     salts, leaf_count = b"".join(keyed_salts), len(activations)
     if len(salts) != leaf_count * _KEYED_SALT_SIZE_BYTES:
         raise ValueError(f"keyed_salts holds {len(salts)} bytes for {leaf_count=}")
     digests = bytearray((leaf_count + LANE_COUNT) * HASH_SIZE_BYTES)
-    kernel(_LEAF_TAG, _NODE_TAG, salts, join_items(activations), digests)
+    kernel(leaf_tag, _NODE_TAG, salts, join_items(activations), digests)
     return bytes(digests[:HASH_SIZE_BYTES])
 
 
@@ -217,7 +225,7 @@ def compile_hash_kernel() -> Callable[..., None] | None:
     activations = [shake_128(bytes([index])).digest(200) for index in range(LANE_COUNT + 3)]
     keyed_salts = [activation[:_KEYED_SALT_SIZE_BYTES] for activation in activations]
     expected = build_activation_tree(keyed_salts=keyed_salts, activations=activations).root
-    return kernel if _run_kernel(kernel, keyed_salts, activations) == expected else None
+    return kernel if _run_kernel(kernel, _LEAF_TAG, keyed_salts, activations) == expected else None
 
 
 def compute_activation_root(keyed_salts: Sequence[bytes], activations: Sequence[bytes]) -> bytes:
@@ -226,5 +234,18 @@ def compute_activation_root(keyed_salts: Sequence[bytes], activations: Sequence[
         and find_item_size(activations) is not None
         and (kernel := compile_hash_kernel())
     ):
-        return _run_kernel(kernel, keyed_salts, activations)
+        return _run_kernel(kernel, _LEAF_TAG, keyed_salts, activations)
     return build_activation_tree(keyed_salts=keyed_salts, activations=activations).root
+
+
+def compute_input_root(keyed_salts: Sequence[bytes], texts: Sequence[bytes]) -> bytes:
+    keys = [keyed_salt[:HASH_SIZE_BYTES] for keyed_salt in keyed_salts]
+    commitments = [
+        compute_input_commitment(salt=keyed_salt[HASH_SIZE_BYTES:], text=text)
+        for keyed_salt, text in zip(keyed_salts, texts, strict=True)
+    ]
+    if len(texts) >= _MIN_LEAF_COUNT and (kernel := compile_hash_kernel()):
+        # An input's leaf has the layout of an empty activation's.
+        pairs = list(map(bytes.__add__, keys, commitments))
+        return _run_kernel(kernel, INPUT_TAG, pairs, [b""] * len(texts))
+    return build_input_tree(request_keys=keys, input_commitments=commitments).root

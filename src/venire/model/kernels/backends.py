@@ -91,6 +91,29 @@ class Backend(VectorBuilder):
         """Like `shift_to_pairs`, for the accumulators of a tile."""
         return self.shift_to_pairs(totals, shift)
 
+    def locate_total(self, token: int, channel: int) -> tuple[int, int]:
+        """Return the accumulator of a tile, and its lane, that hold a token's channel."""
+        return channel, token
+
+    def rectify_totals(self, totals: Sequence[ir.Value], shift: int) -> ir.Value:
+        """Shift `group_size` accumulators, and clamp them to [0, 127]: [token, channel]."""
+        if (name := self.pack_intrinsic_name) is None:
+            pairs = self.collect_pairs(totals, shift)
+            return self.pack_operands(pairs, rectify=True, interleave=True)
+        # Saturation to uint16 is then the clamp.
+        assert 0xFFFF >> shift == 127
+        result_type = ir.VectorType(INT16, 2 * self.register_lane_count)
+        pack_registers = partial(self.call_intrinsic, name.replace("sswb", "usdw"), result_type)
+        halves = [
+            self.map_registers(pack_registers, self.register_lane_count, first, second)
+            for first, second in (totals[:2], totals[2:])
+        ]
+        packed = self.saturate_pairs([self.builder.lshr(item, item.type(shift)) for item in halves])
+        # Each 128-bit block now holds four lanes of each accumulator.
+        sources = (self.locate_total(*divmod(index, 4)) for index in range(4 * LANE_COUNT))
+        indices = [lane // 4 * 16 + total * 4 + lane % 4 for total, lane in sources]
+        return self.cast_lanes(self.shuffle_lanes(packed, packed, indices), INT32)
+
     def shift_to_pairs(self, channels: Sequence[ir.Value], shift: int) -> list[ir.Value]:
         """Shift int32 `channels` into the int16 range, and return pairs: int16 [token, channel]."""
         lanes = [lane + lane % 2 * SHORT_LANE_COUNT for lane in range(SHORT_LANE_COUNT)]
@@ -248,12 +271,12 @@ class Avx512VnniBackend(ByteDotProductBackend):
         )
         return [activations, swapped] * (self.tile_size // 2)
 
+    def locate_total(self, token: int, channel: int) -> tuple[int, int]:
+        return channel - channel % 2 + (token + channel) % 2, token - token % 2 + channel % 2
+
     def collect_pairs(self, totals: Sequence[ir.Value], shift: int) -> list[ir.Value]:
-        lanes = [
-            2 * (token - token % 2 + channel) + (token + channel) % 2
-            for token in range(LANE_COUNT)
-            for channel in range(2)
-        ]
+        sources = (self.locate_total(*divmod(index, 2)) for index in range(SHORT_LANE_COUNT))
+        lanes = [2 * lane + total for total, lane in sources]
         return [
             self.shuffle_lanes(pair, pair, lanes) for pair in self.shift_to_pairs(totals, shift)
         ]

@@ -90,7 +90,7 @@ class LayerEmitter:
         row = self.builder.load(cursor)
         for offset in range(0, word_count * WORD_SIZE_BYTES, VECTOR_SIZE_BYTES):
             self.backend.prefetch_line(
-                self.backend.offset_pointer(row, PREFETCH_DISTANCE_BYTES + offset, 1)
+                self.backend.offset_pointer(row, PREFETCH_DISTANCE_BYTES + offset, 1), level=1
             )
         self.builder.store(self.backend.offset_pointer(row, word_count, WORD_SIZE_BYTES), cursor)
         return row
@@ -122,7 +122,8 @@ class LayerEmitter:
         factor = VECTOR(0x10001)
         norms = backend.shift_right(builder.mul(halves, factor), 16)
         divisors = builder.add(norms, VECTOR(NORMALIZATION_EPSILON))
-        quotients = builder.udiv(VECTOR(NORMALIZATION_NUMERATOR), divisors)
+        bit_count = (NORMALIZATION_NUMERATOR // NORMALIZATION_EPSILON).bit_length()
+        quotients = backend.divide_lanes(NORMALIZATION_NUMERATOR, divisors, bit_count)
         scales = backend.cast_lanes(builder.mul(quotients, factor), INT16)
         pair_count, shift = backend.group_size // 2, SHORT_VECTOR(16 - NORMALIZATION_SHIFT)
         with backend.emit_loop(PAIR_COUNT // pair_count) as group_index:
@@ -149,9 +150,9 @@ class LayerEmitter:
             self.add_residual(tile_index, backend.shift_to_pairs(totals, TOKEN_SHIFT))
 
     def multiply_tile(
-        self, cursor: ir.Value, inputs: ir.Value, input_count: int, *, shift: int, run_length: int
+        self, cursor: ir.Value, inputs: ir.Value, input_count: int, *, run_length: int
     ) -> list[ir.Value]:
-        """Return the shifted sums of the next `tile_size` output channels, as pairs."""
+        """Return the accumulators of the next `tile_size` output channels."""
         backend, builder = self.channel_backend, self.builder
         biases = backend.broadcast_row(self.read_row(cursor, backend.tile_size))
         totals = [backend.allocate_variable(bias) for bias in biases]
@@ -166,7 +167,7 @@ class LayerEmitter:
                 operands = backend.replicate_operand(backend.load_vector(inputs, group_index))
                 weights = backend.broadcast_row(self.read_row(cursor, backend.tile_size))
                 self.accumulate_dots(totals, operands, weights)
-        return backend.collect_pairs([builder.load(total) for total in totals], shift)
+        return [builder.load(total) for total in totals]
 
     def accumulate_dots(
         self, totals: Sequence[ir.Value], operands: Sequence[ir.Value], weights: Sequence[ir.Value]
@@ -198,31 +199,23 @@ class LayerEmitter:
 
     def expand_channels(self, cursor: ir.Value) -> None:
         backend = self.channel_backend
-        pair_count = backend.group_size // 2
+        group_size, group_count = backend.group_size, backend.tile_size // backend.group_size
         with backend.emit_loop(HIDDEN_CHANNEL_COUNT // backend.tile_size) as tile_index:
-            pairs = self.multiply_tile(
-                cursor,
-                self.normalized,
-                CHANNEL_COUNT,
-                shift=EXPAND_SHIFT,
-                run_length=self.run_lengths.expand,
+            totals = self.multiply_tile(
+                cursor, self.normalized, CHANNEL_COUNT, run_length=self.run_lengths.expand
             )
-            tile = self.select_block(self.hidden, tile_index, len(pairs) // pair_count)
-            for start in range(0, len(pairs), pair_count):
-                group = pairs[start : start + pair_count]
-                packed = backend.pack_operands(group, rectify=True, interleave=True)
-                backend.store_vector(packed, tile, start // pair_count)
+            tile = self.select_block(self.hidden, tile_index, group_count)
+            for index in range(group_count):
+                group = totals[index * group_size : (index + 1) * group_size]
+                backend.store_vector(backend.rectify_totals(group, EXPAND_SHIFT), tile, index)
 
     def project_channels(self, cursor: ir.Value) -> None:
-        with self.backend.emit_loop(CHANNEL_COUNT // self.channel_backend.tile_size) as tile_index:
-            pairs = self.multiply_tile(
-                cursor,
-                self.hidden,
-                HIDDEN_CHANNEL_COUNT,
-                shift=PROJECT_SHIFT,
-                run_length=self.run_lengths.project,
+        backend = self.channel_backend
+        with backend.emit_loop(CHANNEL_COUNT // backend.tile_size) as tile_index:
+            totals = self.multiply_tile(
+                cursor, self.hidden, HIDDEN_CHANNEL_COUNT, run_length=self.run_lengths.project
             )
-            self.add_residual(tile_index, pairs)
+            self.add_residual(tile_index, backend.collect_pairs(totals, PROJECT_SHIFT))
 
 
 @cache

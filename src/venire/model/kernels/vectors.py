@@ -129,9 +129,9 @@ class VectorBuilder:
         vector = self.builder.insert_element(vector_type(None), value, INT32(0))
         return self.shuffle_lanes(vector, vector, [0] * vector_type.count)
 
-    def prefetch_line(self, pointer: ir.Value) -> None:
-        """Request a cache line. An invalid address is ignored by the CPU."""
-        is_write, locality, is_data = INT32(0), INT32(2), INT32(1)
+    def prefetch_line(self, pointer: ir.Value, *, level: int = 2) -> None:
+        """Load a line into the cache of `level`. An invalid address is ignored by the CPU."""
+        is_write, locality, is_data = INT32(0), INT32(4 - level), INT32(1)
         self.call_intrinsic("llvm.prefetch.p0", ir.VoidType(), pointer, is_write, locality, is_data)
 
     def shuffle_lanes(self, first: ir.Value, second: ir.Value, indices: Iterable[int]) -> ir.Value:
@@ -175,6 +175,18 @@ class VectorBuilder:
     def divide_rounded(self, numerator: int, divisor: ir.Value) -> ir.Value:
         half = self.builder.lshr(divisor, divisor.type(1))
         return self.builder.udiv(self.builder.add(divisor.type(numerator), half), divisor)
+
+    def divide_lanes(self, numerator: int, divisors: ir.Value, bit_count: int) -> ir.Value:
+        """Return quotients below 2**`bit_count`. `divisors << bit_count` must be below 2**31.
+
+        No CPU divides integer vectors, and this long division is faster than one for each lane.
+        """
+        builder, remainders, signs = self.builder, VECTOR(numerator), VECTOR(0)
+        for bit_index in reversed(range(bit_count)):
+            differences = builder.sub(remainders, builder.shl(divisors, VECTOR(bit_index)))
+            remainders = self.call_generic("umin", remainders, differences)
+            signs = self.call_generic("fshl", signs, differences, 1)
+        return builder.xor(signs, VECTOR(2**bit_count - 1))
 
     def compute_square_root(self, radicand: ir.Value, root_bit_count: int) -> ir.Value:
         """Return the integer square root of an int64, one bit at a time."""
