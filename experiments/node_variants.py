@@ -10,12 +10,12 @@ import ctypes
 import os
 
 from benchmarks import node as benchmark
-from venire.model.packing import PackedBytes
 from venire.node import execution, hashing
 from venire.node.engines import load_shipped_engine
 from venire.node.session import Session
 from venire.protocol import bls
 from venire.protocol.messages import Task
+from venire.protocol.packing import PackedBytes
 from venire.transport.messaging import encode_message
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3

@@ -11,9 +11,9 @@ import numpy as np
 import zstandard
 
 from venire.model.engine import Engine
-from venire.model.packing import PackedBytes
 from venire.model.weights import ACTIVATION_SIZE_BYTES, load_model
 from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.packing import PackedBytes
 from venire.runtime import split_chunks
 
 _BATCH_SIZE = 16

@@ -18,11 +18,11 @@ from venire.model.kernels.layout import (
     pack_head,
     pack_segments,
 )
-from venire.model.packing import PackedBytes, join_items
 from venire.model.segments import Footprint, SegmentCache
 from venire.model.transformer.engine import TunedEncoder, estimate_encoder_footprint
 from venire.model.weights import Model, Outline, Weights, derive_earlier_model
 from venire.protocol.limits import SEGMENT_COUNT
+from venire.protocol.packing import PackedBytes, join_items
 
 
 class Engine(BaseEngine):

@@ -5,11 +5,11 @@ from collections.abc import Sequence
 from typing import Self
 
 from venire.errors import VenireError
-from venire.model.packing import PackedBytes
 from venire.model.segments import Footprint
 from venire.model.weights import Model
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.output import Output, build_output
+from venire.protocol.packing import PackedBytes
 
 
 class InvalidInputError(VenireError, ValueError):

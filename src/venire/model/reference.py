@@ -26,12 +26,12 @@ from venire.model.architecture import (
 )
 from venire.model.features import extract_buckets
 from venire.model.interface import BaseEngine
-from venire.model.packing import PackedBytes
 from venire.model.tensors import Tensor, multiply_matrices
 from venire.model.transformer.reference import ReferenceEncoder
 from venire.model.weights import Model, Weights
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.manifest import encode_logits
+from venire.protocol.packing import PackedBytes
 
 
 def saturate_int8(values: Tensor) -> Tensor:

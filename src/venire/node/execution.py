@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
-from venire.model.packing import concatenate_batches, find_item_size, join_items
 from venire.node.hashing import compute_activation_root, compute_input_root
 from venire.protocol import bls
 from venire.protocol.evidence import Execution
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
+from venire.protocol.packing import concatenate_batches, find_item_size, join_items
 from venire.transport.compression import decompress_inputs
 
 

@@ -22,8 +22,8 @@ from venire.model.kernels.compiler import (
 )
 from venire.model.kernels.target import detect_target_features
 from venire.model.kernels.vectors import INT32, LANE_COUNT, VECTOR, VectorBuilder
-from venire.model.packing import find_item_size, join_items
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
+from venire.protocol.packing import find_item_size, join_items
 from venire.protocol.requests import (
     INPUT_TAG,
     build_activation_tree,

@@ -9,8 +9,8 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from venire.model.packing import PackedBytes
 from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES, MAX_TASK_SIZE_BYTES, Claim, Task
+from venire.protocol.packing import PackedBytes
 from venire.transport.messaging import PeerError
 
 # Activations have no repetitions, so higher levels gain nothing.

@@ -1,6 +1,6 @@
 import pytest
 
-from venire.model.packing import PackedBytes, concatenate_batches
+from venire.protocol.packing import PackedBytes, concatenate_batches
 
 ITEMS = [b"ab", b"cd", b"ef", b"gh"]
 PACKED = PackedBytes(bytearray().join(ITEMS), 2)
