@@ -1,10 +1,9 @@
 """Creates the directory of a local cluster: its keys, settings and process specifications."""
 
-import asyncio
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
@@ -13,7 +12,6 @@ import msgspec
 from msgspec.structs import replace
 
 from venire.client.config import load_client_config
-from venire.client.errors import GatewayError
 from venire.cluster import ports
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.fork_client import HoldPort, send_request
@@ -23,7 +21,6 @@ from venire.cluster.settings import ClusterSettings, NetworkSettings, count_ligh
 from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.files import read_json, write_json
-from venire.protocol.api import Policies
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.limits import DISHONEST_DIVISOR
 from venire.runtime import Item
@@ -31,7 +28,6 @@ from venire.runtime import Item
 if TYPE_CHECKING:
     from venire.deploy.tenants import TenantAdministrator
 
-_POLICY_TIMEOUT_S: Final = 1.0
 _INVITE_VALIDITY_S: Final = 365 * 86_400
 # For fsync calls and for spawn requests, which both wait outside this process.
 _THREAD_COUNT: Final = 8
@@ -274,8 +270,7 @@ class ClusterDirectory:
         if self.settings.operator_directory:
             operator = OperatorDirectory(self.directory / self.settings.operator_directory)
             policy = operator.read_genesis().policy
-            is_indexed = policy.rules_version > 1 or asyncio.run(self._fetch_rules_version()) > 1
-            replaced_keys = self._reclaim_invites(strategies) if is_indexed else ()
+            replaced_keys = self._reclaim_invites(strategies)
             return issue_invites(
                 operator,
                 policy,
@@ -290,18 +285,6 @@ class ClusterDirectory:
         if len(invites) < count:
             raise ClusterError(f"cannot add {count} nodes with {len(invites)} unused invites")
         return invites
-
-    async def _fetch_rules_version(self) -> int:
-        """Return 1 if no gateway answers, because its invites are valid under every version."""
-        from venire.client.endpoint import Endpoint, create_session
-
-        config = load_client_config(self.config_path)
-        async with create_session(ca_path=config.ca_path) as session:
-            for url in config.gateway_urls:
-                with suppress(GatewayError, TimeoutError):
-                    call = Endpoint(session, url).fetch_value("/v1/log/policy", Policies)
-                    return (await asyncio.wait_for(call, _POLICY_TIMEOUT_S)).in_force.rules_version
-        return 1
 
     def _reclaim_invites(self, strategies: Sequence[str | None]) -> list[bytes | None]:
         """Return, for each new node, the invite key of a removed node that it replaces, if any."""
