@@ -214,10 +214,10 @@ def main(descriptions: tuple[str, ...], host: str, directory: Path, **options: A
     faults = bench_options.pop_fault_config(options, workload)
     if faults.is_varied:
         raise click.UsageError("--varied needs a local cluster; use --segment-ms for slow nodes")
+    run = MachineRun(machines, index, directory, workload)
     # Invalid input is reported before the network starts.
     workload.build_phases()
     load_texts(workload.texts_path)
-    run = MachineRun(machines, index, directory, workload)
     node_options = {name: options.pop(name) for name in ("dishonest_share", "strategy")}
     command = options.pop("gateway_command")
     provisioner = DistributedProvisioner(directory / "network", machines, **options)

@@ -8,8 +8,6 @@ import socket
 import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from dataclasses import dataclass
 from pathlib import Path
 from zipfile import ZipFile
 
@@ -19,13 +17,36 @@ _PORT = 6999
 _STREAM_PORT = 6998
 _STREAM_DURATION_S = 2.0
 _CHUNK_SIZE_BYTES = 256 * 1024
-_TIMEOUT_S = 600.0
+_START_TIMEOUT_S = 120.0
+_TIMEOUT_S = 1800.0
 
 
-@dataclass(frozen=True)
 class Exchange:
-    hosts: tuple[str, ...]
-    host_index: int
+    """The connections stay open, so a machine that exits ends the others at their next call."""
+
+    def __init__(self, hosts: Sequence[str], host_index: int) -> None:
+        """Wait for every machine."""
+        self.hosts = hosts
+        self.host_index = host_index
+        # By host index. The first machine has one to every other, and those have one to it.
+        self._streams: dict[int, io.BufferedRWPair] = {}
+        if host_index:
+            self._streams[0] = _open_stream(self._connect())
+            _write_frames(self._streams[0], [host_index.to_bytes(8)])
+            return
+        with socket.create_server((hosts[0], _PORT)) as listener:
+            listener.settimeout(_START_TIMEOUT_S)
+            for _ in hosts[1:]:
+                try:
+                    stream = _open_stream(listener.accept()[0])
+                except TimeoutError:
+                    missing = [
+                        host
+                        for index, host in enumerate(hosts)
+                        if index and index not in self._streams
+                    ]
+                    raise TimeoutError(f"the run has not started on {missing}") from None
+                self._streams[int.from_bytes(_read_frame(stream, "a machine"))] = stream
 
     def share_files(
         self, directory: Path, paths: Iterable[Path], *, is_broadcast: bool = True
@@ -74,25 +95,16 @@ class Exchange:
         Without `is_broadcast`, all but the first machine get empty payloads.
         """
         if self.host_index:
-            with self._connect() as connection, connection.makefile("rb") as stream:
-                connection.sendall(self.host_index.to_bytes(8) + _encode_frame(payload))
-                return [_read_frame(stream) for _ in self.hosts]
-        with ExitStack() as stack:
-            with socket.create_server((self.hosts[0], _PORT)) as listener:
-                listener.settimeout(_TIMEOUT_S)
-                connections = [stack.enter_context(listener.accept()[0]) for _ in self.hosts[1:]]
-            payloads = [payload] * len(self.hosts)
-            for connection in connections:
-                with connection.makefile("rb") as stream:
-                    index = int.from_bytes(stream.read(8))
-                    payloads[index] = _read_frame(stream)
-            response = b"".join(_encode_frame(item * is_broadcast) for item in payloads)
-            for connection in connections:
-                connection.sendall(response)
+            _write_frames(self._streams[0], [payload])
+            return [_read_frame(self._streams[0], self.hosts[0]) for _ in self.hosts]
+        others = sorted(self._streams.items())
+        payloads = [payload, *(_read_frame(stream, self.hosts[index]) for index, stream in others)]
+        for _, stream in others:
+            _write_frames(stream, payloads if is_broadcast else [b""] * len(payloads))
         return payloads
 
     def _connect(self) -> socket.socket:
-        deadline_s = time.monotonic() + _TIMEOUT_S
+        deadline_s = time.monotonic() + _START_TIMEOUT_S
         while True:
             try:
                 return socket.create_connection((self.hosts[0], _PORT), _TIMEOUT_S)
@@ -108,11 +120,19 @@ def _count_received_bytes(listener: socket.socket) -> int:
         return sum(iter(lambda: connection.recv_into(buffer), 0))
 
 
-def _encode_frame(payload: bytes) -> bytes:
-    return len(payload).to_bytes(8) + payload
+def _open_stream(connection: socket.socket) -> io.BufferedRWPair:
+    with connection:  # The socket stays open for as long as the stream does.
+        connection.settimeout(_TIMEOUT_S)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return connection.makefile("rwb")
 
 
-def _read_frame(stream: io.BufferedReader) -> bytes:
+def _write_frames(stream: io.BufferedRWPair, payloads: Iterable[bytes]) -> None:
+    stream.writelines(len(payload).to_bytes(8) + payload for payload in payloads)
+    stream.flush()
+
+
+def _read_frame(stream: io.BufferedRWPair, host: str) -> bytes:
     if not (prefix := stream.read(8)):
-        raise ConnectionError("another machine of the run has exited")
+        raise ConnectionError(f"{host} has exited; its output has the cause")
     return stream.read(int.from_bytes(prefix))
