@@ -294,7 +294,7 @@ class HostileGateway:
         state = self.ledger.requests.get_state(request.key)
         answer = self._reader.build_answer(Read(0, request.tenant_id, request.key, False), state)
         reply = build_reply(
-            answer, tenant_id=request.tenant_id, request_id=request.request_id, text=None
+            answer, tenant_id=request.tenant_id, request_id=request.request_id, model_input=None
         )
         return decode_reply(msgspec.json.encode(reply))
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.support.keyrings import VersionedKeyring
 from venire.config import ConfigError
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.payloads import decode_itemized_payload, hash_items
 from venire.protocol.requests import build_activation_tree, compute_input_commitment
@@ -13,7 +13,7 @@ from venire.tenancy import compression
 from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 from venire.tenancy.secret_file import read_secrets, write_secrets
 
-TEXTS = [b"", b"short", b"x" * MAX_TEXT_SIZE_BYTES]
+TEXTS = [b"", b"short", b"x" * MAX_INPUT_SIZE_BYTES]
 TENANT_IDS = [b"a" * 16, b"b" * 16, b"a" * 16]
 KEYS = SALTS = [bytes([index]) * 32 for index in range(3)]
 OUTPUTS = [b"aaaa", b"bbbb", b"cccc"]
@@ -94,7 +94,7 @@ def test_only_one_complete_frame_of_a_known_codec_decodes():
         (b"\x02" + item[1:], "unknown codec"),
         *((item[:size], "one complete") for size in range(1, len(item))),
         (item + item[1:], "one complete"),
-        (compression.compress_item(bytes(MAX_TEXT_SIZE_BYTES + 1)), "exceeds"),
+        (compression.compress_item(bytes(MAX_INPUT_SIZE_BYTES + 1)), "exceeds"),
     ]:
         with pytest.raises(ValueError, match=cause):
             compression.decode_item(invalid_item)

@@ -29,6 +29,7 @@ VOCABULARY = [
     *(f"##{character}" for character in string.ascii_lowercase + string.digits),
 ]
 MAX_TOKEN_COUNT = 100
+TOKEN_LABELS = ("O", "B-ORG", "I-ORG", "B-DATE", "I-DATE")
 # No width is a multiple of the kernels' vectors.
 WIDTH, HIDDEN_WIDTH, HEAD_COUNT = 72, 100, 2
 LAYER_MODULES = {
@@ -71,7 +72,9 @@ def write_vocabulary(directory, model_type):
     return len(VOCABULARY)
 
 
-def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, pooling=None):
+def write_checkpoint(
+    directory, model_type="bert", labels=(), layer_count=3, pooling=None, task=None
+):
     # NumPy keeps the stream of this generator the same in every release.
     random = np.random.RandomState(0)
     tensors = {}
@@ -83,9 +86,10 @@ def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, poo
             tensors[f"{name}.bias"] = random.normal(0, 0.1, shape[0]).astype(np.float32)
 
     directory.mkdir(exist_ok=True)
+    task = task or ("ForSequenceClassification" if labels else "Model")
     word_count = write_vocabulary(directory, model_type)
     is_bert = model_type != "distilbert"
-    prefix = f"{model_type.removeprefix('xlm-')}." if labels else ""
+    prefix = f"{model_type.removeprefix('xlm-')}." if task != "Model" else ""
     position_count = MAX_TOKEN_COUNT + (0 if model_type.endswith("bert") else 2)
     add_module(f"{prefix}embeddings.word_embeddings", word_count, WIDTH)
     add_module(f"{prefix}embeddings.position_embeddings", position_count, WIDTH)
@@ -105,7 +109,6 @@ def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, poo
         if is_bert
         else "dim hidden_dim n_heads n_layers"
     )
-    task = "ForSequenceClassification" if labels else "Model"
     config = {
         "model_type": model_type,
         "architectures": [CLASS_PREFIXES[model_type] + task],
@@ -113,13 +116,18 @@ def write_checkpoint(directory, model_type="bert", labels=(), layer_count=3, poo
         "max_position_embeddings": position_count,
         **dict(zip(names.split(), (WIDTH, HIDDEN_WIDTH, HEAD_COUNT, layer_count), strict=True)),
     }
-    if labels:
+    if task == "ForQuestionAnswering":
+        add_module("qa_outputs", 2, WIDTH)
+    elif task == "ForTokenClassification":
+        add_module("classifier", len(labels), WIDTH)
+    elif labels:
         pooler, classifier = {
             "bert": ("bert.pooler.dense", "classifier"),
             "distilbert": ("pre_classifier", "classifier"),
         }.get(model_type, ("classifier.dense", "classifier.out_proj"))
         add_module(pooler, WIDTH, WIDTH)
         add_module(classifier, len(labels), WIDTH)
+    if labels:
         config["id2label"] = dict(enumerate(labels))
     safetensors.numpy.save_file(tensors, directory / "model.safetensors")
     (directory / "config.json").write_text(json.dumps(config))

@@ -93,7 +93,7 @@ def generate_model(pattern, label_count=3):
     return build_model(Weights(**tensors), [f"label_{index}" for index in range(label_count)])
 
 
-def generate_encoder(pattern, **options):
+def generate_encoder(pattern, output_kind=None, labels=None, **options):
     """Return an encoder. Only the pattern "typical" keeps most values from saturating."""
     config = EncoderConfig(**ENCODER_OPTIONS | options)
     # NumPy keeps the stream of this generator the same in every release.
@@ -117,7 +117,7 @@ def generate_encoder(pattern, **options):
     return build_encoder_model(
         Description(config, TABLES),
         tensors.items(),
-        [f"label_{index}" for index in range(config.label_count)],
-        output_kind="softmax" if config.label_count else "embedding",
+        labels or [f"label_{index}" for index in range(config.label_count)],
+        output_kind=output_kind or ("softmax" if config.label_count else "embedding"),
         min_confidence_percent=80,
     )

@@ -5,11 +5,12 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from tests.model.checkpoints import MAX_TOKEN_COUNT, write_checkpoint
+from tests.model.checkpoints import MAX_TOKEN_COUNT, TOKEN_LABELS, write_checkpoint
 from tests.system.helpers import run_command
 from venire.model.importing.importer import import_checkpoint
 from venire.model.reference import ReferenceEngine
 from venire.model.weights import load_model
+from venire.protocol.inputs import ModelInput
 
 TEXT = "The Agreement, Zürich law."
 
@@ -42,6 +43,41 @@ def test_imported_model_approximates_transformers(tmp_path, options, expected):
         assert np.linalg.norm(output.embedding) == pytest.approx(1, abs=1e-4)
 
 
+# `transformers` computed the expected values from the same checkpoints.
+@pytest.mark.parametrize(
+    ("model_type", "expected"), [("bert", -1.147), ("roberta", 1.308), ("distilbert", -0.114)]
+)
+def test_score_of_a_pair_approximates_transformers(tmp_path, model_type, expected):
+    model, _ = import_checkpoint(write_checkpoint(tmp_path, model_type, labels="a"))
+    (output,) = ReferenceEngine(model).compute_outputs([ModelInput(TEXT, "the law?")])
+    assert output.score == pytest.approx(expected, abs=0.04)
+
+
+def test_spans_equal_those_of_transformers(tmp_path):
+    spans = []
+    for task, query in (("ForQuestionAnswering", "the law?"), ("ForTokenClassification", None)):
+        directory = write_checkpoint(tmp_path / task, labels=TOKEN_LABELS, task=task)
+        engine = ReferenceEngine(import_checkpoint(directory).model)
+        (output,) = engine.compute_outputs([ModelInput(TEXT, query)])
+        spans.append([(span.text, span.label) for span in output.spans])
+    assert spans == [
+        [("ü", None)],
+        [
+            ("The", "ORG"),
+            ("Agreement", "ORG"),
+            (",", "ORG"),
+            ("Zürich", "ORG"),
+            ("law", "ORG"),
+            (".", "DATE"),
+        ],
+    ]
+
+
+def test_token_labels_of_another_scheme_are_refused(tmp_path):
+    write_checkpoint(tmp_path, labels=("O", "S-ORG"), task="ForTokenClassification")
+    run_command(f"model import {tmp_path} --output {tmp_path}/m", expected_error="S-ORG")
+
+
 def test_command_imports_bfloat16_and_never_truncates(tmp_path):
     directory = write_checkpoint(tmp_path / "source")
     edit_tensors(
@@ -65,7 +101,7 @@ def test_command_imports_bfloat16_and_never_truncates(tmp_path):
     ("changes", "expected_error"),
     [
         ({"model_type": "gpt2"}, "model_type='gpt2': supported are sequence classifiers"),
-        ({"architectures": ["BertForTokenClassification"]}, "BertForTokenClassification"),
+        ({"architectures": ["BertForMultipleChoice"]}, "BertForMultipleChoice"),
         ({"hidden_act": "relu"}, "hidden_act='relu'"),
         ({"layer_norm_eps": 0.1}, "layer_norm_eps=0.1"),
         ({"problem_type": "regression"}, "regression"),

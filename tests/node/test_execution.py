@@ -8,7 +8,7 @@ from venire.model.interface import InvalidInputError
 from venire.node.execution import InvalidTaskError, compute_root, run_task, sign_result
 from venire.protocol import bls
 from venire.protocol.evidence import Draw, build_execution
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES
 from venire.protocol.messages import Task
 from venire.transport.compression import compress_claim, decode_claim_outputs
 
@@ -50,7 +50,7 @@ def build_task(segment_index, inputs, keyed_salts, draw=DRAW, **fields):
     [
         pytest.param(0, (), id="no_text"),
         pytest.param(0, (b"a", b"b"), id="extra_text"),
-        pytest.param(0, (bytes(MAX_TEXT_SIZE_BYTES + 1),), id="long_text"),
+        pytest.param(0, (bytes(MAX_INPUT_SIZE_BYTES + 1),), id="long_text"),
         pytest.param(1, (ACTIVATION[1:],), id="short_activation"),
         pytest.param(5, (ACTIVATION,) * 2, id="extra_activation"),
     ],

@@ -18,7 +18,7 @@ from venire.protocol.verifier import Verifier
 
 # The error messages of each verification step in docs/protocol.md.
 STEP_PATTERNS = {
-    "format": "malformed reply|invalid genesis file",
+    "format": "malformed reply|invalid genesis file|invalid epoch record",
     "certificate": "no certificate",
     "header": "beacon signature does not match|genesis file is for network|upgrade venire",
     "status": "needs status=",
@@ -31,8 +31,8 @@ STEP_PATTERNS = {
     "workers": "worker signature does not match",
     "votes": "aggregate signature does not match",
     "order": "does not follow the draw round",
-    "input": "not the certified input",
-    "output": "not the certified output|logits, expected",
+    "input": "not the certified input|has no meaningful output",
+    "output": "not the certified output|logits, expected|returns no span",
     "label": "the certified output implies",
     "outcome": "does not reach outcomes_root",
 }
@@ -40,6 +40,15 @@ STEP_PATTERNS = {
 
 def read_vectors(file_name):
     return [json.loads(line) for line in (VECTOR_DIRECTORY / file_name).read_text().splitlines()]
+
+
+def read_cases(prefix):
+    cases = read_vectors(prefix + "cases.jsonl")
+    for case in cases:
+        # Its header states version 4, which is known, and its policy version 2.
+        if (prefix, case["name"]) == ("v2/", "corrupt signers: unknown rules version"):
+            case["failed_step"] = "epoch"
+    return cases
 
 
 def apply_merge_patch(target, patch):
@@ -55,7 +64,10 @@ def apply_merge_patch(target, patch):
 
 
 def verify_document(document):
-    records = msgspec.json.decode(json.dumps(document["epochs"]), type=dict[int, EpochRecord])
+    try:
+        records = msgspec.json.decode(json.dumps(document["epochs"]), type=dict[int, EpochRecord])
+    except msgspec.ValidationError as error:
+        raise VerificationError(f"invalid epoch record: {error}") from error
     verifier = Verifier(decode_genesis(json.dumps(document["genesis"]).encode()), records.get)
     verifier.verify_reply(decode_reply(json.dumps(document["reply"])))
 
@@ -64,8 +76,8 @@ def verify_document(document):
     ("prefix", "case"),
     [
         pytest.param(prefix, case, id=prefix + case["name"])
-        for prefix in ("", "v2/")
-        for case in read_vectors(prefix + "cases.jsonl")
+        for prefix in ("", "v2/", "v4/")
+        for case in read_cases(prefix)
     ],
 )
 def test_verifier_gives_the_expected_verdict(prefix, case):

@@ -148,7 +148,7 @@ class InMemoryNetwork:
         key = compute_request_key(tenant_id, request_id)
         state = self.ledger.requests.get_state(key)
         answer = self.reader.build_answer(Read(0, tenant_id, key, False), state)
-        reply = build_reply(answer, tenant_id=tenant_id, request_id=request_id, text=None)
+        reply = build_reply(answer, tenant_id=tenant_id, request_id=request_id, model_input=None)
         return msgspec.json.decode(msgspec.json.encode(reply), type=Reply)
 
     def infer_many(self, texts, request_ids=None, *, tenant_id=TENANT_ID):

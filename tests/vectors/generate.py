@@ -14,6 +14,7 @@ from venire.protocol import bls, requests
 from venire.protocol.committee import encode_bitmap
 from venire.protocol.eligibility import EligibleSet
 from venire.protocol.evidence import Draw
+from venire.protocol.manifest import OUTPUT_HEADER, SPAN_FORMAT, encode_logits
 
 VECTOR_DIRECTORY = Path(__file__).parent
 OTHER_HASH = issuer.derive_bytes("other")
@@ -305,6 +306,89 @@ def list_version_2_cases():
         yield name, step, set_field(build_document(answer, epoch.number), path, value)
 
 
+def issue_windowed_answer(kind="answer", values=None, counts=(40, 2, 0), **arguments):
+    # The span is "€1,000,000".
+    values = SPAN_FORMAT.pack(46, 58, 0, 9120) if values is None else values
+    defaults = {
+        "epoch_number": issuer.VERSION_4_EPOCH,
+        "manifest": issuer.WINDOWED_MANIFESTS.get(kind),
+        "query": "How much — 多少?" if kind in ("answer", "ranking") else None,
+        "output_data": OUTPUT_HEADER.pack(*counts) + values,
+    }
+    return issue_answer(**defaults | arguments)
+
+
+def list_version_4_cases():
+    number, issue = issuer.VERSION_4_EPOCH, issue_windowed_answer
+    entities = SPAN_FORMAT.pack(0, 8, 1, 10_000) + SPAN_FORMAT.pack(46, 58, 3, 1)
+    vector, logits = bytes.fromhex("3a98 b1e0"), encode_logits([-70_000, 250_000, 3])
+    plain = {"manifest": issuer.MANIFEST, "output_data": logits}
+    replies = {
+        "answer": issue(),
+        "no answer": issue(values=b""),
+        "empty query": issue(query=""),
+        "query of 300 bytes": issue(query="多" * 100),
+        "span at a byte order mark": issue(values=SPAN_FORMAT.pack(0, 4, 0, 1), text="\ufeffa"),
+        "span inside characters": issue(values=SPAN_FORMAT.pack(47, 62, 0, 1)),
+        "query that is too long": issue(values=b"", counts=(900, 0, 0)),
+        "entities": issue("entities", entities),
+        "score": issue("ranking", encode_logits([-(2**31)])),
+        "score of a query that is too long": issue("ranking", bytes(4), (900, 0, 0)),
+        "embedding of several windows": issue("embedding", vector),
+        "truncated embedding": issue("embedding", vector, (40, 1, 23), truncate=True),
+        "classified pair": issue("softmax", logits, query="It is insured."),
+        "model without windows": issue("softmax", **plain),
+    }
+    for name, reply in replies.items():
+        yield name, None, build_document(reply, number)
+    for name, step, reply in (
+        ("answer without a query", "input", issue(query=None)),
+        ("embedding with a query", "input", issue("embedding", vector, query="")),
+        ("option of a model without windows", "input", issue("softmax", truncate=True, **plain)),
+        ("unknown rules version", "header", issue(draw_fields={"rules_version": 5})),
+    ):
+        yield "corrupt signers: " + name, step, build_document(reply, number)
+    span, entity = (
+        convert_to_json(replies[name].output.spans[0]) for name in ("answer", "entities")
+    )
+    policy = "epochs.262.policy."
+    for name, step, base_name, path, value in (
+        ("altered query", "input", "answer", "reply.query", "How little?"),
+        ("dropped query", "input", "classified pair", "reply.query", None),
+        ("dropped truncate", "input", "truncated embedding", "reply.truncate", None),
+        (
+            "dropped truncated_at",
+            "output",
+            "truncated embedding",
+            "reply.output.truncated_at",
+            None,
+        ),
+        ("truncated_at of 0", "label", "answer", "reply.output.truncated_at", 0),
+        ("altered window_count", "output", "answer", "reply.output.window_count", 1),
+        ("dropped span", "output", "answer", "reply.output.spans", []),
+        ("dropped empty spans", "label", "no answer", "reply.output.spans", None),
+        ("moved span", "output", "answer", "reply.output.spans", [span | {"end": 57}]),
+        ("altered passage", "label", "answer", "reply.output.spans", [span | {"text": "€1"}]),
+        (
+            "inexact confidence",
+            "label",
+            "answer",
+            "reply.output.spans",
+            [span | {"confidence": 0.91201}],
+        ),
+        ("label on an answer", "output", "answer", "reply.output.spans", [span | {"label": "end"}]),
+        ("dropped entity", "output", "entities", "reply.output.spans", [entity]),
+        ("altered score", "output", "score", "reply.output.score", 0.5),
+        ("inexact score", "label", "score", "reply.output.score", -32767.999999),
+        ("score beyond its range", "format", "score", "reply.output.score", 32768),
+        ("score beside spans", "label", "answer", "reply.output.score", 1),
+        ("spans beside an error", "label", "query that is too long", "reply.output.spans", [span]),
+        ("unknown certificate version", "format", "answer", "reply.certificate.version", 5),
+        ("model with windows under version 3", "format", "answer", policy + "rules_version", 3),
+    ):
+        yield name, step, set_field(build_document(replies[base_name], number), path, value)
+
+
 def compute_intermediate_values(reply):
     proof, evidence = reply.certificate, reply.certificate.evidence
     draw = Draw(evidence.compute_commitment(), proof.draw.signature)
@@ -313,7 +397,7 @@ def compute_intermediate_values(reply):
         "draw_header_hash": proof.draw.header.compute_hash(),
         "request_key": requests.compute_request_key(proof.tenant_id, reply.request_id),
         "input_commitment": requests.compute_input_commitment(
-            salt=proof.salt, text=reply.text.encode()
+            salt=proof.salt, text=reply.get_input().encode()
         ),
         "commitment": draw.commitment,
         "evidence_hash": evidence.compute_hash(),
@@ -332,9 +416,14 @@ def compute_intermediate_values(reply):
 
 
 def render_files():
-    files = render_version(issue_indexed_answer(), list_version_2_cases())
-    return render_version(issue_answer(), list_cases()) | {
-        f"v2/{name}": text for name, text in files.items()
+    return {
+        prefix + name: text
+        for prefix, answer, cases in (
+            ("", issue_answer(), list_cases()),
+            ("v2/", issue_indexed_answer(), list_version_2_cases()),
+            ("v4/", issue_windowed_answer(), list_version_4_cases()),
+        )
+        for name, text in render_version(answer, cases).items()
     }
 
 

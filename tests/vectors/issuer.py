@@ -20,7 +20,8 @@ from venire.protocol.eligibility import EligibleSet
 from venire.protocol.epochs import Epoch
 from venire.protocol.evidence import Draw, Evidence, build_execution, compute_commitment_leaf
 from venire.protocol.header import Header
-from venire.protocol.manifest import ModelManifest, encode_logits
+from venire.protocol.inputs import ModelInput
+from venire.protocol.manifest import ModelManifest, ModelProfile, encode_logits
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.output import build_output
 from venire.protocol.policy import GatewaySpec, Genesis, ModelSettings, Policy, SignerSpec
@@ -76,7 +77,27 @@ SMALL_EPOCH, LARGE_EPOCH = 256, 258
 # Version 2 starts with indices and four spans. Then members leave, join and move to a lower index.
 UPGRADE_EPOCH, INDEXED_EPOCH, VERSION_3_EPOCH = 259, 260, 261
 SPAN_MANIFESTS = {span: replace(MANIFEST, architecture=f"span-{span}") for span in (2, 3, 6)}
+# Version 4 adds a model with windows of each output kind.
+VERSION_4_EPOCH = 262
 SKIPPED_RANKS = ((), (0,), (3, 7), range(5, 15), range(0, 100, 2), (26,))
+
+
+def build_windowed_manifest(output_kind, labels):
+    fields = dict.fromkeys(ModelProfile.__struct_fields__, 32)
+    fields |= {"output_kind": output_kind, "output_count": len(labels) or 2, "input_format": 1}
+    return replace(MANIFEST, arithmetic_version=2, labels=labels, profile=ModelProfile(**fields))
+
+
+WINDOWED_MANIFESTS = {
+    output_kind: build_windowed_manifest(output_kind, labels)
+    for output_kind, labels in {
+        "answer": ("start", "end"),
+        "entities": ("O", "I-ORG", "B-ORG", "B-MONEY"),
+        "ranking": ("score",),
+        "embedding": (),
+        "softmax": MANIFEST.labels,
+    }.items()
+}
 
 
 @cache
@@ -106,6 +127,13 @@ def get_epochs():
         ),
     )
     extended = replace(upgraded, sequence=3, caches=("https://cache.example",), secret_generation=1)
+    windowed = replace(
+        extended,
+        sequence=5,
+        rules_version=4,
+        models=(MANIFEST, *WINDOWED_MANIFESTS.values()),
+        model_settings=(),
+    )
     epochs = (
         Epoch(256, keys[:16], POLICY),
         Epoch(257, keys[:600], policy),
@@ -113,6 +141,7 @@ def get_epochs():
         Epoch(259, [*sorted(keys[2:]), *[b""] * 20], upgraded),
         Epoch(260, change_members(sorted(keys[2:]), keys[0]), extended),
         Epoch(261, sorted(keys[2:]), replace(extended, sequence=4, rules_version=3)),
+        Epoch(262, sorted(keys[2:]), windowed),
     )
     return {epoch.number: epoch for epoch in epochs}
 
@@ -161,7 +190,10 @@ def issue_answer(
     *,
     request_id=REQUEST_ID,
     text=TEXT,
+    query=None,
+    truncate=False,
     logits=(-70_000, 250_000, 3),
+    output_data=None,
     batch_size=5,
     leaf_index=3,
     manifest=MANIFEST,
@@ -180,12 +212,16 @@ def issue_answer(
     epoch = get_epochs()[epoch_number]
     keys = [derive_bytes("key", index) for index in range(batch_size)]
     keys[leaf_index] = key = requests.compute_request_key(TENANT_ID, request_id)
-    input_commitment = requests.compute_input_commitment(salt=SALT, text=text.encode())
+    model_input, output_data = (
+        ModelInput(text, query, truncate),
+        output_data or encode_logits(logits),
+    )
+    input_commitment = requests.compute_input_commitment(salt=SALT, text=model_input.encode())
     input_tree = requests.build_input_tree(
         request_keys=keys, input_commitments=[input_commitment] * batch_size
     )
     output_tree = requests.build_activation_tree(
-        keyed_salts=[key + SALT for key in keys], activations=encode_logits(logits) * batch_size
+        keyed_salts=[key + SALT for key in keys], activations=output_data * batch_size
     )
     inner_roots = [derive_bytes("root", index, key) for index in range(5)]
     evidence = Evidence(
@@ -257,11 +293,17 @@ def issue_answer(
         input_path=input_tree.get_path(leaf_index),
         output_path=output_tree.get_path(leaf_index),
     )
-    output = Output(manifest.select_label(logits), logits)
-    if certificate.version > 1:
-        output = build_output(manifest, encode_logits(logits), text)
+    output = (
+        build_output(manifest, output_data, text)
+        if certificate.version > 1
+        else Output(manifest.select_label(logits), logits)
+    )
     return Reply(
-        request_id=request_id, status="certified", text=text, output=output, certificate=certificate
+        request_id=request_id,
+        status="certified",
+        **model_input._asdict(),
+        output=output,
+        certificate=certificate,
     )
 
 

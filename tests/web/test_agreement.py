@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tests.protocol.test_vectors import (
     STEP_PATTERNS,
     apply_merge_patch,
+    read_cases,
     read_vectors,
     verify_document,
 )
@@ -31,7 +32,7 @@ from venire.protocol.errors import VerificationError
 from venire.protocol.policy import ModelSettings
 from web.build import run_node_command
 
-for_each_version = pytest.mark.parametrize("prefix", ["", "v2/"], ids=["v1", "v2"])
+for_each_version = pytest.mark.parametrize("prefix", ["", "v2/", "v4/"], ids=["v1", "v2", "v4"])
 
 
 def get_failed_step(report):
@@ -83,7 +84,7 @@ def iterate_mutations(value, path=""):
 
 @for_each_version
 def test_reply_vectors_fail_at_the_expected_step(prefix, tmp_path):
-    (base,), cases = read_vectors(prefix + "base.json"), read_vectors(prefix + "cases.jsonl")
+    (base,), cases = read_vectors(prefix + "base.json"), read_cases(prefix)
     inputs = {
         case["name"]: build_answer_inputs(apply_merge_patch(base, case["patch"])) for case in cases
     }

@@ -21,6 +21,7 @@ def build_manifest(output_kind):
         return MANIFEST
     fields = dict.fromkeys(ModelProfile.__struct_fields__, MAX_TOKEN_COUNT)
     fields |= {"output_kind": output_kind, "output_count": 3, "min_confidence_percent": 57}
+    del fields["input_format"]
     labels = () if output_kind == "embedding" else MANIFEST.labels
     return replace(MANIFEST, labels=labels, profile=ModelProfile(**fields))
 

@@ -16,7 +16,7 @@ from venire.feed import calls as messages
 from venire.feed.errors import ConflictError, ForbiddenError, UnavailableError
 from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.protocol.api import NetworkStatus, RevocationLists, StoredRevocations
-from venire.protocol.limits import RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
+from venire.protocol.limits import MAX_RULES_VERSION, SECURITY_BITS, SEGMENT_COUNT
 from venire.tenancy.tenants import Tenant
 from venire.transport.tls import TlsError
 
@@ -145,7 +145,7 @@ class LedgerOperations:
             refused_count=counters.refused_count,
             commit_count=counters.commit_count,
             risk_budget_share=capture_probability / _YEARLY_RISK_BUDGET,
-            replica_rules_versions=versions | {follower.name: RULES_VERSION},
+            replica_rules_versions=versions | {follower.name: MAX_RULES_VERSION},
         )
 
     def _find_prunable_round(self) -> int:

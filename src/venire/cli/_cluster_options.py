@@ -5,7 +5,12 @@ import click
 from venire.cli._types import EXISTING_FILE, FiniteFloatRange
 from venire.cluster.dishonest import STRATEGY_NAMES
 from venire.cluster.settings import MAX_LOCAL_GATEWAY_COUNT
-from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
+from venire.protocol.limits import (
+    MAX_CACHE_COUNT,
+    MAX_RULES_VERSION,
+    MAX_SIGNER_COUNT,
+    RULES_VERSION,
+)
 
 add_gateway_count_option = click.option(
     "--gateways",
@@ -27,6 +32,13 @@ add_model_option = click.option(
     type=EXISTING_FILE,
     multiple=True,
     help="A model to serve, named after its file. Repeatable; the first one is the default.",
+)
+add_rules_version_option = click.option(
+    "--rules-version",
+    type=click.IntRange(RULES_VERSION, MAX_RULES_VERSION),
+    default=RULES_VERSION,
+    help="Version 4 admits models with windows, spans or scores. Its format is not final, so use "
+    "it only for a network that you can discard.",
 )
 add_span_option = click.option(
     "--span",

@@ -12,6 +12,7 @@ from venire.cli._cluster_options import (
     add_gateway_count_option,
     add_gateway_overrides_option,
     add_model_option,
+    add_rules_version_option,
     add_segment_time_option,
     add_signer_count_option,
     add_span_option,
@@ -66,6 +67,7 @@ def command() -> None:
 @add_signer_count_option
 @add_model_option
 @add_span_option
+@add_rules_version_option
 @add_segment_time_option
 @add_cache_count_option
 @click.option("--node-memory-limit", metavar="SIZE", help="The --memory-limit of every node.")

@@ -14,6 +14,7 @@ import msgspec
 from venire.cli._client_options import add_client_options
 from venire.cli._types import EXISTING_FILE
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
+from venire.protocol.inputs import ModelInput
 from venire.protocol.limits import DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, MAX_TEXT_SIZE_BYTES
 
 if TYPE_CHECKING:
@@ -43,6 +44,8 @@ _FILE_NAME_PATTERN: Final = re.compile(
 @click.option(
     "--model", metavar="NAME|ID", help="Use and pin this model, not the tenant's default."
 )
+@click.option("--query", help="The question or search query that is paired with TEXT.")
+@click.option("--truncate", is_flag=True, help="Read only the first window of TEXT.")
 @click.option("--request-id", help="Idempotency key. Random by default.")
 @click.option(
     "--deadline-ms",
@@ -58,6 +61,8 @@ def command(
     api_key: str,
     genesis_path: Path,
     model: str | None,
+    query: str | None,
+    truncate: bool,
     request_id: str | None,
     deadline_ms: int | None,
 ) -> None:
@@ -73,6 +78,8 @@ def command(
         raise click.UsageError("Pass --file and --output together.")
     if input_path and request_id is not None:
         raise click.UsageError('With --file, put each ID in the record\'s "request_id".')
+    if input_path and (query is not None or truncate):
+        raise click.UsageError("--query and --truncate apply only to TEXT.")
     if text and (_FILE_NAME_PATTERN.fullmatch(text) or os.path.isfile(text)):  # noqa: PTH113
         raise click.UsageError(
             f"{text!r} is a file name. Use --file for records, `venire review` for a contract, "
@@ -86,18 +93,26 @@ def command(
             )
         elif text is not None:
             text = _read_standard_input() if text == "-" else text
-            _infer_text(client, text, request_id, deadline_ms, model)
+            _infer_text(client, ModelInput(text, query, truncate), request_id, deadline_ms, model)
 
 
 def _infer_text(
-    client: "Client", text: str, request_id: str | None, deadline_ms: int | None, model: str | None
+    client: "Client",
+    source: ModelInput,
+    request_id: str | None,
+    deadline_ms: int | None,
+    model: str | None,
 ) -> None:
-    if not text.strip():
+    if not source.text.strip():
         raise click.UsageError("TEXT is empty.")
-    reply = client.infer(text, request_id=request_id, deadline_ms=deadline_ms, model=model)
+    reply = client.infer(
+        **source._asdict(), request_id=request_id, deadline_ms=deadline_ms, model=model
+    )
     click.echo(msgspec.json.encode(reply))
     if reply.output is None:
         raise click.ClickException(f"refused: {reply.reason}; retry under a new request ID")
+    if reply.output.error == "query_too_long":
+        raise click.ClickException("the query takes more than half of the model's window")
     if reply.output.error:
         raise click.ClickException(
             f"the text has {reply.output.token_count} tokens, more than the model reads"
@@ -106,6 +121,13 @@ def _infer_text(
 
 
 def _describe_output(output: "Output") -> str:
+    if output.spans is not None:
+        passages = [
+            f"{span.text!r:.200} ({span.label or span.confidence})" for span in output.spans
+        ]
+        return f"Passages: {', '.join(passages[:10]) or 'none'}{', ...' * (len(passages) > 10)}"
+    if output.score is not None:
+        return f"Score: {output.score:.3f}"
     if output.embedding:
         return f"Embedding of {len(output.embedding)} values."
     if output.category:

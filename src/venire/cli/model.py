@@ -17,7 +17,9 @@ from venire.model.datasets import (
     read_records,
     read_validation_examples,
 )
-from venire.protocol.manifest import DEFAULT_MIN_CONFIDENCE_PERCENT
+from venire.protocol.api import Submission
+from venire.protocol.inputs import ModelInput
+from venire.protocol.manifest import DEFAULT_MIN_CONFIDENCE_PERCENT, ModelManifest
 
 if TYPE_CHECKING:
     from venire.model.weights import Model
@@ -49,7 +51,15 @@ def command() -> None:
     help="A model file, or the ID of a model that this or an earlier release shipped.",
     show_default="the shipped clause classifier",
 )
-def run_model(texts_path: Path, use_reference: bool, model_source: Path | bytes | None) -> None:
+@click.option("--query", help="The question or search query that is paired with each text.")
+@click.option("--truncate", is_flag=True, help="Read only the first window of each text.")
+def run_model(
+    texts_path: Path,
+    use_reference: bool,
+    model_source: Path | bytes | None,
+    query: str | None,
+    truncate: bool,
+) -> None:
     """Print one JSON line for each text: the output that a network would certify.
 
     TEXTS is JSON Lines with a "text" member, or a .csv or .tsv file with a "text" column.
@@ -66,7 +76,10 @@ def run_model(texts_path: Path, use_reference: bool, model_source: Path | bytes 
         from venire.model.engine import Engine
 
         engine = Engine(model)
-    texts = (record.text for record in read_records(texts_path, TextRecord))
+    Submission("local", "", query=query).check_limits()
+    texts = (
+        ModelInput(item.text, query, truncate) for item in read_records(texts_path, TextRecord)
+    )
     encoder = msgspec.json.Encoder()
     while batch := list(itertools.islice(texts, RUN_BATCH_SIZE)):
         click.echo(encoder.encode_lines(engine.compute_outputs(batch)), nl=False)
@@ -136,13 +149,25 @@ def create_model(
     default=DEFAULT_MIN_CONFIDENCE_PERCENT / 100,
     help="Below this probability, rounded to two decimals, a classifier's category is null.",
 )
+@click.option(
+    "--windows",
+    "has_windows",
+    is_flag=True,
+    help="Let a classifier or an embedding read long texts, pairs and `truncate`, as the other "
+    "kinds always do. The network needs rules version 4, so this is not the default.",
+)
 def import_model(
-    source: str, output_path: Path, samples_path: Path | None, min_confidence: float
+    source: str,
+    output_path: Path,
+    samples_path: Path | None,
+    min_confidence: float,
+    has_windows: bool,
 ) -> None:
     """Convert a pretrained encoder to integers, and print its model ID.
 
-    SOURCE is a Hugging Face name or a directory with safetensors: a sequence classifier or a
-    sentence embedding of the families BERT (MiniLM, E5), DistilBERT, RoBERTa, XLM-R and MPNet.
+    SOURCE is a Hugging Face name or a directory with safetensors: a sequence classifier, a sentence
+    embedding, a ranker, a token classifier or an extractive question answering model, of the
+    families BERT (MiniLM, E5), DistilBERT, RoBERTa, XLM-R and MPNet.
     """
     try:
         from venire.model.importing.checkpoint import locate_checkpoint
@@ -161,26 +186,41 @@ def import_model(
         locate_checkpoint(source),
         texts,
         min_confidence_percent=round(100 * min_confidence),
+        has_windows=has_windows,
         temporary_directory=output_path.parent,
     )
     _save_new_model(model, output_path)
 
     report_progress = partial(click.echo, err=True)
-    profile = model.manifest.profile
-    assert profile is not None
-    report_progress(
-        f"{profile.output_count} {'dimensions' if model.manifest.is_embedding else 'labels'}, "
-        f"at most {profile.max_token_count} tokens, {profile.weights_size_bytes / 1e6:.1f} MB"
-    )
+    report_progress(_describe_model(model.manifest))
     if too_long_count := len(texts) - len(agreements):
-        report_progress(f"{too_long_count} of {len(texts)} sample texts are too long")
+        report_progress(f"{too_long_count} of {len(texts)} sample texts are too long to compare")
     if agreements:
-        mean = sum(agreements) / len(agreements)
-        result = f"{mean:.1%} equal labels"
-        if model.manifest.is_embedding:
-            result = f"mean cosine similarity {mean:.4f}, lowest {min(agreements):.4f}"
+        result = _format_agreement(model.manifest, agreements)
         report_progress(f"agreement with the float model on {len(agreements)} texts: {result}")
     click.echo(model.model_id.hex())
+
+
+def _describe_model(manifest: ModelManifest) -> str:
+    profile = manifest.profile
+    assert profile is not None
+    output = {
+        "embedding": f"{profile.output_count} dimensions",
+        "answer": "answers to questions",
+        "ranking": "scores for ranking",
+    }.get(profile.output_kind, f"{profile.output_count} labels")
+    length = f"{'windows of' if manifest.has_windows else 'at most'} {profile.max_token_count}"
+    rules = "; a network needs rules version 4" if manifest.has_windows else ""
+    return f"{output}, {length} tokens, {profile.weights_size_bytes / 1e6:.1f} MB{rules}"
+
+
+def _format_agreement(manifest: ModelManifest, agreements: list[float]) -> str:
+    mean = sum(agreements) / len(agreements)
+    if manifest.is_embedding:
+        return f"mean cosine similarity {mean:.4f}, lowest {min(agreements):.4f}"
+    if manifest.output_kind == "ranking":
+        return f"mean difference of scores {mean:.3f}, largest {max(agreements):.3f}"
+    return f"{mean:.1%} equal {'spans' if manifest.has_spans else 'labels'}"
 
 
 def _check_output_path(path: Path) -> None:

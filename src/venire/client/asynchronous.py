@@ -117,13 +117,16 @@ class AsyncClient:
         request_id: str | None = None,
         deadline_ms: int | None = None,
         model: str | None = None,
+        query: str | None = None,
+        truncate: bool = False,
     ) -> Reply:
         """Return the verified outcome of `text`, whose status is "certified" or "refused".
 
-        `model` is a name or an ID in hex, and the certificate must be for that model.
+        `model` is a name or an ID in hex, and the certificate must be for that model. `query`
+        is the question or search query for `text`. With `truncate`, only its first window is read.
         """
         request_id = _generate_request_id() if request_id is None else request_id
-        submission = _create_submission(request_id, text, deadline_ms, model)
+        submission = _create_submission(request_id, text, deadline_ms, model, query, bool(truncate))
         submission.check_limits()
         body = msgspec.json.encode(submission)
 
@@ -145,10 +148,9 @@ class AsyncClient:
             remaining_ms = wait_ms - min(elapsed_ms, max(wait_ms, 0))
             target = f"{format_request_target(request_id)}&wait_ms={remaining_ms}"
             reply = await endpoint.fetch_value(target, Reply)
-            if reply != Reply(request_id=request_id, status="pending", text=reply.text):
-                return await self._check_outcome(
-                    endpoint, reply, Submission(request_id, reply.text)
-                )
+            fields = reply.get_input()._asdict()
+            if reply != Reply(request_id=request_id, status="pending", **fields):
+                return await self._check_outcome(endpoint, reply, Submission(request_id, **fields))
             return reply
 
         timeout_s = wait_ms / 1000 + self._retry_timeout_s
@@ -338,7 +340,7 @@ class AsyncClient:
             return None
 
     async def _check_outcome(self, endpoint: Endpoint, reply: Reply, expected: Submission) -> Reply:
-        if (reply.request_id, reply.text) != (expected.request_id, expected.text):
+        if (reply.request_id, reply.get_input()) != (expected.request_id, expected.get_input()):
             raise VerificationError(f"{endpoint.url} replied for another request ID or text")
         if reply.status == "pending":
             raise UnavailableError(f"request {reply.request_id!r} is acknowledged but pending")
@@ -388,10 +390,8 @@ def _create_submissions(
     )
 
 
-def _create_submission(
-    request_id: str, text: str, deadline_ms: int | None, model: str | None
-) -> Submission:
-    return Submission(*map(_convert_to_builtin, (request_id, text, deadline_ms, model)))
+def _create_submission(*fields: object) -> Submission:
+    return Submission(*map(_convert_to_builtin, fields))
 
 
 def _convert_to_builtin(value: object) -> Any:

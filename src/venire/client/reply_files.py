@@ -215,7 +215,8 @@ def convert_reply(document: object) -> Reply:
         document = {name: value for name, value in document.items() if name != "fields"}
     try:
         reply = msgspec.convert(document, Reply)
-        (reply.request_id + reply.text).encode()  # `json` lets unpaired surrogates through.
+        # `json` lets unpaired surrogates through.
+        (reply.request_id + reply.text + (reply.query or "")).encode()
     except (msgspec.ValidationError, UnicodeError) as error:
         raise VerificationError(f"malformed reply: {error}") from error
     return reply

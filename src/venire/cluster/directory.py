@@ -22,7 +22,7 @@ from venire.deploy.invites import issue_invites
 from venire.deploy.operator import OperatorDirectory
 from venire.files import read_json, write_json
 from venire.protocol.invitation import decode_invitation
-from venire.protocol.limits import DISHONEST_DIVISOR
+from venire.protocol.limits import DISHONEST_DIVISOR, RULES_VERSION
 from venire.runtime import Item
 
 if TYPE_CHECKING:
@@ -91,6 +91,7 @@ class ClusterDirectory:
         segment_ms: float = 0.0,
         node_memory_limit: str | None = None,
         model_paths: Sequence[Path] = (),
+        rules_version: int = RULES_VERSION,
     ) -> None:
         """Write the keys and configuration of a new network. `LocalCluster.up` starts it.
 
@@ -105,6 +106,9 @@ class ClusterDirectory:
         if cache_count > node_count:
             raise ClusterError(f"{cache_count=} exceeds {node_count=}; every cache is a node")
         models = load_named_models(model_paths)
+        for name, model in models.items():
+            if model.manifest.has_windows and rules_version < 4:
+                raise ClusterError(f"the model {name} needs --rules-version 4")
         if light_gateway_count is None:
             light_gateway_count = count_light_gateways(gateway_count)
         fields = {
@@ -125,6 +129,7 @@ class ClusterDirectory:
             "cache_count": cache_count,
             "slow_share": slow_share,
             "node_memory_limit": node_memory_limit,
+            "rules_version": rules_version,
             "model_ids": [model.model_id.hex() for model in models.values()],
         }
         try:

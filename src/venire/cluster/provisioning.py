@@ -59,6 +59,7 @@ class Provisioner:
             models.setdefault(derive_model_name(DEFAULT_MODEL_PATH), shipped)
         policy = build_policy(
             sequence=0,
+            rules_version=settings.rules_version,
             models=tuple(model.manifest for model in models.values()),
             model_settings=tuple(
                 ModelSettings(model.model_id, name, settings.segments_per_committee)

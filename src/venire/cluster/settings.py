@@ -5,7 +5,7 @@ from typing import Annotated, Final, Literal
 from msgspec import Meta, Struct
 
 from venire.node.limits import parse_size
-from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT
+from venire.protocol.limits import MAX_CACHE_COUNT, MAX_SIGNER_COUNT, RULES_VERSION
 
 # A cluster's block of ports has no room for more.
 MAX_LOCAL_GATEWAY_COUNT: Final = 25
@@ -39,6 +39,7 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     # The share of the nodes whose machine is `slow_machine.SLOWDOWN_FACTOR` times slower.
     slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.0
     node_memory_limit: str | None = None
+    rules_version: int = RULES_VERSION  # At genesis.
 
     def __post_init__(self) -> None:
         if self.node_memory_limit is not None:

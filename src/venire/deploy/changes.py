@@ -167,10 +167,12 @@ class Administrator:
             )
         return invite_key
 
-    def upgrade_rules(self, *, issued_invite_count: int | None = None) -> Policy:
-        """Start the latest rules, if every signer and gateway is running and supports them."""
+    def upgrade_rules(
+        self, *, rules_version: int = RULES_VERSION, issued_invite_count: int | None = None
+    ) -> Policy:
+        """Start `rules_version`, if every signer and gateway is running and supports it."""
         policy = self.network.fetch_policy()
-        if policy.rules_version >= RULES_VERSION:
+        if policy.rules_version >= rules_version:
             return policy
         if policy.rules_version == 1 and issued_invite_count is None:
             raise DeploymentError(
@@ -185,11 +187,11 @@ class Administrator:
             versions = [report[name] for report in reports if name in report]
             if not versions:
                 causes.append(f"no upgraded gateway reaches {name}")
-            elif min(versions) < RULES_VERSION:
+            elif min(versions) < rules_version:
                 causes.append(f"{name} supports only version {min(versions)}")
         if causes:
             raise DeploymentError(
-                f"cannot start rules version {RULES_VERSION}: {'; '.join(causes)}. "
+                f"cannot start rules version {rules_version}: {'; '.join(causes)}. "
                 "Upgrade and start every signer and gateway first."
             )
         member_count = max(status.member_count for status in statuses)
@@ -200,7 +202,7 @@ class Administrator:
                 f"would stop all answers. Pass at most {2 * member_count}, and only if a fifth "
                 "of that number covers the dishonest holders"
             )
-        return self.change_policy(policy, rules_version=RULES_VERSION, planned_size=planned_size)
+        return self.change_policy(policy, rules_version=rules_version, planned_size=planned_size)
 
     def change_model_settings(self, model_id: str | None, **changes: Any) -> Policy:
         """Set fields of `ModelSettings`, for the default model if `model_id` is None."""
@@ -318,6 +320,11 @@ class Administrator:
 
     def add_model(self, manifest: ModelManifest) -> Policy:
         policy, model_id = self.network.fetch_policy(), manifest.compute_model_id().hex()
+        if manifest.has_windows and policy.rules_version < 4:
+            raise DeploymentError(
+                f"the model needs rules version 4, but the network has {policy.rules_version}; "
+                "see `venire admin policy upgrade --help`"
+            )
         for status in self._fetch_all_statuses(policy):
             if model_id not in status.installed_model_ids:
                 raise DeploymentError(

@@ -7,13 +7,14 @@ from typing import Self
 from venire.errors import VenireError
 from venire.model.segments import Footprint
 from venire.model.weights import Model
+from venire.protocol.inputs import ModelInput
 from venire.protocol.limits import SEGMENT_COUNT
 from venire.protocol.output import Output, build_output
 from venire.protocol.packing import PackedBytes
 
 
 class InvalidInputError(VenireError, ValueError):
-    """A segment does not exist, or an activation has a size that the model never produces."""
+    """The model has no such segment, never produces such an activation, or lacks an option."""
 
 
 class BaseEngine(ABC):
@@ -42,19 +43,25 @@ class BaseEngine(ABC):
                     raise InvalidInputError(
                         f"an activation of {size} bytes is not valid for {segment_index=}"
                     )
-                self._valid_sizes.add(size)
+                # With windows, nearly every input has a size of its own.
+                if not self.model.manifest.has_windows:
+                    self._valid_sizes.add(size)
         return self._run_segment(segment_index, inputs) if inputs else []
 
     def list_variants(self) -> Sequence[Self]:
         """Return this engine, and those that run its weights under earlier arithmetic versions."""
         return [self]
 
-    def compute_outputs(self, texts: Sequence[str]) -> list[Output]:
+    def compute_outputs(self, texts: Sequence[str | ModelInput]) -> list[Output]:
         """Return the output that a network certifies for each text."""
-        results = self._run_segments([text.encode() for text in texts])
+        manifest = self.model.manifest
+        inputs = [ModelInput(item) if isinstance(item, str) else item for item in texts]
+        for error in filter(None, map(manifest.find_input_error, inputs)):
+            raise InvalidInputError(error)
+        results = self._run_segments([item.encode() for item in inputs])
         return [
-            build_output(self.model.manifest, data, text)
-            for data, text in zip(results, texts, strict=True)
+            build_output(manifest, data, item.text)
+            for data, item in zip(results, inputs, strict=True)
         ]
 
     def run_model(self, texts: Sequence[bytes]) -> list[tuple[int, ...]]:

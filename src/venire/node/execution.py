@@ -8,7 +8,7 @@ from venire.model.interface import BaseEngine
 from venire.node.hashing import compute_activation_root, compute_input_root
 from venire.protocol import bls
 from venire.protocol.evidence import Execution
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES, SEGMENT_COUNT
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES, SEGMENT_COUNT
 from venire.protocol.messages import Claim, Task, Vote
 from venire.protocol.packing import concatenate_batches, find_item_size, join_items
 from venire.transport.compression import decompress_inputs
@@ -128,7 +128,7 @@ def check_inputs(task: Task) -> None:
     if not (
         task.input_segment_index <= task.segment_index <= SEGMENT_COUNT - task.segment_count
         and len(sizes) == request_count
-        and (task.input_segment_index > 0 or max(sizes) <= MAX_TEXT_SIZE_BYTES)
+        and (task.input_segment_index > 0 or max(sizes) <= MAX_INPUT_SIZE_BYTES)
     ):
         raise InvalidTaskError(
             f"the inputs do not fit segment_index={task.segment_index}, "

@@ -9,7 +9,13 @@ from msgspec import Meta, Struct
 from venire.errors import VenireError
 from venire.protocol.encoding import Hash, Uint
 from venire.protocol.entries import ChangeTenants, LoggedEntry, PublicEntry
-from venire.protocol.limits import MAX_DEADLINE_MS, MAX_REQUEST_ID_SIZE_BYTES, MAX_TEXT_SIZE_BYTES
+from venire.protocol.inputs import ModelInput
+from venire.protocol.limits import (
+    MAX_DEADLINE_MS,
+    MAX_QUERY_SIZE_BYTES,
+    MAX_REQUEST_ID_SIZE_BYTES,
+    MAX_TEXT_SIZE_BYTES,
+)
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.policy import Policy
 
@@ -34,10 +40,17 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     text: str
     deadline_ms: int | None = None
     model: str | None = None  # A name, or an ID in hex. The default is the tenant's.
+    query: str | None = None
+    truncate: bool = False
+
+    def get_input(self) -> ModelInput:
+        return ModelInput(self.text, self.query, self.truncate)
 
     def check_limits(self) -> None:
         check_request_id(self.request_id)
         _check_size("text", self.text, MAX_TEXT_SIZE_BYTES)
+        if self.query is not None:
+            _check_size("query", self.query, MAX_QUERY_SIZE_BYTES)
         if self.deadline_ms is not None and not 1 <= self.deadline_ms <= MAX_DEADLINE_MS:
             raise InvalidRequestError(f"deadline_ms must be between 1 and {MAX_DEADLINE_MS}")
 

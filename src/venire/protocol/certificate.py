@@ -9,7 +9,8 @@ from venire.protocol.encoding import Hash, Record, Uint
 from venire.protocol.errors import VerificationError
 from venire.protocol.evidence import Evidence
 from venire.protocol.header import SignedHeader
-from venire.protocol.limits import RULES_VERSION
+from venire.protocol.inputs import ModelInput
+from venire.protocol.limits import MAX_QUERY_SIZE_BYTES, MAX_RULES_VERSION
 from venire.protocol.merkle import MerklePath
 from venire.protocol.output import Output as Output
 from venire.protocol.requests import TENANT_ID_SIZE_BYTES
@@ -30,7 +31,8 @@ class Inclusion(SignedHeader, frozen=True):
 
 
 class _OutcomeProof(Record, frozen=True, kw_only=True):
-    version: Annotated[int, Meta(ge=1, le=RULES_VERSION)]  # The outcome header's `rules_version`.
+    # The outcome header's `rules_version`.
+    version: Annotated[int, Meta(ge=1, le=MAX_RULES_VERSION)]
     tenant_id: TenantId
     salt: Hash
     outcome: Inclusion
@@ -52,9 +54,14 @@ class Reply(Record, frozen=True, kw_only=True, omit_defaults=True):
     request_id: str
     status: Literal["pending", "certified", "refused"]
     text: str
+    query: Annotated[str, Meta(max_length=MAX_QUERY_SIZE_BYTES)] | None = None
+    truncate: bool = False
     output: Output | None = None
     certificate: Certificate | RefusalReceipt | None = None
     reason: str | None = None
+
+    def get_input(self) -> ModelInput:
+        return ModelInput(self.text, self.query, self.truncate)
 
 
 def decode_reply(data: bytes | str) -> Reply:

@@ -23,7 +23,7 @@ from venire.protocol.evidence import Draw, Evidence, Execution
 from venire.protocol.header import SignedHeader
 from venire.protocol.limits import DISHONEST_DIVISOR, MAX_BATCH_SIZE, MAX_SHARED_RECORD_SIZE_BYTES
 from venire.protocol.payloads import is_complete_payload
-from venire.protocol.policy import Policy
+from venire.protocol.policy import Policy, Version3Policy
 from venire.protocol.requests import build_input_tree
 
 MAX_REPORTED_KEY_COUNT: Final = 1024
@@ -357,7 +357,7 @@ def requires_version_2(entry: Entry) -> bool:
 
 def restrict_entry(entry: Entry, rules_version: int) -> Entry:
     """Return what the record of `entry` decodes to in the release that added `rules_version`."""
-    if rules_version >= 3 or isinstance(entry, Version2Entry):
+    if rules_version >= _get_first_version(entry):
         return entry
     return Malformed(hash_payload(encode_record(entry)))
 
@@ -378,6 +378,33 @@ _ENTRY_TYPES_BY_TAG: Final[dict[str, type]] = {
     item.__struct_config__.tag: item for item in get_args(Entry)
 }
 _HEAD_DECODER: Final = msgspec.msgpack.Decoder(tuple[RecordHead, msgspec.Raw])
+
+
+def _get_first_version(entry: Entry) -> int:
+    """Return the rules whose release first decoded `entry`, or 1 for those up to version 2."""
+    if isinstance(entry, ChangePolicy) and entry.policy.has_windowed_model():
+        return 4
+    return 1 if isinstance(entry, Version2Entry) else 3
+
+
+class _Version3ChangePolicy(ChangePolicy, frozen=True, tag="change_policy"):
+    policy: Version3Policy
+
+
+def _is_earlier_record(entry: Entry, data: bytes) -> bool:
+    """Return whether the release of version 2 or 3 decodes `data` to `entry` too."""
+    if not isinstance(entry, ChangePolicy):
+        return isinstance(entry, Version2Entry)
+    # The record may have a field of version 4 that a repeated key overrides.
+    try:
+        msgspec.msgpack.decode(
+            data[len(_RECORD_PREFIX) :], type=tuple[_Version3ChangePolicy, bytes]
+        )
+    except msgspec.DecodeError:
+        return False
+    return True
+
+
 _RECORD_DECODER: Final = msgspec.msgpack.Decoder(tuple[Entry, bytes])
 _CHECK_COSTS_MS: Final[dict[type, int]] = {
     # Their validation takes pairings or other curve arithmetic.
@@ -418,7 +445,7 @@ def decode_record(data: bytes) -> tuple[Entry, bytes]:
         else:
             # `restrict_entry` needs an entry of a later version to determine its record.
             if is_matching_payload(entry, payload) and (
-                isinstance(entry, Version2Entry) or encode_record(entry) == data
+                _is_earlier_record(entry, data) or encode_record(entry) == data
             ):
                 return entry, payload
     return Malformed(hash_payload(data)), b""

@@ -2,8 +2,11 @@
 
 from typing import Final
 
-# The latest ledger rules that this release implements. New networks start with them.
+# The ledger rules that new networks start with, and that an upgrade selects by default.
 RULES_VERSION: Final = 3
+# The latest rules that this release implements. An operator must ask for them, because their format
+# may change until they have passed an independent check (journal/model-inputs-and-outputs.md).
+MAX_RULES_VERSION: Final = 4
 
 SEGMENT_COUNT: Final = 6
 
@@ -21,14 +24,19 @@ SETTLE_WINDOW_MS: Final = 30_000
 
 # A gateway answers a request that exceeds one of these with a 4xx status.
 MAX_TEXT_SIZE_BYTES: Final = 64 * 1024
+MAX_QUERY_SIZE_BYTES: Final = 4096
 MAX_REQUEST_ID_SIZE_BYTES: Final = 256
 DEFAULT_DEADLINE_MS: Final = 10_000
 MAX_DEADLINE_MS: Final = 3_600_000
+# An encoded `ModelInput` has a header of 4 bytes.
+MAX_INPUT_SIZE_BYTES: Final = 4 + MAX_QUERY_SIZE_BYTES + MAX_TEXT_SIZE_BYTES
 
 # Requests per task, `Accept` entry and `Settle` entry.
 MAX_BATCH_SIZE: Final = 256
 # Text per task and per `Accept` entry: the size of MAX_BATCH_SIZE activations.
 MAX_BATCH_TEXT_SIZE_BYTES: Final = 384 * 1024
+# Outputs per `Settle` entry, which is one record of the log. The spans of any one text fit.
+MAX_BATCH_RESULT_SIZE_BYTES: Final = 768 * 1024
 
 # Replicas hold pending requests and shared records in memory, so a gateway's further entries are
 # invalid once it has this many. An honest gateway queues at most a quarter as many requests.

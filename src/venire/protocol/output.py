@@ -7,14 +7,17 @@ so every language computes the same values.
 import math
 import re
 import struct
-from collections.abc import Sequence
-from typing import Annotated, Final, Literal
+from collections.abc import Iterator, Sequence
+from typing import Annotated, Final, Literal, TypeAlias
 
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from venire.protocol.encoding import Record
 from venire.protocol.errors import VerificationError
 from venire.protocol.manifest import (
+    OUTPUT_HEADER,
+    SPAN_FORMAT,
     TOKEN_COUNT_SIZE_BYTES,
     ModelManifest,
     decode_logits,
@@ -37,9 +40,22 @@ _BLANK_PATTERN: Final = re.compile(
     r"[\x00-\x20\x7f-\xa0\u1680\u2000-\u200f\u2028-\u202f\u205f\u2060\u3000\ufeff]*"
 )
 
+_Uint32: TypeAlias = Annotated[int, Meta(ge=0, lt=2**32)]
+
+
+class Span(Record, frozen=True, omit_defaults=True):
+    """An answer or an entity. `text` is the bytes from `start` to `end` of the request's text."""
+
+    start: _Uint32
+    end: _Uint32
+    text: str
+    confidence: Annotated[float, Meta(ge=0, le=1)]
+    # An entity's type.
+    label: str | None = None
+
 
 class Output(Record, frozen=True, omit_defaults=True):
-    """A classification, an embedding, or the error that the text exceeds the model's length."""
+    """A classification, an embedding, spans or a score, or the error that an input is too long."""
 
     # The closest label, however low the confidence.
     label: str | None = None
@@ -50,8 +66,15 @@ class Output(Record, frozen=True, omit_defaults=True):
     # A unit vector.
     embedding: tuple[Annotated[float, Meta(ge=-1, le=1)], ...] = ()
     # Set by models with a profile. It includes the control tokens.
-    token_count: Annotated[int, Meta(ge=0, lt=2**32)] | None = None
-    error: Literal["text_too_long"] | None = None
+    token_count: _Uint32 | None = None
+    error: Literal["text_too_long", "query_too_long"] | None = None
+    # Only models with windows set the remaining fields. A question without an answer has no span.
+    spans: tuple[Span, ...] | None = None
+    # A ranking's logit. The best window counts.
+    score: Annotated[float, Meta(ge=-(2**15), le=2**15 - 2**-LOGIT_FRACTION_BITS)] | None = None
+    window_count: _Uint32 | None = None
+    # The number of bytes of the text that the model read, if `truncate` cut it.
+    truncated_at: _Uint32 | None = None
 
     def to_version_1(self) -> "Output":
         """Return the form that accompanies a version 1 certificate."""
@@ -59,25 +82,32 @@ class Output(Record, frozen=True, omit_defaults=True):
 
 
 def build_output(manifest: ModelManifest, data: bytes, text: str) -> Output:
-    """Interpret `data`, the `manifest.output_size_bytes` bytes that the model returned for `text`.
+    """Interpret `data`, the bytes that the last segment returned for an input with `text`.
 
-    With a profile, `data` starts with the token count. All integers are big-endian.
+    All integers are big-endian.
     """
-    token_count = None
-    if profile := manifest.profile:
+    if (profile := manifest.profile) is None:
+        return _decode_values(manifest, data, text)
+    if not manifest.has_windows:
         token_count = int.from_bytes(data[:TOKEN_COUNT_SIZE_BYTES])
-        data = data[TOKEN_COUNT_SIZE_BYTES:]
         if token_count > profile.max_token_count:
             return Output(token_count=token_count, error="text_too_long")
-        if manifest.is_embedding:
-            values = struct.unpack(f">{profile.output_count}h", data)
-            embedding = tuple([value / EMBEDDING_SCALE for value in values])
-            return Output(embedding=embedding, token_count=token_count)
-    logits = decode_logits(data)
-    label = manifest.select_label(logits)
-    confidence = 0.0 if _BLANK_PATTERN.fullmatch(text) else _compute_confidence(manifest, logits)
-    category = _apply_threshold(label, confidence, manifest.min_confidence)
-    return Output(label, logits, confidence, category, token_count=token_count)
+        output = _decode_values(manifest, data[TOKEN_COUNT_SIZE_BYTES:], text)
+        return replace(output, token_count=token_count)
+    token_count, window_count, truncated_at = OUTPUT_HEADER.unpack_from(data)
+    if window_count == 0:
+        return Output(token_count=token_count, error="query_too_long")
+    return replace(
+        _decode_values(manifest, data[OUTPUT_HEADER.size :], text),
+        token_count=token_count,
+        window_count=window_count,
+        truncated_at=truncated_at or None,
+    )
+
+
+def list_entity_types(labels: Sequence[str]) -> list[str]:
+    """Return each label without the prefix that marks the beginning or the inside of an entity."""
+    return [label[2:] if label.startswith(("B-", "I-")) else label for label in labels]
 
 
 def select_category(output: Output, min_confidence: float) -> str | None:
@@ -87,9 +117,17 @@ def select_category(output: Output, min_confidence: float) -> str | None:
 
 def encode_output(manifest: ModelManifest, output: Output) -> bytes:
     """Return the last segment's bytes that the unverified `output` claims."""
-    data = (output.token_count or 0).to_bytes(TOKEN_COUNT_SIZE_BYTES) if manifest.profile else b""
+    data, token_count = b"", output.token_count or 0
+    if manifest.has_windows:
+        data = OUTPUT_HEADER.pack(token_count, output.window_count or 0, output.truncated_at or 0)
+    elif manifest.profile:
+        data = token_count.to_bytes(TOKEN_COUNT_SIZE_BYTES)
     if output.error:
         return data.ljust(manifest.output_size_bytes, b"\0")
+    if manifest.has_spans:
+        return data + _encode_spans(manifest, output.spans or ())
+    if manifest.output_kind == "ranking":
+        return data + encode_logits([math.floor((output.score or 0) * 2**LOGIT_FRACTION_BITS)])
     if len(output.logits) != len(manifest.labels):
         raise VerificationError(
             f"the output has {len(output.logits)} logits, expected {len(manifest.labels)}"
@@ -113,6 +151,42 @@ def check_output(output: Output, expected_output: Output) -> None:
                 f"the {name} is {value!r:.80}, "
                 f"but the certified output implies {expected_value!r:.80}"
             )
+
+
+def _decode_values(manifest: ModelManifest, data: bytes, text: str) -> Output:
+    if manifest.is_embedding:
+        values = struct.unpack(f">{len(data) // 2}h", data)
+        return Output(embedding=tuple([value / EMBEDDING_SCALE for value in values]))
+    if manifest.has_spans:
+        return Output(spans=tuple(_decode_spans(manifest, data, text.encode())))
+    logits = decode_logits(data)
+    if manifest.output_kind == "ranking":
+        return Output(score=logits[0] / 2**LOGIT_FRACTION_BITS)
+    label = manifest.select_label(logits)
+    confidence = 0.0 if _BLANK_PATTERN.fullmatch(text) else _compute_confidence(manifest, logits)
+    category = _apply_threshold(label, confidence, manifest.min_confidence)
+    return Output(label, logits, confidence, category)
+
+
+def _list_span_labels(manifest: ModelManifest) -> Sequence[str | None]:
+    return list_entity_types(manifest.labels) if manifest.output_kind == "entities" else [None]
+
+
+def _decode_spans(manifest: ModelManifest, data: bytes, text: bytes) -> Iterator[Span]:
+    labels = _list_span_labels(manifest)
+    for start, end, label_index, confidence in SPAN_FORMAT.iter_unpack(data):
+        passage = text[start:end].decode(errors="replace")
+        yield Span(start, end, passage, confidence / CONFIDENCE_SCALE, labels[label_index])
+
+
+def _encode_spans(manifest: ModelManifest, spans: Sequence[Span]) -> bytes:
+    labels, records = _list_span_labels(manifest), []
+    for span in spans:
+        if span.label not in labels:
+            raise VerificationError(f"the model returns no span with the label {span.label!r:.80}")
+        confidence = round(span.confidence * CONFIDENCE_SCALE)
+        records.append(SPAN_FORMAT.pack(span.start, span.end, labels.index(span.label), confidence))
+    return b"".join(records)
 
 
 def _apply_threshold(label: str | None, confidence: float, min_confidence: float) -> str | None:

@@ -14,11 +14,11 @@ from venire.protocol.limits import (
     MAX_GATEWAY_COUNT,
     MAX_MODEL_COUNT,
     MAX_REFERENCE_SIZE,
+    MAX_RULES_VERSION,
     MAX_SIGNER_COUNT,
-    RULES_VERSION,
     SEGMENT_COUNT,
 )
-from venire.protocol.manifest import ModelManifest
+from venire.protocol.manifest import ModelManifest, ModelProfile, PlainOutputKind
 from venire.protocol.strict_json import decode_strict_json
 
 # In a request, it stands for the tenant's default model, unless the policy gives a model this name.
@@ -80,6 +80,8 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
             raise ValueError("each signer must have its own clock_key")
         if self.rules_version == 1 and is_extended(self):
             raise ValueError("the policy has a field or a model that requires rules_version 2")
+        if self.rules_version < 4 and self.has_windowed_model():
+            raise ValueError("a model with windows, spans or scores requires rules_version 4")
         if not self.list_ledger_gateways():
             raise ValueError("at least one gateway must have a ledger")
         model_keys = [settings.model_id.hex() for settings in self.model_settings]
@@ -89,6 +91,9 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
 
     def compute_hash(self) -> bytes:
         return hash_fields("policy", self)
+
+    def has_windowed_model(self) -> bool:
+        return any(manifest.has_windows for manifest in self.models)
 
     def has_gateway(self, name: str | None) -> bool:
         return any(spec.name == name for spec in self.gateways)
@@ -116,6 +121,24 @@ class Policy(Record, frozen=True, kw_only=True, omit_defaults=True):
         return [range(start, start + span) for start in range(0, SEGMENT_COUNT, span)]
 
 
+class _Version3Profile(ModelProfile, frozen=True, kw_only=True):
+    output_kind: PlainOutputKind
+
+    def __post_init__(self) -> None:
+        if self.input_format:
+            raise ValueError("input_format requires rules_version 4")
+
+
+class _Version3Manifest(ModelManifest, frozen=True):
+    profile: _Version3Profile | None = None
+
+
+class Version3Policy(Policy, frozen=True, kw_only=True):
+    """Decodes exactly the policies that the release of rules version 3 decodes."""
+
+    models: Annotated[tuple[_Version3Manifest, ...], Meta(min_length=1, max_length=MAX_MODEL_COUNT)]
+
+
 class Genesis(Record, frozen=True, kw_only=True):
     version: Literal[1]
     beacon_key: bls.PublicKey
@@ -127,7 +150,7 @@ class Genesis(Record, frozen=True, kw_only=True):
 
 
 def check_rules_version(rules_version: int) -> None:
-    if rules_version > RULES_VERSION:
+    if rules_version > MAX_RULES_VERSION:
         raise UnsupportedRulesError(rules_version)
 
 

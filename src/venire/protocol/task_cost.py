@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import accumulate
 from typing import Final
 
-from venire.protocol.manifest import CONTROL_TOKEN_COUNT, ModelManifest
+from venire.protocol.manifest import ModelManifest
 from venire.protocol.messages import Task
 
 # Decoding a task, and signing and sending its reply. It does not depend on the model.
@@ -29,10 +29,7 @@ def list_cumulative_macs(manifest: ModelManifest, task: Task) -> Sequence[int]:
     elif has_texts:
         costs = list(map(manifest.estimate_segment_macs, sizes))
     else:
-        token_counts = [size // profile.activation_bytes_per_token for size in sizes]
-        # A text of n bytes has at most n tokens besides the control tokens.
-        text_sizes = [max(count - CONTROL_TOKEN_COUNT, 0) for count in token_counts]
-        costs = list(map(manifest.compute_max_segment_macs, text_sizes))
+        costs = list(map(manifest.estimate_activation_macs, sizes))
     byte_macs = _MACS_PER_TEXT_BYTE * has_texts
     first_costs = [cost + byte_macs * size for cost, size in zip(costs, sizes, strict=True)]
     return list(accumulate(first_costs + costs * (segment_count - 1), initial=0))

@@ -18,6 +18,7 @@ from venire.protocol.epochs import EpochHistory, EpochRecord
 from venire.protocol.errors import ModelMismatchError, VerificationError
 from venire.protocol.evidence import Evidence, compute_commitment_leaf, resolve_statements
 from venire.protocol.header import Header
+from venire.protocol.inputs import ModelInput
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import is_valid_path
 from venire.protocol.output import Output, build_output, check_output, encode_output
@@ -25,6 +26,13 @@ from venire.protocol.policy import DEFAULT_MODEL_ALIAS, Genesis, check_rules_ver
 
 # The answers of a batch share their headers and evidence, which are verified once.
 _CACHED_BATCH_COUNT: Final = 4096
+
+_OUTPUT_SUBJECTS: Final = {
+    "embedding": "embedding is",
+    "answer": "spans are",
+    "entities": "spans are",
+    "ranking": "score is",
+}
 
 
 class VerifiedEvidence(NamedTuple):
@@ -64,8 +72,8 @@ class Verifier:
     ) -> Reply:
         """Raise VerificationError unless `reply` is a proven outcome of its ID and text.
 
-        The caller compares `reply.request_id` and `reply.text` with what it submitted. The result
-        is `reply` with the confidence and category that a version 1 answer omits.
+        The caller compares `reply.request_id` and `reply.get_input()` with what it submitted. The
+        result is `reply` with the confidence and category that a version 1 answer omits.
 
         `model` pins an answer's model, by its ID in hex, by its name at the time of the draw, or by
         a later name that `add_model_names` has proven.
@@ -85,7 +93,8 @@ class Verifier:
             )
         self._verify_header_once(outcome.header, outcome.signature)
         request_key = requests.compute_request_key(proof.tenant_id, reply.request_id)
-        commitment = requests.compute_input_commitment(salt=proof.salt, text=reply.text.encode())
+        model_input = reply.get_input()
+        commitment = requests.compute_input_commitment(salt=proof.salt, text=model_input.encode())
         if isinstance(proof, RefusalReceipt):
             if (reply.status, reply.reason, reply.output) != ("refused", REFUSAL_REASON, None):
                 raise VerificationError(
@@ -100,7 +109,7 @@ class Verifier:
             leaf, output = self._verify_answer(
                 proof,
                 reply.output,
-                reply.text,
+                model_input,
                 request_key=request_key,
                 input_commitment=commitment,
             )
@@ -133,7 +142,7 @@ class Verifier:
         self,
         proof: Certificate,
         output: Output,
-        text: str,
+        model_input: ModelInput,
         *,
         request_key: bytes,
         input_commitment: bytes,
@@ -151,16 +160,18 @@ class Verifier:
                 "the tenant, request ID, text or salt is not the certified input: "
                 f"input_path does not reach root 0 from {leaf_index=}"
             )
+        if error := manifest.find_input_error(model_input):
+            raise VerificationError(f"the input has no meaningful output: {error}")
         output_data = encode_output(manifest, output)
         leaf = requests.build_activation_tree(
             keyed_salts=[request_key + proof.salt], activations=output_data
         ).root
         if not is_valid_path(proof.output_path, leaf=leaf, leaf_index=leaf_index, root=roots[-1]):
-            subject = "embedding is" if manifest.is_embedding else "logits are"
+            subject = _OUTPUT_SUBJECTS.get(manifest.output_kind, "logits are")
             raise VerificationError(
                 f"the {subject} not the certified output: output_path does not reach root 6"
             )
-        expected_output = build_output(manifest, output_data, text)
+        expected_output = build_output(manifest, output_data, model_input.text)
         is_version_1 = proof.version == 1 and output.confidence is None
         check_output(output, expected_output.to_version_1() if is_version_1 else expected_output)
         leaf = requests.compute_certified_leaf(

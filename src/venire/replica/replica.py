@@ -23,7 +23,7 @@ from venire.log.interface import LogRecord, LogTrimmedError, LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.entries import Entry, LoggedEntry, Settle, encode_record
 from venire.protocol.header import Header, SignedHeader
-from venire.protocol.limits import RULES_VERSION
+from venire.protocol.limits import MAX_RULES_VERSION
 from venire.protocol.policy import Policy, SignerSpec, decode_genesis
 from venire.protocol.threshold import recover_signatures
 from venire.replica import messages, recovery
@@ -161,7 +161,7 @@ class Replica(ABC):
         return Status(
             signed_round=self.signed_header.round,
             durable_position=self._maintenance.durable_position,
-            rules_version=RULES_VERSION,
+            rules_version=MAX_RULES_VERSION,
             clock_ms=max(int(time.time() * 1000), self.ledger.time_ms),
         )
 

@@ -187,6 +187,8 @@ def verify_bundle(
                 f"the request ID of clause {index + 1} does not match the bundle's content: a "
                 "clause was dropped, added, moved or changed, or another member differs",
             )
+        if not reply.get_input().is_plain:
+            raise BundleError("binding", f"clause {index + 1} has a query, or may be truncated")
     _verify_derivations(bundle)
     for number, reply in enumerate(bundle.replies, start=1):
         if reply.status != "certified":

@@ -135,9 +135,10 @@ async def _resolve_classifier(client: AsyncClient, model: str | None) -> bytes:
         model = None
     for description in descriptions:
         if model in (description.id, description.model_id) if model else description.is_default:
-            if description.manifest.is_embedding:
+            if not (manifest := description.manifest).is_classifier:
+                kind = "embeddings" if manifest.is_embedding else "spans or scores"
                 raise IncompleteReviewError(
-                    "the model returns embeddings: a review needs a classifier"
+                    f"the model returns {kind}: a review needs a classifier"
                 )
             return bytes.fromhex(description.model_id)
     raise IncompleteReviewError(

@@ -6,7 +6,7 @@ from typing import Final
 
 import zstandard
 
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES
 
 # The first byte of an item.
 _RAW_CODEC: Final = b"\x00"
@@ -84,8 +84,8 @@ def decode_item(item: bytes) -> bytes:
     if codec != _ZSTD_CODEC:
         raise ValueError(f"an item has the unknown {codec=}")
     # Only this reader bounds its output, and only `decompressobj` reports where a frame ends.
-    if len(_DECOMPRESSOR.stream_reader(data).read(MAX_TEXT_SIZE_BYTES + 1)) > MAX_TEXT_SIZE_BYTES:
-        raise ValueError(f"an item exceeds {MAX_TEXT_SIZE_BYTES=}")
+    if len(_DECOMPRESSOR.stream_reader(data).read(MAX_INPUT_SIZE_BYTES + 1)) > MAX_INPUT_SIZE_BYTES:
+        raise ValueError(f"an item exceeds {MAX_INPUT_SIZE_BYTES=}")
     decompressor = _DECOMPRESSOR.decompressobj()
     text = decompressor.decompress(data)
     if not decompressor.eof or decompressor.unused_data:

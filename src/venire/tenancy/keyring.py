@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from venire.errors import VenireError
 from venire.protocol.encoding import HASH_SIZE_BYTES, encode_tag
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES
 from venire.protocol.payloads import (
     ItemizedPayload,
     decode_itemized_payload,
@@ -49,7 +49,7 @@ _TENANTS_DECODER: Final = msgspec.msgpack.Decoder(dict[bytes, bytes])
 Month: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9]{4}-[0-9]{2}$")]
 # Beside the tenants' IDs, this key holds the month and the size of each text.
 _BILLING_KEY: Final = b""
-_TextSize: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_TEXT_SIZE_BYTES)]
+_TextSize: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_SIZE_BYTES)]
 _BILLING_DECODER: Final = msgspec.msgpack.Decoder(tuple[Month, list[_TextSize]])
 
 

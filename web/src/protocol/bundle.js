@@ -91,13 +91,18 @@ export function verifyBundle(
       ? hashFields("review", [...identity, ...clauses.map(({ text }) => text)])
       : hashFields(REVIEW_ID_TAGS[version], [...identity, ...clauses]),
   );
-  replies.forEach(({ request_id }, clauseIndex) => {
+  replies.forEach(({ request_id, query, truncate }, clauseIndex) => {
     const prefix = `review:${reviewId}:${clauseIndex}:`;
     // Any edit changes every prefix, so the error does not identify a clause.
     checkStep(
       "binding",
       request_id.startsWith(prefix),
       `replies[${clauseIndex}].request_id does not start with ${prefix}`,
+    );
+    checkStep(
+      "binding",
+      query === null && !truncate,
+      `replies[${clauseIndex}] has a query, or may be truncated`,
     );
   });
   const hasEarlierRules = (earlierVersion) =>

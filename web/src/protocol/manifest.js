@@ -9,7 +9,6 @@ import {
   createExtendedRecordParser,
   createIntegerParser,
   createNullableParser,
-  createRecordParser,
   parseString,
 } from "./parsers.js";
 
@@ -17,17 +16,35 @@ const DEFAULT_MIN_CONFIDENCE_PERCENT = 80;
 
 const parseCount = createIntegerParser(1, 2 ** 16);
 
-const parseProfile = createRecordParser({
-  output_kind: createEnumParser("softmax", "sigmoid", "embedding"),
-  output_count: parseCount,
-  min_confidence_percent: createIntegerParser(1, 100),
-  max_token_count: parseCount,
-  activation_bytes_per_token: parseCount,
-  segment_macs_per_token: parseUint,
-  segment_macs_per_token_pair: parseUint,
-  weights_size_bytes: parseUint,
-  memory_size_bytes: parseUint,
-});
+const PLAIN_OUTPUT_KINDS = ["softmax", "sigmoid", "embedding"];
+const LABEL_COUNTS = { embedding: 0, ranking: 1, answer: 2 };
+
+const parseProfileFields = createExtendedRecordParser(
+  {
+    output_kind: createEnumParser(...PLAIN_OUTPUT_KINDS, "answer", "entities", "ranking"),
+    output_count: parseCount,
+    min_confidence_percent: createIntegerParser(1, 100),
+    max_token_count: parseCount,
+    activation_bytes_per_token: parseCount,
+    segment_macs_per_token: parseUint,
+    segment_macs_per_token_pair: parseUint,
+    weights_size_bytes: parseUint,
+    memory_size_bytes: parseUint,
+    input_format: createIntegerParser(0, 1),
+  },
+  { input_format: 0 },
+);
+
+function parseProfile(value, path) {
+  const profile = parseProfileFields(value, path);
+  checkStep(
+    "format",
+    value.input_format === 1 ||
+      (value.input_format === undefined && PLAIN_OUTPUT_KINDS.includes(profile.output_kind)),
+    `${path}.input_format must be 1, or omitted for a classifier or an embedding`,
+  );
+  return profile;
+}
 
 const parseManifestFields = createExtendedRecordParser(
   {
@@ -45,16 +62,19 @@ export function parseManifest(value, path) {
   const { length } = manifest.labels;
   checkStep(
     "format",
-    isEmbeddingModel(manifest)
-      ? length === 0
-      : length >= 2 && length === (manifest.profile?.output_count ?? length),
+    length === (LABEL_COUNTS[getOutputKind(manifest)] ?? Math.max(length, 2)) &&
+      (length === 0 || length === (manifest.profile?.output_count ?? length)),
     `${path} cannot have ${length} labels`,
   );
   return manifest;
 }
 
-export function isEmbeddingModel({ profile }) {
-  return profile?.output_kind === "embedding";
+export function getOutputKind({ profile }) {
+  return profile?.output_kind ?? "softmax";
+}
+
+export function hasWindows({ profile }) {
+  return profile?.input_format === 1;
 }
 
 export function getMinConfidence({ profile }) {

@@ -1,9 +1,9 @@
 // "Outputs" in docs/protocol.md. The order of the floating-point operations is part of the protocol.
 
-import { concatBytes, createView } from "@noble/hashes/utils.js";
+import { concatBytes, createView, utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeWords } from "./encoding.js";
 import { checkStep } from "./errors.js";
-import { getMinConfidence, isEmbeddingModel } from "./manifest.js";
+import { getMinConfidence, getOutputKind, hasWindows } from "./manifest.js";
 import {
   createArrayParser,
   createEnumParser,
@@ -18,6 +18,7 @@ const TARGET_LOGIT = 2 ** 19;
 const LOGIT_FRACTION_BITS = 16;
 const EMBEDDING_SCALE = 25_000;
 const CONFIDENCE_SCALE = 10_000;
+const SPAN_SIZE_BYTES = 11;
 const SQUARING_COUNT = 20;
 const BLANK_PATTERN =
   /^[\x00-\x20\x7f-\xa0\u1680\u2000-\u200f\u2028-\u202f\u205f\u2060\u3000\ufeff]*$/;
@@ -31,8 +32,24 @@ const EMPTY_OUTPUT = {
   embedding: [],
   token_count: null,
   error: null,
+  spans: null,
+  score: null,
+  window_count: null,
+  truncated_at: null,
 };
 const parseLabel = createNullableParser(parseString);
+const parseUint32 = createIntegerParser(0, 2 ** 32 - 1);
+const parseSpan = createRecordParser(
+  {
+    start: parseUint32,
+    end: parseUint32,
+    text: parseString,
+    confidence: createNumberParser(0, 1),
+    label: parseLabel,
+  },
+  { label: null },
+);
+const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
 export const parseOutput = createRecordParser(
   {
@@ -41,48 +58,38 @@ export const parseOutput = createRecordParser(
     confidence: createNullableParser(createNumberParser(-Infinity, Infinity)),
     category: (value, path) => (value === undefined ? value : parseLabel(value, path)),
     embedding: createArrayParser(createNumberParser(-1, 1)),
-    token_count: createNullableParser(createIntegerParser(0, 2 ** 32 - 1)),
-    error: createNullableParser(createEnumParser("text_too_long")),
+    token_count: createNullableParser(parseUint32),
+    error: createNullableParser(createEnumParser("text_too_long", "query_too_long")),
+    spans: createNullableParser(createArrayParser(parseSpan)),
+    score: createNullableParser(
+      createNumberParser(-(2 ** 15), 2 ** 15 - 2 ** -LOGIT_FRACTION_BITS),
+    ),
+    window_count: createNullableParser(parseUint32),
+    truncated_at: createNullableParser(parseUint32),
   },
   EMPTY_OUTPUT,
 );
 
 /** Return the last segment's bytes that the unverified output claims. */
-export function encodeOutput(manifest, { logits, embedding, token_count, error }) {
-  const dimensionCount = isEmbeddingModel(manifest) ? manifest.profile.output_count : 0;
-  const values = new Uint8Array(4 * manifest.labels.length + 2 * dimensionCount);
-  if (error === null) {
-    checkStep(
-      "output",
-      logits.length === manifest.labels.length && embedding.length === dimensionCount,
-      `the output has ${logits.length} logits and ${embedding.length} embedding values, ` +
-        `expected ${manifest.labels.length} and ${dimensionCount}`,
-    );
-    values.set(encodeWords(logits));
-    const view = createView(values);
-    embedding.forEach((value, index) =>
-      view.setInt16(2 * index, Math.round(value * EMBEDDING_SCALE)),
-    );
-  }
-  return manifest.profile ? concatBytes(encodeWords([token_count ?? 0]), values) : values;
+export function encodeOutput(manifest, output) {
+  const counts = [output.token_count, output.window_count, output.truncated_at];
+  const header = encodeWords(counts.slice(0, countHeaderWords(manifest)).map((item) => item ?? 0));
+  return concatBytes(header, encodeValues(manifest, output));
 }
 
-/** Interpret the bytes that the model returned for `text`. */
+/** Interpret the bytes that the model returned for an input with `text`. */
 export function buildOutput(manifest, bytes, text) {
-  const { labels, profile } = manifest;
-  const output = { ...EMPTY_OUTPUT, token_count: profile && createView(bytes).getUint32(0) };
-  const view = createView(bytes.subarray(profile ? 4 : 0));
-  if (profile && output.token_count > profile.max_token_count)
+  const wordCount = countHeaderWords(manifest);
+  const [token_count = null, window_count = null, truncated_at] = Array.from(
+    { length: wordCount },
+    (_, index) => createView(bytes).getUint32(4 * index),
+  );
+  const output = { ...EMPTY_OUTPUT, token_count };
+  if (window_count === 0) return { ...output, error: "query_too_long" };
+  if (wordCount === 1 && token_count > manifest.profile.max_token_count)
     return { ...output, error: "text_too_long" };
-  if (isEmbeddingModel(manifest)) {
-    const readValue = (_, index) => view.getInt16(2 * index) / EMBEDDING_SCALE;
-    return { ...output, embedding: Array.from({ length: profile.output_count }, readValue) };
-  }
-  const logits = labels.map((_, index) => view.getInt32(4 * index));
-  const label = labels[logits.indexOf(Math.max(...logits))];
-  const confidence = BLANK_PATTERN.test(text) ? 0 : computeConfidence(profile, logits);
-  const category = selectCategory({ label, confidence }, getMinConfidence(manifest));
-  return { ...output, label, logits, confidence, category };
+  const values = decodeValues(manifest, createView(bytes.subarray(4 * wordCount)), text);
+  return { ...output, ...values, window_count, truncated_at: truncated_at || null };
 }
 
 export function selectCategory({ label, confidence }, minConfidence) {
@@ -108,6 +115,81 @@ export function checkOutput(output, expectedOutput, certificateVersion) {
       `the certified output implies the ${name} ${expected?.slice(0, 80)}`,
     );
   }
+}
+
+function countHeaderWords(manifest) {
+  if (hasWindows(manifest)) return 3;
+  return manifest.profile ? 1 : 0;
+}
+
+/** Return the label of a span for each label index, or null for a model without spans. */
+function listSpanLabels(manifest) {
+  const kind = getOutputKind(manifest);
+  if (kind === "entities") return manifest.labels.map((label) => label.replace(/^[BI]-/, ""));
+  return kind === "answer" ? [null] : null;
+}
+
+function encodeValues(manifest, { logits, embedding, error, spans, score }) {
+  const kind = getOutputKind(manifest);
+  const spanLabels = listSpanLabels(manifest);
+  if (spanLabels) return encodeSpans(spanLabels, error === null ? (spans ?? []) : []);
+  const dimensionCount = kind === "embedding" ? manifest.profile.output_count : 0;
+  const values = new Uint8Array(4 * manifest.labels.length + 2 * dimensionCount);
+  if (error !== null) return values;
+  if (kind === "ranking") return encodeWords([Math.floor(score * 2 ** LOGIT_FRACTION_BITS)]);
+  checkStep(
+    "output",
+    logits.length === manifest.labels.length && embedding.length === dimensionCount,
+    `the output has ${logits.length} logits and ${embedding.length} embedding values, ` +
+      `expected ${manifest.labels.length} and ${dimensionCount}`,
+  );
+  values.set(encodeWords(logits));
+  const view = createView(values);
+  embedding.forEach((value, index) =>
+    view.setInt16(2 * index, Math.round(value * EMBEDDING_SCALE)),
+  );
+  return values;
+}
+
+function encodeSpans(labels, spans) {
+  const values = new Uint8Array(SPAN_SIZE_BYTES * spans.length);
+  spans.forEach(({ start, end, label, confidence }, index) => {
+    checkStep("output", labels.includes(label), `span ${index} has a label that the model lacks`);
+    const view = createView(values.subarray(SPAN_SIZE_BYTES * index));
+    view.setUint32(0, start);
+    view.setUint32(4, end);
+    view.setUint8(8, labels.indexOf(label));
+    view.setUint16(9, Math.round(confidence * CONFIDENCE_SCALE));
+  });
+  return values;
+}
+
+function decodeValues(manifest, view, text) {
+  const { labels, profile } = manifest;
+  const kind = getOutputKind(manifest);
+  const spanLabels = listSpanLabels(manifest);
+  if (spanLabels) return { spans: decodeSpans(spanLabels, view, utf8ToBytes(text)) };
+  if (kind === "ranking") return { score: view.getInt32(0) / 2 ** LOGIT_FRACTION_BITS };
+  if (kind === "embedding") {
+    const readValue = (_, index) => view.getInt16(2 * index) / EMBEDDING_SCALE;
+    return { embedding: Array.from({ length: profile.output_count }, readValue) };
+  }
+  const logits = labels.map((_, index) => view.getInt32(4 * index));
+  const label = labels[logits.indexOf(Math.max(...logits))];
+  const confidence = BLANK_PATTERN.test(text) ? 0 : computeConfidence(profile, logits);
+  const category = selectCategory({ label, confidence }, getMinConfidence(manifest));
+  return { label, logits, confidence, category };
+}
+
+/** The members have the order of `parseSpan`, because `checkOutput` compares their JSON. */
+function decodeSpans(labels, view, textBytes) {
+  return Array.from({ length: view.byteLength / SPAN_SIZE_BYTES }, (_, index) => {
+    const offset = SPAN_SIZE_BYTES * index;
+    const [start, end] = [view.getUint32(offset), view.getUint32(offset + 4)];
+    const text = textDecoder.decode(textBytes.subarray(start, end));
+    const confidence = view.getUint16(offset + 9) / CONFIDENCE_SCALE;
+    return { start, end, text, confidence, label: labels[view.getUint8(offset + 8)] };
+  });
 }
 
 function computeConfidence(profile, logits) {

@@ -8,7 +8,7 @@ import { VerificationError, checkStep } from "./errors.js";
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|\d[.eE]/g;
 const BASE64_PATTERN = /^[A-Za-z0-9+/]*={0,2}$/;
 const NAME_PATTERN = /^[a-z0-9][a-z0-9-]{0,62}$/;
-const FRACTIONAL_MEMBER_NAMES = ["confidence", "embedding"];
+const FRACTIONAL_MEMBER_NAMES = ["confidence", "embedding", "score"];
 
 function rejectValue(path, expected) {
   throw new VerificationError("format", `${path} must be ${expected}`);

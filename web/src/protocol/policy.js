@@ -4,7 +4,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { HASHED_FIELD_COUNT } from "./encoding.js";
 import { checkStep } from "./errors.js";
 import { MAX_REFERENCE_SIZE, parseHash, parseKey, parseUint } from "./fields.js";
-import { parseManifest } from "./manifest.js";
+import { hasWindows, parseManifest } from "./manifest.js";
 import {
   createArrayParser,
   createBytesParser,
@@ -86,6 +86,11 @@ export function parsePolicy(value, path) {
         policy.gateways.every(hasLedger) &&
         policy.models.every(({ profile }) => profile === null)),
     `${path} has a field or a model that requires rules_version 2`,
+  );
+  checkStep(
+    "format",
+    policy.rules_version > 3 || !policy.models.some(hasWindows),
+    `${path} has a model that requires rules_version 4`,
   );
   const modelKeys = policy.model_settings
     .flatMap(({ model_id, name }) => [bytesToHex(model_id), name])

@@ -2,6 +2,7 @@
 
 import { checkStep } from "./errors.js";
 import { MAX_REFERENCE_SIZE, parseHash, parseKey, parseUint } from "./fields.js";
+import { parseQuery } from "./inputs.js";
 import { parseOutput } from "./output.js";
 import {
   createArrayParser,
@@ -15,7 +16,7 @@ import {
 } from "./parsers.js";
 import { parsePolicy } from "./policy.js";
 
-export const RULES_VERSION = 3;
+export const RULES_VERSION = 4;
 export const SEGMENT_COUNT = 6;
 
 const parseSignature = createBytesParser(48);
@@ -120,11 +121,13 @@ export const parseReply = createRecordParser(
     request_id: parseString,
     status: createEnumParser("pending", "certified", "refused"),
     text: parseString,
+    query: createNullableParser(parseQuery),
+    truncate: createEnumParser(true, false),
     output: createNullableParser(parseOutput),
     certificate: createNullableParser((value, path) =>
       value.type === "refusal" ? parseReceipt(value, path) : parseCertificate(value, path),
     ),
     reason: createNullableParser(parseString),
   },
-  { output: null, certificate: null, reason: null },
+  { query: null, truncate: false, output: null, certificate: null, reason: null },
 );

@@ -7,6 +7,7 @@ import { computeCommittee, decodeBitmap } from "./committee.js";
 import { encodeValue, encodeWords, hashConcatenation, hashFields } from "./encoding.js";
 import { indexEpochRecords, listEligibleIndices, rebuildEpoch } from "./epochs.js";
 import { checkStep } from "./errors.js";
+import { checkInput, encodeInput } from "./inputs.js";
 import { computeModelId } from "./manifest.js";
 import { reachesRoot } from "./merkle.js";
 import { buildOutput, checkOutput, encodeOutput } from "./output.js";
@@ -36,7 +37,7 @@ export class Verifier {
    * Verify a parsed reply. Return its `batch` and complete `output`, both null for a refusal.
    * Throw the VerificationError of the first step that fails.
    */
-  verifyReply({ request_id, status, text, output, certificate, reason }) {
+  verifyReply({ request_id, status, text, query, truncate, output, certificate, reason }) {
     checkStep("certificate", certificate !== null, `the ${status} reply has no certificate`);
     const { outcome, draw, evidence, salt, leaf_index } = certificate;
     checkStep(
@@ -46,7 +47,7 @@ export class Verifier {
     );
     this.#verifyHeader(outcome, "outcome");
     const requestKey = hashFields("request", [certificate.tenant_id, request_id]);
-    const binding = [requestKey, hashFields("text", [salt, text])];
+    const binding = [requestKey, hashFields("text", [salt, encodeInput(text, query, truncate)])];
 
     if (certificate.type === "refusal") {
       checkStep(
@@ -85,6 +86,8 @@ export class Verifier {
       { index: leaf_index, path: certificate.input_path },
       evidence.roots[0],
     );
+
+    checkInput(batch.manifest, query, truncate);
 
     const outputBytes = encodeOutput(batch.manifest, output);
     const outputLeaf = hashConcatenation("activation", [requestKey, salt, outputBytes]);

@@ -6,8 +6,9 @@ from typing import Final
 from venire.feed.errors import PrunedError, UnavailableError
 from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
+from venire.protocol.api import InvalidRequestError, Submission
 from venire.protocol.entries import Settle
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.inputs import decode_input
 from venire.protocol.merkle import MerkleTree
 from venire.tenancy.keyring import Keyring, OpenedInputs, OpenedOutputs, UnreadablePayloadError
 
@@ -30,12 +31,13 @@ class PayloadReader:
         self.require_unerased(state)
         text = self._get_inputs(state.accept_position).read_text(state.accept_index)
         # Any gateway can bind a text that no frontend admits, and on which workers fail.
-        if len(text) > MAX_TEXT_SIZE_BYTES:
-            raise UnreadablePayloadError(f"the stored text exceeds {MAX_TEXT_SIZE_BYTES=}")
+        model_input = decode_input(text, errors="ignore")
+        if model_input.encode() != text:
+            raise UnreadablePayloadError("the stored text is not UTF-8")
         try:
-            text.decode()
-        except UnicodeError:
-            raise UnreadablePayloadError("the stored text is not UTF-8") from None
+            Submission("stored", **model_input._asdict()).check_limits()
+        except InvalidRequestError as error:
+            raise UnreadablePayloadError(f"the stored text exceeds a limit: {error}") from None
         return text
 
     def read_output(self, outcome: Outcome) -> tuple[bytes, tuple[bytes, ...]]:

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from venire.cli._cluster_options import add_rules_version_option
 from venire.cli.admin import _options
 from venire.cli.admin.key import print_tenants
 from venire.deploy.ceremony import Ceremony
@@ -63,14 +64,19 @@ def set_planned_size(administrator: "Administrator", planned_size: int) -> Polic
     type=click.IntRange(0),
     help="Required under rules version 1: all invites issued and not revoked, used or not.",
 )
+@add_rules_version_option
 @_options.pass_administrator
-def upgrade_rules(administrator: "Administrator", issued_invite_count: int | None) -> Policy:
+def upgrade_rules(
+    administrator: "Administrator", issued_invite_count: int | None, rules_version: int
+) -> Policy:
     """Start this release's ledger rules, after checking every signer and gateway.
 
     This cannot be undone. Upgrade nodes and verifying clients first. Version 1 did not log
     unused invites, so their total is needed for the quorums to cover them.
     """
-    policy = administrator.upgrade_rules(issued_invite_count=issued_invite_count)
+    policy = administrator.upgrade_rules(
+        rules_version=rules_version, issued_invite_count=issued_invite_count
+    )
     if (tenants := administrator.tenants.import_files()) is not None:
         click.echo("The log now holds these tenants. Any gateway could edit them, so review them:")
         print_tenants(tenants)

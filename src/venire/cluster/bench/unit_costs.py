@@ -23,7 +23,6 @@ from venire.model.weights import load_model
 from venire.node.hashing import compute_activation_root
 from venire.protocol import bls
 from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.manifest import CONTROL_TOKEN_COUNT, ModelManifest
 
 # Returns the number of units that it has processed.
 _Operation: TypeAlias = Callable[[], int]
@@ -122,17 +121,10 @@ def _prepare_sample(model_path: Path, texts_path: Path | None, span: int) -> _Sa
     }
     return _Sample(
         operations,
-        segment_macs=fmean(_count_segment_macs(manifest, len(item)) for item in activations),
+        segment_macs=fmean(manifest.estimate_activation_macs(len(item)) for item in activations),
         text_size_bytes=fmean(map(len, inputs)),
         activation_size_bytes=len(compressed) / len(inputs),
     )
-
-
-def _count_segment_macs(manifest: ModelManifest, activation_size_bytes: int) -> int:
-    bytes_per_token = manifest.profile.activation_bytes_per_token if manifest.profile else 1
-    # The manifest's bound for a text of N bytes is exact for one of N tokens.
-    token_count = activation_size_bytes // bytes_per_token
-    return manifest.compute_max_segment_macs(token_count - CONTROL_TOKEN_COUNT)
 
 
 def _build_statements(committee_count: int) -> list[bls.Statement]:

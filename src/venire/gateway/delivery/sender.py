@@ -23,7 +23,7 @@ from venire.gateway.delivery.publisher import (
 from venire.gateway.delivery.subscriptions import Subscriptions
 from venire.protocol import messages
 from venire.protocol.epochs import Epoch
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES
 from venire.protocol.messages import Task
 from venire.runtime import run_together
 from venire.transport.blobs import compute_fetch_timeout_ms
@@ -211,7 +211,7 @@ class TaskSender:
             return 0
         output_count = len(task.keyed_salts) * task.segment_count
         size_bytes = output_count * max(
-            manifest.compute_max_activation_size(MAX_TEXT_SIZE_BYTES), manifest.output_size_bytes
+            manifest.compute_max_activation_size(MAX_INPUT_SIZE_BYTES), manifest.output_size_bytes
         )
         return min(size_bytes + messages.MAX_METADATA_SIZE_BYTES, messages.MAX_TASK_SIZE_BYTES)
 

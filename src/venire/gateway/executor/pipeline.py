@@ -276,7 +276,7 @@ class Pipeline:
         )
         last_index = stage.segment_index + inner_count
         if outputs is None or not all(
-            self._manifest.is_valid_output_size(last_index, len(output), text_size=text_size)
+            self._manifest.is_valid_output(last_index, output, text_size=text_size)
             for output, text_size in zip(outputs, sizes, strict=True)
         ):
             return None

@@ -3,7 +3,12 @@
 from dataclasses import dataclass
 from typing import Final
 
-from venire.protocol.limits import MAX_BATCH_SIZE, MAX_BATCH_TEXT_SIZE_BYTES, SEGMENT_COUNT
+from venire.protocol.limits import (
+    MAX_BATCH_RESULT_SIZE_BYTES,
+    MAX_BATCH_SIZE,
+    MAX_BATCH_TEXT_SIZE_BYTES,
+    SEGMENT_COUNT,
+)
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.messages import MAX_TASK_DATA_SIZE_BYTES
 
@@ -50,6 +55,7 @@ def estimate_cost_ms(manifest: ModelManifest, text_size_bytes: int) -> float:
         1 / (MAX_BATCH_SIZE + 0.5),
         text_size_bytes / MAX_BATCH_TEXT_SIZE_BYTES,
         compute_max_output_size(manifest, text_size_bytes) / MAX_TASK_DATA_SIZE_BYTES,
+        manifest.compute_max_result_size(text_size_bytes) / MAX_BATCH_RESULT_SIZE_BYTES,
     )
     return max(
         compute_ms + size_bytes / SEGMENT_COUNT / _BYTES_PER_MS, limit_share * FULL_BATCH_COST_MS
@@ -58,4 +64,7 @@ def estimate_cost_ms(manifest: ModelManifest, text_size_bytes: int) -> float:
 
 def compute_max_output_size(manifest: ModelManifest, text_size_bytes: int) -> int:
     """Return the most bytes that any segment can return for one text."""
-    return max(manifest.compute_max_activation_size(text_size_bytes), manifest.output_size_bytes)
+    return max(
+        manifest.compute_max_activation_size(text_size_bytes),
+        manifest.compute_max_result_size(text_size_bytes),
+    )

@@ -188,6 +188,8 @@ def _list_outputs(manifest: ModelManifest) -> list[Tensor]:
     reply = Tensor("reply", "BYTES", [-1])
     if manifest.profile and manifest.is_embedding:
         return [Tensor("embedding", "FP32", [-1, manifest.profile.output_count]), reply]
+    if not manifest.is_classifier:
+        raise api.InvalidRequestError("the model returns spans or scores; use POST /v1/requests")
     return [
         Tensor("label", "BYTES", [-1]),
         Tensor("logits", "INT32", [-1, len(manifest.labels)]),

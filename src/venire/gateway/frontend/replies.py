@@ -1,6 +1,6 @@
 """Assembles a reply and its certificate from the main process's answer."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
@@ -13,20 +13,23 @@ from venire.protocol.certificate import (
     RefusalReceipt,
     Reply,
 )
+from venire.protocol.inputs import ModelInput, decode_input
 from venire.protocol.limits import MAX_MODEL_COUNT
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.output import build_output
 
 
-def build_reply(answer: Answer, *, tenant_id: bytes, request_id: str, text: str | None) -> Reply:
+def build_reply(
+    answer: Answer, *, tenant_id: bytes, request_id: str, model_input: ModelInput | None
+) -> Reply:
     """Return a reply whose certificate holds encoded JSON, and so can only be encoded.
 
-    `text` is that of a submission.
+    `model_input` is that of a submission.
     """
-    if text is None:
-        text = (answer.text or b"").decode(errors="replace")
+    text, query, truncate = model_input or decode_input(answer.text or b"")
+    create_reply = partial(Reply, request_id=request_id, text=text, query=query, truncate=truncate)
     if (proof := answer.proof) is None:
-        return Reply(request_id=request_id, status="pending", text=text)
+        return create_reply(status="pending")
     outcome = Inclusion(_embed_json(proof.header_json), proof.signature, proof.index, proof.path)
     fields: dict[str, Any] = {
         "version": proof.version,
@@ -35,18 +38,14 @@ def build_reply(answer: Answer, *, tenant_id: bytes, request_id: str, text: str 
         "outcome": outcome,
     }
     if (certified := proof.output) is None:
-        return Reply(
-            request_id=request_id,
+        return create_reply(
             status="refused",
-            text=text,
             certificate=RefusalReceipt(**fields),
             reason=REFUSAL_REASON,
         )
     output = build_output(_decode_manifest(certified.batch.manifest_json), certified.data, text)
-    return Reply(
-        request_id=request_id,
+    return create_reply(
         status="certified",
-        text=text,
         output=output.to_version_1() if proof.version == 1 else output,
         certificate=Certificate(
             **fields,

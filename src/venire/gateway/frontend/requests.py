@@ -14,9 +14,10 @@ from venire.feed.errors import UnavailableError, UnknownRequestError
 from venire.gateway.frontend.backend import CALL_TIMEOUT_S, TIMEOUT_DETAIL, Backend, Mailbox
 from venire.gateway.frontend.models import UnknownModelError
 from venire.gateway.frontend.replies import build_reply
-from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, Submission
+from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS, InvalidRequestError, Submission
 from venire.protocol.certificate import Reply
 from venire.protocol.encoding import ZERO_HASH
+from venire.protocol.inputs import ModelInput
 from venire.protocol.limits import DEFAULT_DEADLINE_MS
 from venire.protocol.policy import DEFAULT_MODEL_ALIAS
 from venire.protocol.requests import compute_request_key
@@ -45,7 +46,7 @@ class _SubmitOptions(NamedTuple):
 class _Item(NamedTuple):
     item_index: int
     request_id: str
-    text: str | None
+    model_input: ModelInput | None
     call: Submit | Read
     timeout_ms: int | None = None  # None unless the item is a submission.
     # For a submission that can only be a retry: its result if the ID is not bound. `call` then
@@ -115,7 +116,7 @@ class _Exchange:
         return finished
 
     def _compare_retry(self, item: _Item) -> None:
-        text, is_waiting = (item.text or "").encode(), self._wait_ms > 0
+        text, is_waiting = (item.model_input or ModelInput("")).encode(), self._wait_ms > 0
         read = replace(item.get_read(), text=text, is_waiting=is_waiting, is_repeated=True)
         self.items[read.call_id] = item._replace(call=read, unbound_error=None)
         self._backend.send_call(read.call_id, read, self._mailbox)
@@ -133,7 +134,10 @@ class _Exchange:
         if isinstance(result, Answer):
             tenant_id = item.get_read().tenant_id
             return item.item_index, build_reply(
-                result, tenant_id=tenant_id, request_id=item.request_id, text=item.text
+                result,
+                tenant_id=tenant_id,
+                request_id=item.request_id,
+                model_input=item.model_input,
             )
         error = result.to_error()
         if item.unbound_error and isinstance(error, UnknownRequestError):
@@ -239,6 +243,7 @@ class RequestClient:
             read = Read(call_id, tenant_id, compute_request_key(tenant_id, value), is_waiting)
             return _Item(index, value, None, read)
         value.check_limits()
+        model_input = value.get_input()
         models, key = self._backend.models, compute_request_key(tenant_id, value.request_id)
         timeout_ms = value.deadline_ms or (
             DEFAULT_BULK_DEADLINE_MS if options.is_bulk else DEFAULT_DEADLINE_MS
@@ -256,9 +261,14 @@ class RequestClient:
                 else:
                     read = replace(read, model_id=ZERO_HASH, model_name=value.model)
             rejection = error.with_traceback(None)
-            return _Item(index, value.request_id, value.text, read, timeout_ms, rejection)
+            return _Item(index, value.request_id, model_input, read, timeout_ms, rejection)
         named_model_id = model_id if models.is_explicit(value.model) else None
-        read = Read(call_id, tenant_id, key, is_waiting, value.text.encode(), named_model_id)
+        if input_error := models.manifests[model_id].find_input_error(model_input):
+            # The ID may have been bound while another model was the default.
+            read = Read(call_id, tenant_id, key, False, model_id=named_model_id)
+            invalid = InvalidRequestError(input_error)
+            return _Item(index, value.request_id, model_input, read, timeout_ms, invalid)
+        read = Read(call_id, tenant_id, key, is_waiting, model_input.encode(), named_model_id)
         submit = Submit(
             read,
             model_id,
@@ -269,7 +279,7 @@ class RequestClient:
             erased_before_ms=tenant.erased_before_ms,
             is_reusable=options.is_reusable,
         )
-        return _Item(index, value.request_id, value.text, submit, timeout_ms)
+        return _Item(index, value.request_id, model_input, submit, timeout_ms)
 
 
 async def _take_reply(results: AsyncGenerator[ItemResults, None]) -> Reply:

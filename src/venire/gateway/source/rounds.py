@@ -27,7 +27,7 @@ from venire.protocol.encoding import ZERO_HASH
 from venire.protocol.entries import Accept, Commit, Entry, Sync, encode_record
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
-from venire.protocol.limits import RULES_VERSION
+from venire.protocol.limits import MAX_RULES_VERSION
 from venire.protocol.policy import Genesis
 from venire.replica.replica import STALL_TIMEOUT_S, VerifierPools, preload_roster_keys
 from venire.runtime import run_together
@@ -155,7 +155,7 @@ class RemoteStore:
             sources.send_heartbeat(
                 feed.LightHeartbeat(
                     self.is_serving,
-                    RULES_VERSION,
+                    MAX_RULES_VERSION,
                     positions,
                     self._api_port,
                     supports_proofs=True,

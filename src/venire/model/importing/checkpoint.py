@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, get_args
 
 import huggingface_hub
 import ml_dtypes  # noqa: F401  Registers bfloat16 with NumPy.
@@ -14,13 +14,15 @@ import safetensors
 from venire.model.hub import limit_hub_timeout
 from venire.model.importing.options import CheckpointError as CheckpointError
 from venire.model.importing.options import (
+    ModelSettings,
     UnsupportedModelError,
     read_model_settings,
     read_sentence_settings,
 )
+from venire.model.importing.tokenizer import PairFormat
 from venire.model.tensors import Tensor
 from venire.model.transformer.architecture import WIDTH_MULTIPLE, EncoderConfig, HeadKind
-from venire.protocol.manifest import OutputKind
+from venire.protocol.manifest import OutputKind, PlainOutputKind
 
 WORDS_NAME: Final = "word_embeddings.weight"
 ATTENTION_PARTS: Final = ("query", "key", "value")
@@ -113,20 +115,27 @@ class TensorFiles:
         return Affine(weights.T, self.read_tensor(f"{name}.bias", len(weights)))
 
 
+class Head(NamedTuple):
+    kind: HeadKind
+    output_kind: OutputKind
+    # None for an embedding, a classifier of tokens, or a pooler and its classifier.
+    layers: list[Affine]
+    labels: list[str]
+
+
 class Checkpoint(NamedTuple):
     config: EncoderConfig
-    labels: list[str]
-    output_kind: OutputKind
+    head: Head
     norm_epsilon: float
     files: TensorFiles
     word_count: int
     # These include the embedding of the first token type.
     positions: Tensor
+    # What the second text of a pair adds to them.
+    second_type: Tensor
     # Attention's bias [head, distance], as in a model file.
     position_bias: Tensor | None
     embedding_norm: Affine
-    # A classifier's pooler and output layer.
-    head: list[Affine]
 
     def read_words(self, row_slices: Iterable[slice]) -> Tensor:
         return self.files.read_rows(WORDS_NAME, row_slices)
@@ -176,36 +185,25 @@ def locate_checkpoint(source: str) -> Path:
     )
 
 
-def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
+def read_checkpoint(
+    directory: Path, *, max_token_count: int, pair_format: PairFormat, has_windows: bool
+) -> Checkpoint:
+    """The output kinds that need windows get them regardless of `has_windows`."""
     settings = read_model_settings(directory)
-    pooling = read_sentence_settings(directory).head_kind
     files = TensorFiles(directory)
     word_count, width = files.get_shape(WORDS_NAME, None, None)
     is_distilbert, is_mpnet = settings.model_type == "distilbert", settings.model_type == "mpnet"
-    positions = files.read_tensor("position_embeddings.weight", None, width)
-    positions = positions[settings.get_first_position() :][:max_token_count]
+    types = np.zeros((1, width), np.float32)
     if not (is_distilbert or is_mpnet):
-        positions = positions + files.read_tensor("token_type_embeddings.weight", None, width)[0]
+        types = files.read_tensor("token_type_embeddings.weight", None, width)
+    second_type = types[min(pair_format.second_type_id, len(types) - 1)] - types[0]
+    positions = files.read_tensor("position_embeddings.weight", None, width)
+    positions = positions[settings.get_first_position() :][:max_token_count] + types[0]
 
-    head, labels = [], []
-    output_kind: OutputKind = "embedding"
-    head_kind: HeadKind
-    if not pooling and settings.get_task() == "ForSequenceClassification":
-        pooler_name = "pooler.dense" if settings.model_type == "bert" else "pre_classifier"
-        head = [
-            files.read_affine(pooler_name, width, width),
-            files.read_affine("classifier", width, None),
-        ]
-        labels = [
-            settings.id2label.get(index, f"LABEL_{index}") for index in range(len(head[1].bias))
-        ]
-        if len(labels) == 1 or settings.problem_type == "regression":
-            raise UnsupportedModelError("a regression or ranking head")
-        head_kind = "relu" if is_distilbert else "tanh"
-        is_multi_label = settings.problem_type == "multi_label_classification"
-        output_kind = "sigmoid" if is_multi_label else "softmax"
-    else:
-        head_kind = pooling or "mean_embedding"
+    head = _read_head(directory, files, settings, width)
+    has_windows = has_windows or head.output_kind not in get_args(PlainOutputKind)
+    if has_windows and not pair_format.separator_count:
+        raise UnsupportedModelError("a tokenizer that joins a pair of texts in an unusual way")
     head_count = settings.n_heads if is_distilbert else settings.num_attention_heads
     if head_count < 1 or width % head_count:
         raise CheckpointError(f"{head_count=} does not divide the hidden size {width}")
@@ -216,9 +214,10 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
         "head_channel_count": width // head_count,
         "hidden_channel_count": files.get_shape("0.hidden.bias", None)[0],
         "max_token_count": len(positions),
-        "head_kind": head_kind,
-        "label_count": len(labels),
+        "head_kind": head.kind,
+        "label_count": len(head.labels),
         "has_position_bias": is_mpnet,
+        "separator_count": pair_format.separator_count if has_windows else 0,
     }
     try:
         config = msgspec.convert(fields, EncoderConfig)
@@ -226,9 +225,34 @@ def read_checkpoint(directory: Path, *, max_token_count: int) -> Checkpoint:
         raise CheckpointError(f"the model exceeds a size limit: {error}") from error
     norm, epsilon = files.read_affine("embeddings.LayerNorm", width), settings.layer_norm_eps
     bias = _read_position_bias(files, config) if is_mpnet else None
-    return Checkpoint(
-        config, labels, output_kind, epsilon, files, word_count, positions, bias, norm, head
-    )
+    return Checkpoint(config, head, epsilon, files, word_count, positions, second_type, bias, norm)
+
+
+def _read_head(directory: Path, files: TensorFiles, settings: ModelSettings, width: int) -> Head:
+    pooling, task = read_sentence_settings(directory).head_kind, settings.get_task()
+    if task == "ForQuestionAnswering" and not pooling:
+        return Head(
+            "tokens", "answer", [files.read_affine("qa_outputs", width, 2)], ["start", "end"]
+        )
+    if pooling or not task.endswith("Classification"):
+        return Head(pooling or "mean_embedding", "embedding", [], [])
+    classifier = files.read_affine("classifier", width, None)
+    labels = [
+        settings.id2label.get(index, f"LABEL_{index}") for index in range(len(classifier.bias))
+    ]
+    if task == "ForTokenClassification":
+        if len(labels) < 2 or any(re.match("[ELSU]-", label) for label in labels):
+            raise UnsupportedModelError(f"the token labels {labels!r:.80} instead of B-, I- and O")
+        return Head("tokens", "entities", [classifier], labels)
+    if settings.problem_type == "regression":
+        raise UnsupportedModelError("a regression head")
+    pooler_name = "pooler.dense" if settings.model_type == "bert" else "pre_classifier"
+    layers = [files.read_affine(pooler_name, width, width), classifier]
+    kind: HeadKind = "relu" if settings.model_type == "distilbert" else "tanh"
+    if len(labels) == 1:
+        return Head(kind, "ranking", layers, ["score"])
+    is_multi_label = settings.problem_type == "multi_label_classification"
+    return Head(kind, "sigmoid" if is_multi_label else "softmax", layers, labels)
 
 
 def _read_position_bias(files: TensorFiles, config: EncoderConfig) -> Tensor:

@@ -1,6 +1,6 @@
 """The checkpoint's floating-point forward pass, which can record its intermediate values."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import numpy as np
@@ -8,6 +8,7 @@ import numpy as np
 from venire.model.importing.checkpoint import Affine, Block, Checkpoint
 from venire.model.tensors import Tensor
 from venire.model.transformer.arithmetic import expand_position_bias
+from venire.model.transformer.windows import TokenSequence
 
 # Formula 7.1.26 of Abramowitz and Stegun approximates erfc within 1.5e-7.
 ERFC_RATE: Final = 0.3275911
@@ -20,15 +21,17 @@ class FloatPass:
     def __init__(
         self,
         checkpoint: Checkpoint,
-        sequences: Iterable[Sequence[int]],
+        sequences: Iterable[TokenSequence],
         record_rows: Callable[[str, Tensor], None] = lambda name, rows: None,
     ) -> None:
         self._checkpoint = checkpoint
         self._record_rows = record_rows
         self._states = []
-        for token_ids in sequences:
+        for token_ids, second_start in sequences:
             words = checkpoint.read_words(slice(index, index + 1) for index in token_ids)
             state = words + checkpoint.positions[: len(token_ids)]
+            if second_start is not None:
+                state[second_start:] += checkpoint.second_type
             state = self._normalize_tokens("embedding", checkpoint.embedding_norm, state)
             self._states.append(state)
 
@@ -49,14 +52,14 @@ class FloatPass:
         return list(map(self._run_head, self._states))
 
     def _run_head(self, state: Tensor) -> Tensor:
-        checkpoint = self._checkpoint
-        head_kind = checkpoint.config.head_kind
-        pooled: Tensor = state.mean(axis=0) if head_kind == "mean_embedding" else state[0]
-        if not checkpoint.head:
+        kind, _, layers, _ = self._checkpoint.head
+        if kind == "tokens":
+            return _apply_linear(layers[0], state)
+        pooled: Tensor = state.mean(axis=0) if kind == "mean_embedding" else state[0]
+        if not layers:
             return pooled / float(np.linalg.norm(pooled))
-        hidden = _apply_linear(checkpoint.head[0], pooled)
-        hidden = np.tanh(hidden) if head_kind == "tanh" else hidden.clip(min=0)
-        return _apply_linear(checkpoint.head[1], hidden)
+        hidden = _apply_linear(layers[0], pooled)
+        return _apply_linear(layers[1], np.tanh(hidden) if kind == "tanh" else hidden.clip(min=0))
 
     def _normalize_tokens(self, name: str, norm: Affine, values: Tensor) -> Tensor:
         self._record_rows(f"{name}.length", np.linalg.norm(values, axis=1, keepdims=True))

@@ -11,8 +11,13 @@ from venire.errors import VenireError
 from venire.model.transformer.architecture import HeadKind
 
 SUPPORTED_MODELS: Final = (
-    "supported are sequence classifiers and sentence embeddings with model_type 'bert' (BERT, "
-    "MiniLM, E5), 'distilbert', 'roberta', 'xlm-roberta' or 'mpnet', and safetensors weights"
+    "supported are sequence classifiers, sentence embeddings, rankers, token classifiers and "
+    "extractive question answering, with model_type 'bert' (BERT, MiniLM, E5), 'distilbert', "
+    "'roberta', 'xlm-roberta' or 'mpnet', and safetensors weights"
+)
+TASKS: Final = (
+    *("Model", "ForMaskedLM", "ForPreTraining"),
+    *("ForSequenceClassification", "ForTokenClassification", "ForQuestionAnswering"),
 )
 MODEL_TYPES: Final = ("bert", "distilbert", "roberta", "xlm-roberta", "mpnet")
 # The members of each file that can change an output, and the values that the engine computes.
@@ -137,8 +142,7 @@ def read_model_settings(directory: Path) -> ModelSettings:
     settings = read_json(path, ModelSettings)
     if settings.model_type not in MODEL_TYPES:
         raise UnsupportedModelError(f"model_type={settings.model_type!r}")
-    tasks = ("Model", "ForMaskedLM", "ForPreTraining", "ForSequenceClassification")
-    if settings.get_task() not in tasks:
+    if settings.get_task() not in TASKS:
         raise UnsupportedModelError(f"architectures={settings.architectures}")
     if (directory / "adapter_config.json").exists():
         raise UnsupportedModelError("an adapter that is not merged into the weights")

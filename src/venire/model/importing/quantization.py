@@ -1,7 +1,7 @@
 """The choice of every fixed-point unit, and the rounding of the weights to those units."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -18,6 +18,7 @@ from venire.model.transformer.architecture import (
     PRODUCT_SHIFT,
 )
 from venire.model.transformer.weights import describe_encoder_tensors
+from venire.model.transformer.windows import TokenSequence
 from venire.protocol.output import LOGIT_FRACTION_BITS
 
 # A value saturates at this multiple of the largest one that the calibration texts produced.
@@ -52,7 +53,7 @@ class Quantizer:
         self._rows: defaultdict[str, list[Tensor]] = defaultdict(list)
         self._tensors: dict[str, Tensor] = {}
 
-    def quantize_model(self, sequences: Iterable[Sequence[int]]) -> Iterator[tuple[str, Tensor]]:
+    def quantize_model(self, sequences: Iterable[TokenSequence]) -> Iterator[tuple[str, Tensor]]:
         """Calibrate on `sequences`, and yield each block's tensors before reading the next."""
         checkpoint = self._checkpoint
         self._quantize_embeddings()
@@ -104,13 +105,18 @@ class Quantizer:
             for start in range(0, checkpoint.word_count, WORDS_PER_CHUNK)
         ]
         max_word = max(np.abs(checkpoint.read_words([chunk])).max() for chunk in chunks)
-        step = max(max_word, np.abs(positions).max()) / constants.MAX_VALUE
+        tables = {"positions": positions}
+        if self._config.separator_count:
+            tables["second_type"] = checkpoint.second_type
+        max_value = max(max_word, *(np.abs(table).max() for table in tables.values()))
+        step = max_value / constants.MAX_VALUE
         for chunk in chunks:
             words = checkpoint.read_words([chunk]) * (2**constants.WORD_MULTIPLIER_BITS / step)
             multipliers = np.ceil(np.abs(words).max(axis=1, keepdims=True) / 127).clip(min=1)
             self._store_tensor("words", words / multipliers, chunk.start)
             self._store_tensor("word_multipliers", multipliers, chunk.start)
-        self._store_tensor("positions", positions / step)
+        for name, table in tables.items():
+            self._store_tensor(name, table / step)
 
     def _quantize_norm(self, name: str, norm: Affine) -> Encoding:
         values = self._take_values(f"{name}.state")
@@ -183,15 +189,18 @@ class Quantizer:
         self._store_tensor(f"{index}.residual_gains", state.steps / step * 2**FRACTION_BITS)
 
     def _quantize_head(self, state: Encoding) -> None:
-        if not self._checkpoint.head:
+        if not (layers := self._checkpoint.head.layers):
             step = max(
                 state.steps.max() / MAX_FRACTION, np.abs(state.centers).max() / constants.MAX_BIAS
             )
             self._store_tensor("output.gains", state.steps / step)
             self._store_tensor("output.bias", state.centers / step)
             return
-        pooler, classifier = self._checkpoint.head
         step = 2.0**-LOGIT_FRACTION_BITS
+        if self._config.head_kind == "tokens":
+            self._store_linear("classifier", _fold_encoding(layers[0], state), step)
+            return
+        pooler, classifier = layers
         self._store_linear("pooler", _fold_encoding(pooler, state), step)
         self._store_linear("classifier", Affine(classifier.weights * step, classifier.bias), step)
         if self._config.head_kind == "tanh":

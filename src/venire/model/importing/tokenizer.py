@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import tokenizers
@@ -44,6 +44,23 @@ class _TokenizerConfig(msgspec.Struct):
     model_max_length: float | msgspec.UnsetType | None = msgspec.UNSET
     # The older name of `model_max_length`.
     max_len: float | None = None
+
+
+class PairFormat(NamedTuple):
+    # The end tokens between the two texts, or 0 for a format that the encoder lacks.
+    separator_count: int
+    second_type_id: int
+
+
+def read_pair_format(tokenizer: Any) -> PairFormat:
+    *first_ids, end_id = tokenizer.encode("a").ids
+    second_ids, pair = tokenizer.encode("b").ids[1:], tokenizer.encode("a", "b")
+    type_id = pair.type_ids[-1]
+    for count in (1, 2):
+        type_ids = [0] * (len(first_ids) + count) + [type_id] * len(second_ids)
+        if (pair.ids, pair.type_ids) == (first_ids + [end_id] * count + second_ids, type_ids):
+            return PairFormat(count, type_id)
+    return PairFormat(0, 0)
 
 
 def read_max_token_count(directory: Path) -> int:

@@ -18,6 +18,7 @@ ARITHMETIC_VERSIONS: Final = (1, 2)
 ARCHITECTURE: Final = "bert-encoder"
 
 MAX_TOKEN_COUNT: Final = 512
+MIN_WINDOW_TOKEN_COUNT: Final = 16
 # Every width is padded with zeros to a multiple of one vector of int16 values.
 WIDTH_MULTIPLE: Final = 32
 
@@ -68,7 +69,7 @@ DENSE_SHIFT: Final = 20
 TANH_TABLE_SIZE: Final = 8192
 TANH_INDEX_SHIFT: Final = 6
 
-HeadKind: TypeAlias = Literal["mean_embedding", "first_embedding", "tanh", "relu"]
+HeadKind: TypeAlias = Literal["mean_embedding", "first_embedding", "tanh", "relu", "tokens"]
 
 
 def pad_width(count: int) -> int:
@@ -82,16 +83,22 @@ class EncoderConfig(Record, frozen=True, kw_only=True, omit_defaults=True):
     head_channel_count: Annotated[int, Meta(ge=1, le=MAX_INNER_WIDTH // 32)]
     hidden_channel_count: Annotated[int, Meta(ge=1, le=MAX_INNER_WIDTH)]
     max_token_count: Annotated[int, Meta(gt=CONTROL_TOKEN_COUNT, le=MAX_TOKEN_COUNT)]
-    # An embedding's pooling, or the nonlinearity of a classifier of the first token.
+    # An embedding's pooling, the nonlinearity of a classifier of the first token, or a linear
+    # classifier of every token.
     head_kind: HeadKind
     label_count: Annotated[int, Meta(ge=0, le=MAX_LABEL_COUNT)]
     # The remaining fields require arithmetic version 2.
     # Whether attention adds to each score a value that depends on the distance of its tokens.
     has_position_bias: bool = False
+    # The end tokens between a query and its text. With 0, the model reads only a plain text that
+    # fits one window, and its profile has no `input_format`.
+    separator_count: Annotated[int, Meta(ge=0, le=2)] = 0
 
     def __post_init__(self) -> None:
         if self.head_kind.endswith("embedding") != (self.label_count == 0):
             raise ValueError(f"head_kind={self.head_kind} excludes label_count={self.label_count}")
+        if self.separator_count and self.max_token_count < MIN_WINDOW_TOKEN_COUNT:
+            raise ValueError(f"windows need max_token_count >= {MIN_WINDOW_TOKEN_COUNT}")
 
     @property
     def block_count(self) -> int:
@@ -118,7 +125,8 @@ class EncoderConfig(Record, frozen=True, kw_only=True, omit_defaults=True):
     def get_output_token_count(self, block_index: int, token_count: int) -> int:
         """Return how many leading tokens a block computes. The others cannot affect the output."""
         is_last_layer = block_index // 2 == self.layer_count - 1
-        return 1 if is_last_layer and self.head_kind != "mean_embedding" else token_count
+        reads_all_tokens = self.head_kind in ("mean_embedding", "tokens")
+        return 1 if is_last_layer and not reads_all_tokens else token_count
 
     def count_block_weights(self, block_index: int) -> int:
         return self.state_width * sum(self.get_inner_widths(block_index))

@@ -147,13 +147,17 @@ def run_block(weights: EncoderWeights, index: int, state: Tensor) -> Tensor:
     return np.concatenate([result[:count], state[count:]])
 
 
-def embed_tokens(weights: EncoderWeights, token_ids: Sequence[int]) -> Tensor:
+def embed_tokens(
+    weights: EncoderWeights, token_ids: Sequence[int], second_start: int | None
+) -> Tensor:
     """Return the int32 input [token, channel] of the first normalization."""
     tensors, indices = weights.tensors, np.array(token_ids)
     values: Tensor = tensors["words"][indices].astype(np.int32)
     values *= tensors["word_multipliers"][indices].astype(np.int32)
     values >>= constants.WORD_MULTIPLIER_BITS
     values += tensors["positions"][: len(indices)]
+    if second_start is not None:
+        values[second_start:] += tensors["second_type"]
     return values
 
 
@@ -174,13 +178,12 @@ def decode_state(activation: bytes, token_size_bytes: int) -> Tensor:
 def run_head(weights: EncoderWeights, state: Tensor) -> bytes:
     """Return the encoded embedding or logits."""
     config = weights.config
+    if config.head_kind == "tokens":
+        return _apply_dense(weights, "classifier", state.astype(np.int64)).astype(">i4").tobytes()
     tokens = state if config.head_kind == "mean_embedding" else state[:1]
     pooled = divide_rounded(tokens.sum(axis=0, dtype=np.int32).astype(np.int64), len(tokens))
     if not config.label_count:
-        values = apply_affine(weights, "output", pooled)[: config.channel_count]
-        # The norm has 8 fractional bits and is rounded up, so no value exceeds EMBEDDING_SCALE.
-        norm = math.isqrt(int(values @ values) << 16) + 1
-        return divide_rounded(values * (EMBEDDING_SCALE << 8), norm).astype(">i2").tobytes()
+        return encode_embedding(apply_affine(weights, "output", pooled)[: config.channel_count])
     hidden = _apply_dense(weights, "pooler", pooled)
     if config.head_kind == "tanh":
         indices = shift_rounded(np.abs(hidden), constants.TANH_INDEX_SHIFT)
@@ -190,9 +193,15 @@ def run_head(weights: EncoderWeights, state: Tensor) -> bytes:
     return encode_logits(_apply_dense(weights, "classifier", hidden).tolist())
 
 
+def encode_embedding(values: Tensor) -> bytes:
+    # The norm has 8 fractional bits and is rounded up, so no value exceeds EMBEDDING_SCALE.
+    norm = math.isqrt(int(values @ values) << 16) + 1
+    return divide_rounded(values * (EMBEDDING_SCALE << 8), norm).astype(">i2").tobytes()
+
+
 def _apply_dense(weights: EncoderWeights, name: str, values: Tensor) -> Tensor:
     """Apply an int16 matrix to int32 `values`. A dot product is at most 2**56 in magnitude."""
     matrix, multipliers, bias = weights.get_linear(name)
-    products = np.einsum("i,io->o", values, matrix) >> GAIN_BITS
+    products = np.einsum("...i,io->...o", values, matrix) >> GAIN_BITS
     outputs = products * multipliers >> constants.DENSE_SHIFT - GAIN_BITS
     return saturate_values(outputs + bias, 2**31 - 1)

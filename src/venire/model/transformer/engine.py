@@ -17,6 +17,7 @@ from venire.model.transformer import arithmetic
 from venire.model.transformer.architecture import EncoderConfig
 from venire.model.transformer.reference import ReferenceEncoder
 from venire.model.transformer.weights import EncoderWeights, estimate_tokenizer_size
+from venire.model.transformer.windows import TokenSequence
 from venire.model.weights import Model, Outline
 from venire.protocol.limits import SEGMENT_COUNT
 
@@ -51,13 +52,13 @@ class TunedEncoder(ReferenceEncoder):
             for indices in self._segment_blocks
         ]
 
-    def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
-        with self._cache.load_segment(self._segments[segment_index], self._scratch_bytes):
-            return super().run_segment(segment_index, inputs)
+    def _run_stage(self, stage_index: int, source: bytes | TokenSequence) -> bytes:
+        with self._cache.load_segment(self._segments[stage_index], self._scratch_bytes):
+            return super()._run_stage(stage_index, source)
 
-    def _run_blocks(self, segment_index: int, source: bytes | Tensor) -> bytes:
+    def _run_blocks(self, stage_index: int, source: bytes | Tensor) -> bytes:
         config = self._weights.config
-        token_count = len(source) // config.token_size_bytes if segment_index else len(source)
+        token_count = len(source) // config.token_size_bytes if stage_index else len(source)
         sizes = config.compute_scratch_sizes(token_count)
         *offsets, total_size = accumulate(
             (_align_size(sizes[name]) for name in Buffers._fields), initial=0
@@ -71,11 +72,11 @@ class TunedEncoder(ReferenceEncoder):
             return scratch[address - origin :][:size]
 
         data = np.frombuffer(source, np.uint8)
-        view_buffer(buffers.activation if segment_index else buffers.updates, len(data))[:] = data
-        embedding_norm = 0 if segment_index else self._embedding_norm
-        blocks = self._block_tables[segment_index]
+        view_buffer(buffers.activation if stage_index else buffers.updates, len(data))[:] = data
+        embedding_norm = 0 if stage_index else self._embedding_norm
+        blocks = self._block_tables[stage_index]
         self._run_kernel(self._dimensions, blocks, embedding_norm, buffers, token_count)
-        if segment_index < SEGMENT_COUNT - 1:
+        if stage_index < SEGMENT_COUNT - 1:
             return view_buffer(buffers.activation, sizes["activation"]).tobytes()
         state = view_buffer(buffers.state, sizes["state"]).view(np.int16)
         return arithmetic.run_head(
@@ -128,7 +129,7 @@ def _compute_scratch_size(config: EncoderConfig) -> int:
 
 def _list_segment_tensors(outline: Outline, config: EncoderConfig) -> list[list[str]]:
     """Return the names of the tensors that each segment maps."""
-    indices = dict.fromkeys(("word_multipliers", "positions", "embedding"), 0)
+    indices = dict.fromkeys(("word_multipliers", "positions", "second_type", "embedding"), 0)
     for index, blocks in enumerate(config.list_segment_blocks()):
         indices |= dict.fromkeys(map(str, blocks), index)
     segments: list[list[str]] = [[] for _ in range(SEGMENT_COUNT)]

@@ -1,49 +1,116 @@
-"""The segments of an encoder, computed by the NumPy arithmetic."""
+"""The segments of an encoder, computed by the NumPy arithmetic.
 
+A stage is a sixth of the layers, for one sequence. An input of n windows has 6 n stages, window
+after window, and each segment runs the next n of them. So the segments have equal costs, and an
+activation holds the state of only one window.
+"""
+
+import struct
 from collections.abc import Sequence
+from typing import Final
 
 from venire.model.tensors import Tensor
 from venire.model.transformer import arithmetic
+from venire.model.transformer.combiners import create_combiner, resize_data
 from venire.model.transformer.tokenizers.factory import create_tokenizer
 from venire.model.transformer.weights import EncoderWeights
-from venire.protocol.limits import SEGMENT_COUNT
-from venire.protocol.manifest import TOKEN_COUNT_SIZE_BYTES, ModelManifest
+from venire.model.transformer.windows import TokenSequence, Windows
+from venire.protocol.inputs import decode_input
+from venire.protocol.limits import MAX_INPUT_SIZE_BYTES, SEGMENT_COUNT
+from venire.protocol.manifest import (
+    CONTROL_TOKEN_COUNT,
+    INPUT_SIZE_FORMAT,
+    TOKEN_COUNT_SIZE_BYTES,
+    ModelManifest,
+)
+
+LAST_INDEX: Final = SEGMENT_COUNT - 1
+# With windows, an activation is this header, the input, the combiner's totals and a state. The
+# header has the sizes of the first two, and a flag that is 0 if the input has exactly one window.
+ACTIVATION_HEADER: Final = struct.Struct(f"{INPUT_SIZE_FORMAT.format}I?")
 
 
 class ReferenceEncoder:
     def __init__(self, manifest: ModelManifest, weights: EncoderWeights) -> None:
-        self._weights = weights
-        self._output_size_bytes = manifest.output_size_bytes
+        self._manifest, self._weights = manifest, weights
         self._tokenizer = create_tokenizer(weights.tokenizer)
         self._segment_blocks = weights.config.list_segment_blocks()
 
     def run_segment(self, segment_index: int, inputs: Sequence[bytes]) -> list[bytes]:
-        return [self._run_request(segment_index, data) for data in inputs]
+        run_request = self._run_windows if self._manifest.has_windows else self._run_plain_text
+        return [run_request(segment_index, data) for data in inputs]
 
-    def _run_request(self, segment_index: int, data: bytes) -> bytes:
+    def _run_plain_text(self, segment_index: int, data: bytes) -> bytes:
         """A text of too many tokens is not computed: its activations and output are their count."""
         config = self._weights.config
         if segment_index == 0:
             token_ids = self._tokenizer.encode_text(data)
             if len(token_ids) > config.max_token_count:
                 return len(token_ids).to_bytes(TOKEN_COUNT_SIZE_BYTES)
-            return self._run_blocks(0, arithmetic.embed_tokens(self._weights, token_ids))
-        is_last = segment_index == SEGMENT_COUNT - 1
+            return self._run_stage(0, TokenSequence(token_ids))
+        is_last = segment_index == LAST_INDEX
         if len(data) == TOKEN_COUNT_SIZE_BYTES:
-            return data.ljust(self._output_size_bytes, b"\0") if is_last else data
-        output = self._run_blocks(segment_index, data)
+            return resize_data(data, self._manifest.output_size_bytes) if is_last else data
+        output = self._run_stage(segment_index, data)
         token_count = len(data) // config.token_size_bytes
         return token_count.to_bytes(TOKEN_COUNT_SIZE_BYTES) + output if is_last else output
 
-    def _run_blocks(self, segment_index: int, source: bytes | Tensor) -> bytes:
-        """Run a segment on an activation, or segment 0 on the embedded tokens."""
+    def _run_windows(self, segment_index: int, data: bytes) -> bytes:
+        config = self._weights.config
+        source, totals, state, is_single = (
+            _decode_activation(data) if segment_index else (data, b"", b"", False)
+        )
+        # This is the usual case, and it needs no tokens.
+        if is_single and segment_index < LAST_INDEX:
+            token_count = min(len(state) // config.token_size_bytes, config.max_token_count)
+            state_size = max(token_count, CONTROL_TOKEN_COUNT) * config.token_size_bytes
+            state = self._run_stage(segment_index, resize_data(state, state_size))
+            return _encode_activation(source, b"", state, is_single=True)
+        windows = Windows(config, self._tokenizer, decode_input(source, errors="ignore"))
+        combiner = create_combiner(self._manifest, windows)
+        for step in range(segment_index * windows.count, (segment_index + 1) * windows.count):
+            window_index, stage_index = divmod(step, SEGMENT_COUNT)
+            sequence = windows.get_sequence(window_index)
+            state = resize_data(state, len(sequence.token_ids) * config.token_size_bytes)
+            state = self._run_stage(stage_index, state if stage_index else sequence)
+            if stage_index == LAST_INDEX:
+                totals, state = combiner.add_window(totals, window_index, state), b""
+        if segment_index == LAST_INDEX:
+            return combiner.encode_result(totals)
+        totals, state = totals[: combiner.get_max_size()], state if windows.count else b""
+        return _encode_activation(source, totals, state, is_single=windows.count == 1)
+
+    def _run_stage(self, stage_index: int, source: bytes | TokenSequence) -> bytes:
+        """Return the encoded state, or after the last stage the result of `run_head`."""
+        if isinstance(source, bytes):
+            return self._run_blocks(stage_index, source)
+        return self._run_blocks(0, arithmetic.embed_tokens(self._weights, *source))
+
+    def _run_blocks(self, stage_index: int, source: bytes | Tensor) -> bytes:
+        """Run a stage on an encoded state, or stage 0 on the embedded tokens."""
         weights = self._weights
         if isinstance(source, bytes):
             state = arithmetic.decode_state(source, weights.config.token_size_bytes)
         else:
             state = arithmetic.normalize_tokens(weights, "embedding", source)
-        for block_index in self._segment_blocks[segment_index]:
+        for block_index in self._segment_blocks[stage_index]:
             state = arithmetic.run_block(weights, block_index, state)
-        if segment_index == SEGMENT_COUNT - 1:
+        if stage_index == LAST_INDEX:
             return arithmetic.run_head(weights, state)
         return arithmetic.encode_state(state)
+
+
+def _encode_activation(source: bytes, totals: bytes, state: bytes, *, is_single: bool) -> bytes:
+    header = ACTIVATION_HEADER.pack(len(source), len(totals), not is_single)
+    return b"".join([header, source, totals, state])
+
+
+def _decode_activation(data: bytes) -> tuple[bytes, bytes, bytes, bool]:
+    """Return the input, the totals, the state and `is_single`, for any bytes."""
+    header = resize_data(data, ACTIVATION_HEADER.size)
+    source_size, totals_size, flag = ACTIVATION_HEADER.unpack(header)
+    source_size = min(source_size, MAX_INPUT_SIZE_BYTES)
+    totals_start = ACTIVATION_HEADER.size + source_size
+    source = resize_data(data[ACTIVATION_HEADER.size : totals_start], source_size)
+    state_start = totals_start + totals_size
+    return source, data[totals_start:state_start], data[state_start:], not flag

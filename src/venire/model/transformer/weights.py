@@ -1,7 +1,7 @@
 """An encoder's weights: the 4-byte size of its description, that as JSON, and its tensors."""
 
 from collections.abc import Mapping
-from typing import BinaryIO, Final, NamedTuple
+from typing import BinaryIO, Final, NamedTuple, get_args
 
 import msgspec
 import numpy as np
@@ -21,7 +21,7 @@ from venire.model.transformer.architecture import (
 )
 from venire.model.transformer.tokenizers.tables import TokenizerTables
 from venire.protocol.encoding import Record, is_extended
-from venire.protocol.manifest import ModelProfile, OutputKind
+from venire.protocol.manifest import ModelProfile, OutputKind, PlainOutputKind
 
 LENGTH_SIZE_BYTES: Final = 4
 # XLM-R, with 250,002 tokens, needs 5.7 MB.
@@ -74,6 +74,8 @@ def describe_encoder_tensors(
     width = config.state_width
     add_tensor("words", "i1", vocabulary_size, width)
     add_tensor("positions", "i2", config.max_token_count, width)
+    if config.separator_count:
+        add_tensor("second_type", "i2", width)
     add_affine("embedding.norm")
     for index in range(config.block_count):
         expanded_width, inner_width = config.get_inner_widths(index)
@@ -89,7 +91,9 @@ def describe_encoder_tensors(
         add_linear(f"{index}.project", inner_width, width)
         add_tensor(f"{index}.residual_gains", "u2", width)
         add_affine(f"{index}.norm")
-    if config.label_count:
+    if config.head_kind == "tokens":
+        add_linear("classifier", width, config.label_count, "i2")
+    elif config.label_count:
         add_linear("pooler", width, config.channel_count, "i2")
         add_linear("classifier", config.channel_count, config.label_count, "i2")
     else:
@@ -133,6 +137,10 @@ def compute_profile(
 ) -> ModelProfile:
     """Return the profile that a model's manifest must state. It is part of the model ID."""
     config = description.config
+    if (config.head_kind == "tokens") != (output_kind in ("answer", "entities")) or (
+        not config.separator_count and output_kind not in get_args(PlainOutputKind)
+    ):
+        raise InvalidModelError(f"a model with {output_kind=} cannot have {config}")
     size = len(description_data) + compute_tensors_size(description.describe_tensors())
     segments = config.list_segment_blocks()
     weight_counts = [sum(map(config.count_block_weights, blocks)) for blocks in segments]
@@ -150,4 +158,5 @@ def compute_profile(
         weights_size_bytes=size,
         # The file, and the kernels' copy of the blocks at up to 3 bytes per weight.
         memory_size_bytes=size + 3 * sum(weight_counts) + tokenizer_size + scratch_size,
+        input_format=1 if config.separator_count else msgspec.UNSET,
     )
