@@ -144,3 +144,27 @@ schedule, and the kernel reaches about nine tenths of it. These ideas were count
 | Widen with a shift and two additions instead of a multiplication | 12% more vector operations |
 | Runs of 16 or 24 in the project matrix, whose inputs have 7 bits | 2% of a layer |
 | Runs of 6 when normalized values are small, with a second path otherwise | 12% fewer multiplications and 4% fewer vector operations, for a second copy of the weights |
+
+## Prefetching into the first level
+
+On an Ice Lake whose other cores were busy, variants alternated call by call: 1,500 calls of 32 requests. The table has the median
+ratio to the kernel before, which took 27.2 µs per request in the median. The dot products alone had a ratio of 0.77 to 0.79.
+
+| Variant | VNNI | AVX2 |
+| --- | --- | --- |
+| Normalization by a vector float division, instead of 16 scalar divisions | 0.98 | 1.00 |
+| That, without prefetching | 0.98 | |
+| That, prefetching into the first level instead of the second, 1 or 4 KiB ahead | 0.90, 0.89 | 1.00 |
+| That division, two rows per iteration, and the former prefetch | 0.90 | |
+| Two rows and the first level | 0.89 | |
+| That, storing the swapped tokens instead of swapping them for each tile | 0.90 | |
+| That, with `vpackusdw` as the hidden layer's clamp: 6 instructions for four accumulators instead of 9 | 0.86 | 0.99 |
+| Probe: the float division, and every tile reads the same weights (wrong output) | 0.88 | |
+| **First level, `vpackusdw`, and a long division in integer vectors** (a later run) | **0.89** | **1.00** |
+| The same with the float division; with the scalar divisions | 0.89; 0.91 | 1.00; 1.01 |
+
+The guess was that the instructions around the dot products were the gap. It was the weights: a layer's 38 kB stream from the second-level
+cache for each request, and the probe shows that the prefetch now hides that. The first version's table, on a Zen 5, had shown no gain from it.
+The long division equals the float one, so the kernel stays integer-only.
+
+With AVX2 the kernel is bound by its instruction count, about 51,000 vector operations per layer on three ports, and nothing here changed that.

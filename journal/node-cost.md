@@ -100,3 +100,37 @@ Other jobs used about three cores in the last two runs, and the worker's task ga
 noise. This removes an artifact of the launcher: a volunteer's node is no fork, and gains nothing. In the
 trace, the last third of a check ran on at most 9 of the 32 cores, probably because Linux had queued
 several nodes on each of them.
+
+## One buffer, one compression
+
+These runs are on an Ice Lake virtual machine whose other cores were busy, with 200 nodes on 3 cores. Each row changes one
+thing in the present code, side by side in one run. Two identical groups differed by 2.7%, 1.0% and 0.1%.
+
+| µs per task | 128 requests; two runs | 16 requests | Result |
+| --- | --- | --- | --- |
+| **Present** (mean of two groups) | 5,408; 6,281 | 1,926 | |
+| An object per activation, as before | 5,580; 6,477 | 1,979 | One buffer gains 3% |
+| `malloc` retains freed memory | 5,391; 6,327 | 1,925 | Page faults cost nothing |
+| No decompression | 5,307; 6,092 | 1,859 | A bound: 2 to 3.5% |
+| No dispatch, backlog, limits or counters | 5,374; 6,150 | 1,779 | A bound |
+| No square root for the uncompressed vote | 5,392; 6,132 | 1,825 | A bound |
+| No signing | 5,125; 5,853 | 1,555 | A bound |
+| No model | 2,027; 2,356 | 1,123 | A bound |
+
+The earlier verdict on one buffer, "within the noise, and ties the node to one model", was half right. The gain is small. But
+`PackedBytes` is a sequence of byte strings like any other, so only the mixer and the hash kernel know about it.
+
+**Compression stays on every link.** Skipping it saves at most 3.5%, less the cost of encrypting and copying 37% more bytes. It also
+[paid between machines on one network](gateway-egress.md), so only nodes on the gateway's own machine could gain, and no real network
+has those. It is skipped for data under 1 KiB, which fits one packet anyway. A node decompresses when a task starts, so a declined or cancelled one costs nothing.
+
+**A stage is compressed once.** The frame held the whole task, so each worker, the committee and each extension needed its own:
+at least 18 per batch. It now holds only the inputs. At 4.2 µs per activation, the 12 that are gone took about 50 µs per answer from the gateway's loop.
+Forwarding the worker's frame would save another 20 µs, but the gateway would then pass on bytes that an untrusted node chose.
+
+**The input root** took 9.5 µs per request, against 2.3 µs for an activation root. Its tree now uses the vector kernel, and a commitment
+one join: 6.0 µs, or 0.6 µs less per execution.
+
+**What stands in the way.** At 128 requests, the compiled kernels are 65% of a node's time, and the model's runs at
+[nine tenths of its dot products' rate](engine.md#prefetching-into-the-first-level). The interpreter is 12%, signing 7%, copies 5%, Zstandard 4%, Linux 3% and TLS 2%.
+A task makes 127 Python calls, none of which stands out, and its fixed cost of about 1 ms here is nearly half BLS.

@@ -4,12 +4,12 @@
 
 **Cause.** Checkers of each link version get their own publication, and reports were counted per publication. Nodes that alone stated a version were all of its recipients, so five reports excluded a cache.
 
-**Fix.** A publication's reports are weighted by its share of the task's checkers, so no minority of them reaches the threshold of half.
+A draw can also make the dishonest fifth half of one task's checkers: on 100 nodes, 10 of 19 excluded two caches.
 
-**Cost.** While link versions are mixed, a bad cache needs more reports from the larger group.
+**Fix.** There is one link version, and so one publication. A task that half of its checkers report is evidence against a cache: the negative logarithm of Chernoff's
+bound on the chance that a fifth of the nodes fill that many seats. The cache is excluded at a sum of 20, and each task on it deducts 1. Ten of 19 count 5, half of 40
+count 9, and all of 13 count 21. Requiring two failed tasks would have been simpler, but keeps a dead cache in use for a second task, and still fails on a small network.
 
-**Test.** `tests/delivery/test_cache_abuse.py::test_minority_with_its_own_link_version_excludes_no_cache`.
+**Cost.** A cache that fails just half of its checkers carries at least three tasks before it is excluded, instead of one. Three spare stripes cover that.
 
-**Open.** A draw can make the dishonest fifth half of one task's checkers. The script then still fails, in 3 of 5 runs on 100 nodes. In the one
-of those that logged the counts, 10 of 19 checkers excluded two caches. No request failed in the two whose output was kept. A second task's reports would be needed, which
-keeps a failed cache in use for longer; that was not tried. `test_fifth_that_is_half_of_one_task_excludes_no_cache` is expected to fail.
+**Test.** `test_fifth_that_is_half_of_one_task_excludes_no_cache` and the test after it, in `tests/delivery/test_cache_abuse.py`.

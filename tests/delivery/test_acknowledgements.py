@@ -4,7 +4,7 @@ import pytest
 
 from tests.delivery.harness import list_keys, wait_until
 from venire.cluster.slow_machine import SlowMachine
-from venire.protocol.messages import Decline
+from venire.protocol.messages import Decline, FetchTask
 
 
 @pytest.mark.parametrize("cache_count", [0, 3])
@@ -37,6 +37,16 @@ async def test_cancelled_task_gets_no_reply(network, cache_count):
     await network.run_task(nodes)
     assert network.replies[task.task_id] == []
     assert not any(node._backlog.has_jobs() for node in nodes)
+
+
+async def test_cancelled_task_is_not_sent_to_a_node_that_asks_for_it(network):
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(8), await network.add_caches(1)
+    await network.run_task(nodes, task := network.build_task())
+    network.sender.cancel_task(task.task_id, list_keys(nodes[:5]))
+    for key in list_keys(nodes):
+        network.sender.handle_message(network.links[key], FetchTask(task.task_id))
+    assert network.sender.get_counts()["fallback_tasks"] == 3
 
 
 async def test_first_estimate_reflects_a_slow_machine(network):

@@ -7,7 +7,9 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
+import zstandard
 from msgspec.structs import replace
 
 from tests.delivery.harness import count_open_streams, get_cache_url, list_keys, wait_until
@@ -192,6 +194,26 @@ async def test_largest_task_and_a_large_claim_arrive_whole(network):
         item for items in run_task(FakeEngine(), task).outputs for item in items
     )
     await network.run_task(nodes)
+
+
+async def test_node_reads_the_cached_task_of_link_version_3(network, monkeypatch):
+    def encode_task(task):
+        return zstandard.compress(
+            msgspec.msgpack.encode(msgspec.to_builtins(task, builtin_types=[bytes])[:13])
+        )
+
+    def build_cached_task(*fields, is_compressed):
+        return ("CachedTask", *fields[:5])
+
+    network.start_gateway()
+    nodes, _ = await network.add_nodes(8), await network.add_caches(1)
+    monkeypatch.setattr(sender, "compress_inputs", lambda task: task)
+    monkeypatch.setattr(sender, "msgspec", Mock(**{"msgpack.encode": encode_task}))
+    monkeypatch.setattr(
+        sender, "messages", SimpleNamespace(**vars(messages) | {"CachedTask": build_cached_task})
+    )
+    assert len((await network.run_task(nodes)).cached_keys) == 8
+    assert network.message_counts[FetchTask] == 0
 
 
 async def test_outdated_node_is_told_to_upgrade(network, monkeypatch):

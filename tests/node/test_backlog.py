@@ -24,6 +24,7 @@ class VirtualNode:
             self.backlog.add_model(model_id, FAKE_MANIFEST, MIXER_SEGMENT_MACS)
         self.peers = [SimpleNamespace(gateway_name=f"gateway-{index}") for index in range(10)]
         self.messages, self.promise_times_ms, self.finish_times_ms = [], {}, {}
+        self.latest_promise_times_ms = {}
         self._task_count, self._step_end_ms = 0, None
 
     def add_task(self, request_count, gateway_index=0, age_ms=0.0, **fields):
@@ -65,7 +66,10 @@ class VirtualNode:
             msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message))
         )
         if isinstance(message, Acknowledgement):
-            self.promise_times_ms.setdefault(message.task_id, self.now_ms + message.promise_ms)
+            time_ms = self.latest_promise_times_ms[message.task_id] = (
+                self.now_ms + message.promise_ms
+            )
+            self.promise_times_ms.setdefault(message.task_id, time_ms)
 
 
 @pytest.fixture
@@ -182,6 +186,20 @@ def test_slower_machine_postpones_a_bounded_number_of_times_and_learns(node):
     assert [item.task_id for item in node.list_messages(Decline)] == [1]
     assert node.backlog.estimate_speed(MODEL_ID) == pytest.approx(MIXER_SEGMENT_MACS / 50, rel=0.05)
     assert node.backlog.estimate_speed(OTHER_MODEL_ID) == pytest.approx(MIXER_SEGMENT_MACS)
+
+
+@pytest.mark.parametrize("request_count", [1, 20])
+def test_step_that_waits_for_the_disk_postpones_every_task_in_time(node, request_count):
+    node.execution_ms = 300 / min(request_count, STEP_MS)
+    task_ids = node.add_task(request_count), node.add_task(1)
+    node.run_for(0)
+    node.execution_ms = 1
+    while len(node.finish_times_ms) < 2:
+        node.backlog.check_step()
+        node.run_for(STEP_MS)
+        for task_id in set(task_ids) - node.finish_times_ms.keys():
+            assert node.now_ms <= node.latest_promise_times_ms.get(task_id, 10)
+    assert node.now_ms >= 300
 
 
 def test_pause_during_a_step_changes_the_estimate_little_and_not_for_long(node):

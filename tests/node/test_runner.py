@@ -84,6 +84,13 @@ async def test_node_acknowledges_and_cancels_while_it_computes():
     assert (event[0], engine.execution_count) == (2, 1 + len(TEXTS))
 
 
+async def test_node_postpones_a_task_whose_step_waits_for_the_disk():
+    harness = Harness(engine := MappedEngine())
+    harness.submit_task(1, deadline_ms=60_000)
+    assert [await harness.events.get() for _ in range(2)] == [(1, Acknowledgement)] * 2
+    engine.release_event.set()
+
+
 async def test_invalid_task_does_not_block_the_queue():
     harness = Harness(FakeEngine())
     harness.submit_task(1, segment_index=1, input_segment_index=1)

@@ -39,6 +39,8 @@ _SAMPLE_WEIGHT: Final = 0.25
 # A step counts as at most this many times slower than expected, since the process may have paused.
 _MAX_SAMPLE_RATIO: Final = 4.0
 _SLOWDOWN_HALF_LIFE_MS: Final = 30_000
+# A step that overruns is expected to need this many times as long again as it has run.
+_OVERRUN_FACTOR: Final = 2.0
 
 
 class Peer(Protocol):
@@ -98,6 +100,13 @@ class Job(Generic[PeerType]):
 
     def estimate_remaining_ms(self, now_ms: float) -> float:
         return self.estimate_duration_ms(now_ms, self.started_count)
+
+    def is_fully_started(self) -> bool:
+        return self.started_count == len(self.cumulative_macs) - 1
+
+    def can_acknowledge(self) -> bool:
+        is_asked = self.task.deadline_ms > 0 and not self.is_cancelled
+        return is_asked and self.acknowledgement_count < MAX_ACKNOWLEDGEMENT_COUNT
 
     def is_past_deadline(self, finish_time_ms: float) -> bool:
         return 0 < self.task.deadline_ms < finish_time_ms - self.sent_time_ms
@@ -209,10 +218,27 @@ class Backlog(Generic[PeerType]):
                 continue
             self._step = self._cut_step(job, now_ms)
             job.started_count += self._step.execution_count
-            if job.started_count == len(job.cumulative_macs) - 1:
+            if job.is_fully_started():
                 del self._jobs[0]
             return self._step
         return None
+
+    def check_step(self) -> None:
+        """Postpone the jobs that the running step is about to make late. Call it every STEP_MS.
+
+        A step may wait for the disk, for much longer than its estimate.
+        """
+        step, now_ms = self._step, self._read_clock_ms()
+        if step is None or now_ms <= step.end_time_ms:
+            return
+        jobs = [job for job in (step.job, *self._jobs) if job.can_acknowledge()]
+        if any(job.reply_time_ms < now_ms + 2 * STEP_MS for job in jobs):
+            remaining_ms = max(_OVERRUN_FACTOR * (now_ms - step.start_time_ms), 2 * STEP_MS)
+            step.end_time_ms = now_ms + remaining_ms
+            job = step.job
+            if job.is_fully_started() and job in jobs and step.end_time_ms > job.reply_time_ms:
+                self._acknowledge_job(job, remaining_ms, now_ms)
+            self._acknowledge_late_jobs(now_ms)
 
     def finish_step(self) -> Job[PeerType] | None:
         """Return the step's job if it is complete, so that the caller sends its reply."""
@@ -223,8 +249,7 @@ class Backlog(Generic[PeerType]):
         if step.macs and duration_ms > 0 and not job.is_cancelled:
             job.speed.add_sample(macs=step.macs, duration_ms=duration_ms, now_ms=now_ms)
         self._acknowledge_late_jobs(now_ms)
-        is_complete = job.started_count == len(job.cumulative_macs) - 1
-        return job if is_complete and not job.is_cancelled else None
+        return job if job.is_fully_started() and not job.is_cancelled else None
 
     def _cut_step(self, job: Job[PeerType], now_ms: float) -> Step[PeerType]:
         costs, start, request_count = (
@@ -274,12 +299,12 @@ class Backlog(Generic[PeerType]):
         for job in self._jobs.copy():
             remaining_ms = job.estimate_remaining_ms(now_ms)
             finish_time_ms += remaining_ms
-            if finish_time_ms <= job.reply_time_ms or not job.task.deadline_ms:
+            if finish_time_ms <= job.reply_time_ms:
                 continue
             if job.started_count == 0 and job.is_past_deadline(finish_time_ms):
                 finish_time_ms -= remaining_ms
                 self.decline_job(job)
-            elif job.acknowledgement_count < MAX_ACKNOWLEDGEMENT_COUNT:
+            elif job.can_acknowledge():
                 self._acknowledge_job(job, finish_time_ms - now_ms, now_ms)
 
     def _acknowledge_job(self, job: Job[PeerType], finish_ms: float, now_ms: float) -> None:

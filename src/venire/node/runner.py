@@ -11,7 +11,7 @@ from venire.clock import read_clock_ms
 from venire.errors import VenireError
 from venire.model.interface import BaseEngine
 from venire.model.segments import CorruptSegmentError
-from venire.node.backlog import Backlog, Job, Step
+from venire.node.backlog import STEP_MS, Backlog, Job, Step
 from venire.node.execution import TaskResult, TaskRun, check_inputs
 from venire.node.limits import UsageMeter
 from venire.node.machine import Machine
@@ -66,6 +66,7 @@ class TaskRunner:
             loop = asyncio.get_running_loop()
             future = loop.run_in_executor(None, _run_timed_step, run, step.execution_count)
             future.add_done_callback(partial(self._handle_thread_result, step))
+            loop.call_later(STEP_MS / 1000, self._check_thread, future)
             return
         try:
             cpu_time_s = _run_timed_step(run, step.execution_count)
@@ -73,6 +74,11 @@ class TaskRunner:
             self._handle_error(job, error)
         else:
             self._await_step_end(step, cpu_time_s)
+
+    def _check_thread(self, future: asyncio.Future[float]) -> None:
+        if not future.done():
+            self.backlog.check_step()
+            asyncio.get_running_loop().call_later(STEP_MS / 1000, self._check_thread, future)
 
     def _handle_thread_result(self, step: Step[Session], future: asyncio.Future[float]) -> None:
         if error := future.exception():

@@ -133,7 +133,10 @@ class TaskSender:
         return Delivery(cached_keys, timeout_ms, 1 if is_forwarded else 2)
 
     def cancel_task(self, task_id: int, public_keys: Iterable[bytes]) -> None:
-        links = filter(None, map(self._links.get, public_keys))
+        """A node whose caches failed can no longer fetch the task from the gateway."""
+        links = list(filter(None, map(self._links.get, public_keys)))
+        for link in links:
+            self._fallbacks.get(task_id, {}).pop(link, None)
         deliver_message(messages.CancelTask(task_id), links)
 
     def handle_message(self, link: Link, message: messages.NodeMessage | None) -> bool:
