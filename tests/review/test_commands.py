@@ -1,6 +1,7 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import socket
 
@@ -61,7 +62,8 @@ def test_directory_review_verifies_and_survives_bad_file(
     result = invoke_command("review", "contracts", "--config", config_path)
 
     assert result.exit_code == 1
-    assert [line.partition(":")[0] for line in result.stderr.splitlines()] == [
+    # The other lines show the progress.
+    assert re.findall(r"^(?:[A-Z]{6,} [^:]+|Error)", result.stderr, re.MULTILINE) == [
         "WARNING review/signed/services.docx.html",
         "SKIPPED contracts/logo.png",
         "FAILED contracts/damaged.pdf",
@@ -137,9 +139,7 @@ def test_unread_clause_is_marked_and_fails_the_command(
         return list_findings(replace(bundle, replies=replies), *arguments, **options)
 
     # The shipped model reads texts of any length.
-    for module in ("outputs", "batch"):
-        name = f"venire.review.{module}.list_findings"
-        monkeypatch.setattr(name, list_findings_with_unread_clause)
+    monkeypatch.setattr("venire.review.outputs.list_findings", list_findings_with_unread_clause)
     result = invoke_command("review", contract_path, "--config", config_path)
     assert (result.exit_code, "could not read 1 of the clauses" in result.stderr) == (1, True)
     rows = (tmp_path / "review" / "services.txt.csv").read_text().splitlines()

@@ -177,6 +177,12 @@ def test_footnote_inside_a_sentence_has_notice(label, size, has_notice):
     assert text == expected + f" {FOOTNOTE_NOTICE}" * has_notice
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of the body's text")
+def test_footnote_in_the_size_of_the_body_is_marked(recorder):
+    read_pages_with_small_lines("Tax is due.", "1", ["1 Exports are exempt."], size=12)
+    assert recorder.find_guess_reasons("Exports")
+
+
 def test_small_rows_after_an_exponent_stay_in_place():
     rows = [
         f"{number} The Tenant shall insure and repair the {part}"

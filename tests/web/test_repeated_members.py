@@ -55,3 +55,16 @@ def test_javascript_fails_at_the_expected_step(tmp_path):
         reports[case["name"]]["type"] for case in CASES if case["target"] in ("reply", "bundle")
     }
     assert "unreadable" not in types
+
+
+def test_fields_of_an_input_record_are_ignored(tmp_path):
+    fields = {"price": 1.5, "status": "refused", "parts": [{"text": "}{", "size": 1e30}]}
+    line = json.dumps(BASE["reply"] | {"fields": fields})
+    contents = {"one": line, "lines": f"{line}\n{line}", "after": line[:-1] + ', "text": "a"}'}
+    inputs = {
+        name: build_answer_inputs(BASE) | {"evidence": item} for name, item in contents.items()
+    }
+    reports = create_reports(inputs, tmp_path)
+    statuses = [row["status"] for report in reports.values() for row in report["rows"]]
+    assert statuses == ["certified"] * 3 + ["invalid"]
+    assert "price" not in json.dumps(reports["lines"])

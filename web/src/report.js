@@ -89,7 +89,10 @@ function createAnswersReport(replyLoaders, genesis, epochRecords, reportProgress
     reportProgress(index, replyLoaders.length);
     let reply;
     try {
-      reply = parseReply(loadJson(), "reply");
+      const json = loadJson();
+      // The input record's other fields, which no certificate covers.
+      delete json?.fields;
+      reply = parseReply(json, "reply");
       rows.push(describeReply(reply, verifier.verifyReply(reply), index));
     } catch (error) {
       const failure = describeFailure(error);

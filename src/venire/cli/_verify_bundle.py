@@ -22,7 +22,7 @@ def verify_bundle_file(
     min_confidence: float | None,
     model: str | None = None,
 ) -> None:
-    if not bundle_path.exists():
+    if bundle_path == Path("-"):
         raise click.UsageError("Standard input can hold only answers, which need --log.")
     genesis = decode_genesis(genesis_path.read_bytes())
     try:

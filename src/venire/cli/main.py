@@ -12,6 +12,7 @@ COMMAND_SUMMARIES: Final = {
     "demo": "Run a local network with dishonest nodes and verify its answers.",
     "infer": "Submit one clause and verify its certificate.",
     "review": "Classify every clause of a contract and write a verifiable report.",
+    "erase": "Erase the network's copies of reviewed contracts.",
     "export": "Download the public log that verification needs.",
     "verify": "Verify answers and refusals offline.",
     "verifier": "Write the browser verifier, an HTML file that works offline.",
@@ -31,7 +32,7 @@ COMMAND_SUMMARIES: Final = {
 }
 # The optional dependencies that a command needs. `verify` needs them only for a bundle.
 COMMAND_EXTRAS: Final = {
-    **dict.fromkeys(("review", "verify"), "review"),
+    **dict.fromkeys(("review", "verify", "erase"), "review"),
     **dict.fromkeys(("model", "node"), "node"),
     **dict.fromkeys(("gateway", "signer", "log", "deploy", "admin", "audit"), "server"),
     **dict.fromkeys(("demo", "cluster", "bench", "chaos"), "server"),

@@ -2,22 +2,22 @@
 
 import asyncio
 import logging
-import sys
 from collections import Counter
-from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import click
 
 from venire.cli._client_options import add_client_options
+from venire.cli._progress import Progress
 from venire.cli._review_options import add_min_confidence_option
+from venire.cli._review_output import escape_text, print_causes
 from venire.cli._types import DIRECTORY
 from venire.client import AsyncClient
 from venire.protocol.api import DEFAULT_BULK_DEADLINE_MS
 from venire.protocol.limits import MAX_DEADLINE_MS
-from venire.review.batch import ReviewBatch
-from venire.review.redaction import Redaction, redact_texts
-from venire.review.redaction.detection import compile_name_pattern
+from venire.review.batch import BatchResult, preview_contracts, review_contracts
+from venire.review.manifest import INDEX_NAME
+from venire.review.tasks import ReviewOptions
 
 
 @click.command()
@@ -79,40 +79,53 @@ def command(
 ) -> None:
     """Classify every clause of CONTRACT: a .txt, .docx or .pdf file, or a directory of them.
 
-    Writes an HTML report, a CSV and an evidence bundle for each file. After an interruption, run
+    Writes an HTML report, a CSV and an evidence bundle for each file, and for a directory also a
+    table, an index page and a manifest. After an interruption, run
     the same command to resume. Volunteers can read the redacted clauses, which are sent in random
     order.
     """
     if names and not has_redaction:
         raise click.UsageError("--redact-name has no effect with --no-redaction.")
+    if not (is_dry_run or (gateway_urls and api_key and genesis_path)):
+        raise click.UsageError("Pass --config, or --url, --genesis and VENIRE_API_KEY.")
+    options = ReviewOptions(
+        model=model,
+        min_confidence=min_confidence,
+        has_redaction=has_redaction,
+        names=names,
+        encoding=encoding,
+        deadline_ms=deadline_ms,
+    )
+    result, previewed_paths = BatchResult(), []
 
-    def redact_clauses(clauses: list[str]) -> list[Redaction]:
-        if has_redaction:
-            return redact_texts(clauses, names=names)
-        return [Redaction(clause, ()) for clause in clauses]
+    def print_texts(path: Path, texts: list[str]) -> None:
+        previewed_paths.append(path)
+        click.echo(f"{click.format_filename(path)}: {len(texts)} clauses, not sent", err=True)
+        click.echo("\n".join(map(escape_text, texts)))
+
+    async def review_source() -> None:
+        assert api_key and genesis_path
+        async with AsyncClient(gateway_urls, api_key, genesis_path, ca_path=ca_path) as client:
+            with Progress() as progress:
+                await review_contracts(
+                    client, source_path, output_directory, options, progress=progress, result=result
+                )
 
     _configure_logging()
-    if not is_dry_run:
-        if not (gateway_urls and api_key and genesis_path):
-            raise click.UsageError("Pass --config, or --url, --genesis and VENIRE_API_KEY.")
-        client = AsyncClient(gateway_urls, api_key, genesis_path, ca_path=ca_path)
-    batch = ReviewBatch(
-        output_directory, min_confidence=min_confidence, deadline_ms=deadline_ms, model=model
-    )
-    batch.read_documents(source_path, encoding=encoding, redact_clauses=redact_clauses)
-    documents = batch.list_pending_clauses()
     try:
-        _check_names_occur(names, [clause for _, clauses in documents for clause in clauses])
-        if is_dry_run:
-            _print_texts(documents)
-        else:
-            _review_documents(batch, client)
+        asyncio.run(
+            preview_contracts(source_path, options, result, print_texts)
+            if is_dry_run
+            else review_source()
+        )
     finally:
-        _print_results(batch)
-    if batch.failures:
-        file_count = len(batch.failures) + len(documents if is_dry_run else batch.results)
-        raise click.ClickException(f"{len(batch.failures)} of {file_count} files were not reviewed")
-    if unread_count := sum(result.unread_count for result in batch.results):
+        _print_result(result, output_directory)
+    if result.failures:
+        file_count = len(result.failures) + len(previewed_paths or result.summaries)
+        raise click.ClickException(
+            f"{len(result.failures)} of {file_count} files were not reviewed"
+        )
+    if unread_count := sum(summary.unread_count for summary in result.summaries.values()):
         raise click.ClickException(f"the model could not read {unread_count} of the clauses")
 
 
@@ -120,42 +133,6 @@ def command(
 for _parameter in command.params:
     if _parameter.name in ("gateway_urls", "api_key", "genesis_path"):
         _parameter.required, _parameter.callback = False, None
-
-
-def _check_names_occur(names: Sequence[str], clauses: Sequence[Redaction]) -> None:
-    """A misspelled name would leave the intended one in the text."""
-    for name in names if clauses else ():
-        pattern = compile_name_pattern(name)
-        if not any(pattern.search(clause.text) for clause in clauses):
-            raise click.ClickException(
-                f"--redact-name {name!r} occurs in no clause: check its spelling"
-            )
-
-
-def _print_texts(documents: Sequence[tuple[Path, list[Redaction]]]) -> None:
-    """Print one line per clause, with escapes for what a terminal would hide or interpret."""
-    for path, clauses in documents:
-        click.echo(f"{click.format_filename(path)}: {len(clauses)} clauses, not sent", err=True)
-        for clause in clauses:
-            characters = clause.redacted_text
-            click.echo(
-                "".join(item if item.isprintable() else ascii(item)[1:-1] for item in characters)
-            )
-
-
-def _review_documents(batch: ReviewBatch, client: AsyncClient) -> None:
-    async def review_documents(advance_progress: Callable[[int], None]) -> None:
-        async with client:
-            await batch.review_documents(client, advance_progress)
-
-    with click.progressbar(
-        length=batch.clause_count,
-        label="Certifying clauses",
-        show_pos=True,
-        file=sys.stderr,
-        hidden=not (batch.clause_count and sys.stderr.isatty()),
-    ) as progress_bar:
-        asyncio.run(review_documents(progress_bar.update))
 
 
 def _configure_logging() -> None:
@@ -172,16 +149,19 @@ def _configure_logging() -> None:
     logging.getLogger("venire").setLevel(logging.INFO)
 
 
-def _print_results(batch: ReviewBatch) -> None:
-    for result in sorted(batch.results):
-        report_name = click.format_filename(result.report_path)
+def _print_result(result: BatchResult, output_directory: Path) -> None:
+    for path, summary in sorted(result.summaries.items()):
+        report_name = escape_text(click.format_filename(result.report_paths[path]))
+        categorized_count = sum(summary.category_counts.values())
         click.echo(
-            f"{report_name}: {result.clause_count} clauses, "
-            f"{result.categorized_count} with a category"
+            f"{report_name}: {summary.clause_count} clauses, {categorized_count} with a category"
         )
-        for warning in result.warnings:
+        for warning in summary.warnings:
             click.echo(f"WARNING {report_name}: {warning}", err=True)
-    for path, cause in sorted(batch.skipped_paths.items()):
-        click.echo(f"SKIPPED {click.format_filename(path)}: {cause}", err=True)
-    for path, cause in sorted(batch.failures.items()):
-        click.echo(f"FAILED {click.format_filename(path)}: {cause}", err=True)
+    print_causes("SKIPPED", result.skipped_paths)
+    print_causes("FAILED", result.failures)
+    if result.room_id:
+        index_name = click.format_filename(output_directory / INDEX_NAME)
+        click.echo(
+            f"{index_name}: {len(result.summaries)} contracts, room ID {result.room_id.hex()}"
+        )

@@ -1,17 +1,19 @@
 """`venire verify`."""
 
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
 import click
 
 from venire.cli._options import add_genesis_option
 from venire.cli._review_options import add_min_confidence_option
-from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
+from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY
 
 
 @click.command()
-@click.argument("answers_file", metavar="ANSWERS|BUNDLE", type=click.File("rb"))
+@click.argument(
+    "path", metavar="ANSWERS|BUNDLE|DIRECTORY", type=click.Path(exists=True, allow_dash=True)
+)
 @click.option(
     "--log",
     "log_directory",
@@ -26,8 +28,8 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 @click.option(
     "--document",
     "document_path",
-    type=EXISTING_FILE,
-    help="Also compare a bundle's hash and clauses with this original file.",
+    type=click.Path(exists=True, path_type=Path),
+    help="Also compare a bundle with this original file, or a room with this directory.",
 )
 @click.option(
     "--write-report",
@@ -37,7 +39,7 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 )
 @add_min_confidence_option
 def command(
-    answers_file: BinaryIO,
+    path: str,
     log_directory: Path | None,
     genesis_path: Path,
     tenant_id: bytes | None,
@@ -46,17 +48,29 @@ def command(
     report_directory: Path | None,
     min_confidence: float | None,
 ) -> None:
-    """Verify a .json, .jsonl or .jsonl.zst file of replies, or a review bundle, offline.
+    """Verify a .json, .jsonl or .jsonl.zst file of replies, a review bundle or a room, offline.
 
     The exit status is 0 only if the file holds at least one reply and all of them verify.
     """
     if min_confidence is not None and report_directory is None:
         raise click.UsageError("--min-confidence has no effect without --write-report.")
-    if log_directory is None:
+    if Path(path).is_dir():
+        if log_directory or report_directory:
+            raise click.UsageError("--log and --write-report are not for a directory.")
+        from venire.cli._verify_room import verify_room_directory
+
+        verify_room_directory(
+            Path(path),
+            genesis_path=genesis_path,
+            source_directory=document_path,
+            tenant_id=tenant_id,
+            model=model,
+        )
+    elif log_directory is None:
         from venire.cli._verify_bundle import verify_bundle_file
 
         verify_bundle_file(
-            Path(answers_file.name),
+            Path(path),
             genesis_path=genesis_path,
             tenant_id=tenant_id,
             model=model,
@@ -71,4 +85,5 @@ def command(
         from venire.client.file_verification import VerificationSettings
 
         settings = VerificationSettings(log_directory, genesis_path, tenant_id, model)
-        verify_answers_file(answers_file, settings)
+        with click.open_file(path, "rb") as answers_file:
+            verify_answers_file(cast(BinaryIO, answers_file), settings)

@@ -85,7 +85,7 @@ class AsyncClient:
         self._api_key = api_key
         self._ca_path = ca_path
         self._retry_timeout_s = retry_timeout_s
-        self._create_copy = partial(
+        self.create_copy = partial(
             AsyncClient,
             self.gateway_urls,
             api_key,
@@ -261,7 +261,7 @@ class AsyncClient:
 
     def create_runner(self, deadline_ms: int) -> TaskRunner[Any]:
         """For this package's jobs. The runner starts worker processes once its job is long."""
-        workers = WorkerPool(self._create_copy) if count_usable_cores() > 1 else None
+        workers = WorkerPool(self.create_copy) if count_usable_cores() > 1 else None
         return TaskRunner(self, RequestWindow(deadline_s=deadline_ms / 1000), workers)
 
     async def submit_chunk(

@@ -41,17 +41,24 @@ def count_usable_cores() -> int:
 
 
 class WorkerPool:
-    def __init__(self, create_client: Callable[[], "AsyncClient"]) -> None:
+    def __init__(
+        self,
+        create_client: Callable[[], "AsyncClient"],
+        *,
+        max_worker_count: int = _MAX_WORKER_COUNT,
+        tasks_per_worker: int = _TASKS_PER_WORKER,
+    ) -> None:
         """`create_client` must be picklable."""
         self._create_client = create_client
         self._workers: list[_Worker] = []
-        self._max_worker_count = min(count_usable_cores(), _MAX_WORKER_COUNT)
+        self._max_worker_count = min(count_usable_cores(), max_worker_count)
+        self._tasks_per_worker = tasks_per_worker
 
     async def run_task(self, task: "Task[Result]") -> tuple[Result, int]:
         self._workers = [worker for worker in self._workers if not worker.task.done()]
         worker = min(self._workers, key=lambda item: len(item.futures), default=None)
         can_grow = len(self._workers) < self._max_worker_count
-        if worker is None or (can_grow and len(worker.futures) >= _TASKS_PER_WORKER):
+        if worker is None or (can_grow and len(worker.futures) >= self._tasks_per_worker):
             self._workers.append(worker := _Worker(self._create_client))
         result: tuple[Result, int] = await worker.run_task(task)
         return result

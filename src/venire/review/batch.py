@@ -1,139 +1,177 @@
 """Review of a file or a directory, in which one file's failure does not stop the others."""
 
 import asyncio
-import os
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from importlib.metadata import version
 from pathlib import Path
-from typing import Final, NamedTuple
 
 from venire.client import AsyncClient
-from venire.files import InvalidFileError
-from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
-from venire.review.certification import certify_document
-from venire.review.discovery import select_files
-from venire.review.document import Document, read_document
-from venire.review.errors import DocumentError, IncompleteReviewError, RedactionError
-from venire.review.findings import list_findings, list_warnings
-from venire.review.outputs import OutputPaths, get_output_paths
-from venire.review.redaction import Redaction
-from venire.runtime import run_together
-
-# Enough short contracts to fill the network's batches. It bounds the replies held in memory.
-_CONCURRENT_DOCUMENT_COUNT: Final = 16
-# Each extraction process can use MAX_EXTRACTION_MEMORY_BYTES.
-_EXTRACTION_PROCESS_COUNT: Final = min(4, os.cpu_count() or 1)
+from venire.protocol.encoding import hash_fields
+from venire.review.bundle import BUNDLE_VERSION
+from venire.review.certification import pin_model
+from venire.review.discovery import Selection, select_files
+from venire.review.errors import DocumentError, RedactionError
+from venire.review.outputs import get_output_paths
+from venire.review.pipeline import run_tasks
+from venire.review.room import store_room
+from venire.review.summaries import StoredSummary, Summary, load_summary
+from venire.review.tasks import NameSearch, NoProgress, Preview, ProgressSink, Review, ReviewOptions
 
 
-class ReviewResult(NamedTuple):
-    report_path: Path
-    clause_count: int
-    categorized_count: int
-    unread_count: int
-    warnings: list[str]
+@dataclass
+class BatchResult:
+    """Each key is the path of a file or a directory under the source."""
+
+    summaries: dict[Path, Summary] = field(default_factory=dict)
+    report_paths: dict[Path, Path] = field(default_factory=dict)
+    failures: dict[Path, str] = field(default_factory=dict)
+    skipped_paths: dict[Path, str] = field(default_factory=dict)
+    # Only for a directory of which a file was reviewed.
+    room_id: bytes | None = None
 
 
-class ReviewBatch:
-    def __init__(
-        self,
-        output_directory: Path,
-        *,
-        min_confidence: float | None,
-        deadline_ms: int,
-        model: str | None,
-    ) -> None:
-        self.clause_count = 0
-        self.results: list[ReviewResult] = []
-        self.failures: dict[Path, str] = {}
-        self.skipped_paths: dict[Path, str] = {}
-        self._output_directory = output_directory
-        self._min_confidence = min_confidence
-        self._deadline_ms = deadline_ms
-        self._model = model
-        self._pending: deque[tuple[Path, Document, list[Redaction], OutputPaths]] = deque()
+async def review_contracts(
+    client: AsyncClient,
+    source_path: Path | str,
+    output_directory: Path | str,
+    options: ReviewOptions | None = None,
+    *,
+    progress: ProgressSink | None = None,
+    result: BatchResult | None = None,
+) -> BatchResult:
+    """Review the file at `source_path`, or each supported file under it, as `venire review` does.
 
-    def read_documents(
-        self,
-        source_path: Path,
-        *,
-        encoding: str,
-        redact_clauses: Callable[[list[str]], list[Redaction]],
-    ) -> None:
-        """Split and redact the file at `source_path`, or each supported file under it."""
-        root, paths, self.skipped_paths, self.failures = select_files(source_path)
-        if not paths and not self.failures:
-            raise DocumentError(
-                f"{source_path} holds no .txt, .docx or .pdf file outside hidden directories"
-            )
-
-        def read_or_record_failure(path: Path) -> tuple[Document, list[Redaction]] | None:
-            try:
-                document = read_document(path, encoding=encoding)
-                return document, _check_sizes(redact_clauses(document.clauses))
-            except (DocumentError, RedactionError, OSError) as error:
-                self.failures[path] = str(error)
-                return None
-
-        with ThreadPoolExecutor(_EXTRACTION_PROCESS_COUNT) as executor:
-            documents = list(executor.map(read_or_record_failure, paths))
-        for path, document in zip(paths, documents, strict=True):
-            if document is not None:
-                output_paths = get_output_paths(self._output_directory / path.relative_to(root))
-                self._pending.append((path, *document, output_paths))
-                self.clause_count += len(document[1])
-
-    def list_pending_clauses(self) -> list[tuple[Path, list[Redaction]]]:
-        """Return each document that was read and is not yet reviewed."""
-        return [(path, clauses) for path, _, clauses, _ in self._pending]
-
-    async def review_documents(
-        self, client: AsyncClient, advance_progress: Callable[[int], None]
-    ) -> None:
-        worker_count = _CONCURRENT_DOCUMENT_COUNT
-        await run_together(
-            *(self._run_worker(client, advance_progress) for _ in range(worker_count))
+    `result` is filled as files finish, so its owner has them even after an error.
+    """
+    source_path, output_directory = Path(source_path), Path(output_directory)
+    options, result = options or ReviewOptions(), result or BatchResult()
+    progress, is_room = progress or NoProgress(), source_path.is_dir()
+    root, paths, *_ = _select_documents(source_path, result)
+    options = replace(options, model=await pin_model(client, options.model))
+    settings_hash = _hash_settings(client, options)
+    tasks = [
+        Review(
+            path,
+            options,
+            get_output_paths(output_directory / path.relative_to(root)),
+            settings_hash,
+            room_path=path.relative_to(root) if is_room else None,
+            progress=NoProgress() if is_room else progress,
         )
+        for path in paths
+    ]
+    stored: dict[Path, StoredSummary] = {}
 
-    async def _run_worker(
-        self, client: AsyncClient, advance_progress: Callable[[int], None]
-    ) -> None:
-        while self._pending:
-            path, document, clauses, output_paths = self._pending.popleft()
-            try:
-                bundle = await certify_document(
-                    client,
-                    document,
-                    clauses,
-                    output_paths,
-                    deadline_ms=self._deadline_ms,
-                    advance_progress=advance_progress,
-                    model=self._model,
-                    min_confidence=self._min_confidence,
-                )
-            except (IncompleteReviewError, InvalidFileError, OSError) as error:
-                self.failures[path] = str(error)
-                continue
-            findings = await asyncio.to_thread(
-                list_findings, bundle, document, min_confidence=self._min_confidence
-            )
-            self.results.append(
-                ReviewResult(
-                    report_path=output_paths.report,
-                    clause_count=len(findings),
-                    categorized_count=sum(finding.category is not None for finding in findings),
-                    unread_count=sum(finding.closest_label is None for finding in findings),
-                    warnings=list_warnings(findings),
-                )
-            )
+    def record_result(task: Review, outcome: StoredSummary | str) -> None:
+        if isinstance(outcome, str):
+            result.failures[task.path] = outcome
+        else:
+            stored[task.path], result.summaries[task.path] = outcome, outcome.summary
+            result.report_paths[task.path] = task.output_paths.report
+        progress.advance(is_room)
+
+    def record_finished_reviews() -> None:
+        def load_task_summary(task: Review) -> StoredSummary | None:
+            return load_summary(task.path, task.output_paths, settings_hash, task.options.model)
+
+        with ThreadPoolExecutor() as executor:
+            for task, summary in zip(tasks, executor.map(load_task_summary, tasks), strict=True):
+                if summary:
+                    record_result(task, summary)
+
+    if is_room:
+        progress.start_stage("Checking finished contracts", total=len(tasks))
+        await asyncio.to_thread(record_finished_reviews)
+    # A finished review shows that the same names have passed this check.
+    if not stored:
+        await _check_names_occur(paths, options, progress)
+    progress.start_stage("Reviewing contracts", total=len(tasks), done=len(stored))
+    await run_tasks(_order_tasks(t for t in tasks if t.path not in stored), client, record_result)
+    if is_room and stored:
+        progress.start_stage("Writing the room's table, index and manifest")
+        outcomes = {
+            path.relative_to(root): item for path, item in (stored | result.failures).items()
+        }
+        result.room_id = await store_room(client, output_directory, outcomes, options.deadline_ms)
+    return result
 
 
-def _check_sizes(clauses: list[Redaction]) -> list[Redaction]:
-    """A placeholder can be longer than the text that it replaces."""
-    for number, clause in enumerate(clauses, start=1):
-        if (size_bytes := len(clause.redacted_text.encode())) > MAX_TEXT_SIZE_BYTES:
-            raise DocumentError(
-                f"clause {number} has {size_bytes=} after redaction, more than "
-                f"{MAX_TEXT_SIZE_BYTES=}: split it into sentences in a copy of the file"
-            )
-    return clauses
+async def preview_contracts(
+    source_path: Path,
+    options: ReviewOptions,
+    result: BatchResult,
+    handle_texts: Callable[[Path, list[str]], None],
+) -> None:
+    """Pass the texts that a review would submit to `handle_texts`, in the order of their paths."""
+    paths = sorted(_select_documents(source_path, result).document_paths)
+    await _check_names_occur(paths, options, NoProgress())
+    remaining_paths = paths[::-1]
+    outcomes: dict[Path, list[str] | str] = {}
+
+    def record_texts(task: Preview, outcome: list[str] | str) -> None:
+        outcomes[task.path] = outcome
+        while remaining_paths and remaining_paths[-1] in outcomes:
+            if isinstance(outcome := outcomes.pop(path := remaining_paths.pop()), str):
+                result.failures[path] = outcome
+            else:
+                handle_texts(path, outcome)
+
+    await run_tasks([Preview(path, options) for path in paths], None, record_texts)
+
+
+def _select_documents(source_path: Path, result: BatchResult) -> Selection:
+    selection = select_files(source_path)
+    if not selection.document_paths and not selection.failures:
+        raise DocumentError(
+            f"{source_path} holds no .txt, .docx or .pdf file outside hidden directories"
+        )
+    result.skipped_paths |= selection.skipped_paths
+    result.failures |= selection.failures
+    return selection
+
+
+def _hash_settings(client: AsyncClient, options: ReviewOptions) -> bytes:
+    return hash_fields(
+        "review-settings",
+        *(version("venire"), BUNDLE_VERSION, client.genesis, client.tenant_id),
+        ascii((options.has_redaction, sorted(options.names), options.encoding)),
+        repr(options.min_confidence),
+    )
+
+
+def _order_tasks(tasks: Iterable[Review]) -> list[Review]:
+    """The smallest file is first, for an early result. Then the largest, for a short tail."""
+
+    def get_size_bytes(task: Review) -> int:
+        try:
+            return task.path.stat().st_size
+        except OSError:
+            return 0  # The task reports the error.
+
+    ascending = sorted(tasks, key=get_size_bytes)
+    return ascending[:1] + ascending[:0:-1]
+
+
+async def _check_names_occur(
+    paths: list[Path], options: ReviewOptions, progress: ProgressSink
+) -> None:
+    """A misspelled name would leave the intended one in the text, so nothing is sent before."""
+    if not (missing_names := set(options.names)):
+        return
+    readable_paths = []
+
+    def record_names(task: NameSearch, outcome: set[str] | str) -> bool:
+        if not isinstance(outcome, str):
+            readable_paths.append(task.path)
+            missing_names.difference_update(outcome)
+        progress.advance(1)
+        return not missing_names
+
+    progress.start_stage("Searching contracts for the names", total=len(paths))
+    await run_tasks([NameSearch(path, options) for path in paths], None, record_names)
+    if readable_paths and missing_names:
+        raise RedactionError(
+            f"--redact-name {min(missing_names)!r} occurs in no clause: check its spelling"
+        )

@@ -21,6 +21,7 @@ from venire.review.bundle import (
 from venire.review.checkpoint import load_or_create_checkpoint
 from venire.review.document import Document
 from venire.review.errors import BundleError, IncompleteReviewError
+from venire.review.findings import Finding
 from venire.review.outputs import OutputPaths, store_review
 from venire.review.redaction import Redaction
 
@@ -37,14 +38,13 @@ async def certify_document(
     advance_progress: Callable[[int], None],
     model: str | None = None,
     min_confidence: float | None = None,
+    handle_stored: Callable[[Bundle, list[Finding]], None] | None = None,
 ) -> Bundle:
     """Return the verified bundle, creating it unless an earlier run did, and write its reports.
 
     `advance_progress` receives the number of clauses finished since its last call.
     """
-    # The operator can move a name to another model, which a stored bundle does not show.
-    if model and not _MODEL_ID.fullmatch(model):
-        model = (await _resolve_classifier(client, model)).hex()
+    model = await pin_model(client, model)
     bundle = await asyncio.to_thread(
         _load_matching_bundle, paths.bundle, document, clauses, client, model
     )
@@ -56,10 +56,23 @@ async def certify_document(
     else:
         advance_progress(len(clauses))
     await asyncio.to_thread(
-        store_review, bundle, paths, document, is_reused=is_reused, min_confidence=min_confidence
+        store_review,
+        bundle,
+        paths,
+        document,
+        is_reused=is_reused,
+        handle_stored=handle_stored,
+        min_confidence=min_confidence,
     )
     paths.checkpoint.unlink(missing_ok=True)
     return bundle
+
+
+async def pin_model(client: AsyncClient, model: str | None) -> str | None:
+    """Return the ID for a name. The operator can move a name, which a bundle does not show."""
+    if model and not _MODEL_ID.fullmatch(model):
+        return (await _resolve_classifier(client, model)).hex()
+    return model
 
 
 def _load_matching_bundle(
@@ -94,10 +107,13 @@ async def _request_bundle(
 ) -> Bundle:
     # Pinned by its ID, because a name or the tenant's default can change during the review.
     model_id = await _resolve_classifier(client, model)
-    # The nonce must be durable before the first request. The network stores the answers.
     checkpoint = await asyncio.to_thread(load_or_create_checkpoint, checkpoint_path)
     run_counts = checkpoint.failed_run_counts
     review_id = compute_review_id(checkpoint.nonce, model_id, document, clauses)
+    # The nonce must be durable before the first request. The network stores the answers.
+    if review_id not in checkpoint.clause_counts:
+        checkpoint.clause_counts[review_id] = len(clauses)
+        await asyncio.to_thread(checkpoint.save, checkpoint_path)
     # Neighbors in a batch, and consecutive batches, must not be neighbors in the document.
     indices = SystemRandom().sample(range(len(clauses)), len(clauses))
     try:

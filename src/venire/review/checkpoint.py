@@ -15,6 +15,8 @@ class Checkpoint(msgspec.Struct, forbid_unknown_fields=True):
     nonce: Hash
     # By clause index: the number of runs in which every request for the clause was refused.
     failed_run_counts: dict[int, Uint]
+    # By each review ID that was derived from `nonce`, so that its requests can be erased.
+    clause_counts: dict[Hash, Uint] = msgspec.field(default_factory=dict)
 
     def save(self, path: Path) -> None:
         write_file_atomically(path, msgspec.json.encode(self))
@@ -27,6 +29,4 @@ def load_or_create_checkpoint(path: Path) -> Checkpoint:
         # Another review of a file with the same name can delete the checkpoint at any time.
         if not isinstance(error.__cause__, FileNotFoundError):
             raise InvalidFileError(f"{error}; delete it to start again") from error
-    checkpoint = Checkpoint(1, secrets.token_bytes(HASH_SIZE_BYTES), {})
-    checkpoint.save(path)
-    return checkpoint
+    return Checkpoint(1, secrets.token_bytes(HASH_SIZE_BYTES), {})

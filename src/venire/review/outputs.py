@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -26,10 +27,13 @@ class OutputPaths(NamedTuple):
     spreadsheet: Path
     bundle: Path
     checkpoint: Path
+    # Only a room's contracts have these.
+    rows: Path
+    summary: Path
 
 
 def get_output_paths(prefix: Path) -> OutputPaths:
-    suffixes = (".html", ".csv", BUNDLE_SUFFIX, ".checkpoint.json")
+    suffixes = (".html", ".csv", BUNDLE_SUFFIX, ".checkpoint.json", ".jsonl", ".summary.json")
     stem = _shorten_name(prefix.name)
     return OutputPaths(*(prefix.with_name(stem + suffix) for suffix in suffixes))
 
@@ -65,17 +69,21 @@ def store_review(
     document: Document,
     *,
     is_reused: bool,
+    handle_stored: Callable[[Bundle, list[Finding]], None] | None,
     min_confidence: float | None,
 ) -> None:
     """Write a verified bundle and its reports, and keep the files of any other review at `paths`.
 
     `is_reused` means that `bundle` was read from `paths`. Another command can have moved it since.
+    No other command changes `paths` before `handle_stored` returns.
     """
     with lock_output(paths.bundle):
         if not (is_reused and _read_review_id(paths.bundle) == bundle.compute_review_id()):
             _archive_review(paths)
             write_file_atomically(paths.bundle, msgspec.json.encode(bundle))
-        write_reports(bundle, paths, document, min_confidence=min_confidence)
+        findings = write_reports(bundle, paths, document, min_confidence=min_confidence)
+        if handle_stored:
+            handle_stored(bundle, findings)
 
 
 def _read_review_id(bundle_path: Path) -> bytes | None:

@@ -36,7 +36,7 @@ def render_report(
             categories[finding.category].append(finding)
     time_ms = max(certificate.outcome.header.time_ms for certificate in certificates)
     reading = get_reading(bundle, document)
-    page = _load_template().render(
+    page = load_template("report.html").render(
         document=bundle.document,
         review_id=bundle.compute_review_id(),
         network_id=certificates[0].outcome.header.network_id,
@@ -106,7 +106,7 @@ def _select_candidates(findings: Sequence[Finding]) -> dict[str, Finding]:
 
 
 @cache
-def _load_template() -> jinja2.Template:
+def load_template(name: str) -> jinja2.Template:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader("venire.review"),
         autoescape=True,
@@ -117,4 +117,4 @@ def _load_template() -> jinja2.Template:
     environment.filters["base64"] = lambda content: b64encode(content).decode()
     environment.filters["category"] = format_category
     environment.filters["confidence"] = format_confidence
-    return environment.get_template("report.html")
+    return environment.get_template(name)

@@ -1,12 +1,15 @@
-"""The CSV form of a review."""
+"""The tabular forms of a review: its CSV, and its rows of a room's table."""
 
 import csv
 import io
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Final
 
+import msgspec
+
 from venire.model.datasets import NO_CATEGORY
+from venire.review.bundle import Bundle
 from venire.review.findings import Finding
 
 _COLUMNS: Final = (
@@ -28,14 +31,26 @@ def escape_cell(text: str) -> str:
     return f"'{text}" if _NUMERIC.fullmatch(text) else _FORMULA_START.sub(r"\g<0>'", text)
 
 
-def _format_result(finding: Finding) -> tuple[str, str, float | str]:
-    """Return the cells `category`, `closest_category` and `confidence`."""
+def _get_result(finding: Finding) -> tuple[str, str | None, float | None]:
+    """Return the columns `category`, `closest_category` and `confidence`."""
     if finding.closest_label is None:
-        return "unread", "", ""
+        return "unread", None, None
     if not finding.is_proven:
-        return "not proven", "", ""
-    category = finding.category or NO_CATEGORY
-    return escape_cell(category), escape_cell(finding.closest_label), finding.confidence
+        return "not proven", None, None
+    return finding.category or NO_CATEGORY, finding.closest_label, finding.confidence
+
+
+def render_rows(file_name: str, bundle: Bundle, findings: Iterable[Finding]) -> Iterator[bytes]:
+    """Yield the contract's lines of a room's table."""
+    start = 0
+    for finding, reply in zip(findings, bundle.replies, strict=True):
+        end = start + len(finding.clause.text)
+        result = (*_get_result(finding), finding.clause.text, finding.describe_guesses())
+        values = (finding.clause_number, finding.section, *result)
+        row: dict[str, object] = {"file": file_name, **dict(zip(_COLUMNS, values, strict=True))}
+        row |= {"start": start, "end": end, "request_id": reply.request_id, "output": reply.output}
+        yield msgspec.json.encode(row) + b"\n"
+        start = end + 1
 
 
 def render_csv(findings: Iterable[Finding]) -> bytes:
@@ -46,11 +61,14 @@ def render_csv(findings: Iterable[Finding]) -> bytes:
         (
             finding.clause_number,
             escape_cell(finding.section),
-            *_format_result(finding),
+            escape_cell(category),
+            escape_cell(closest_category or ""),
+            "" if confidence is None else confidence,
             escape_cell(finding.clause.text),
             finding.describe_guesses(),
         )
         for finding in findings
+        for category, closest_category, confidence in [_get_result(finding)]
     )
     # Without a byte order mark, Excel decodes the file in the system's code page.
     return buffer.getvalue().encode("utf-8-sig")

@@ -33,9 +33,14 @@ export function parseJsonSyntax(text) {
 export function checkTokens(text) {
   const nameSets = [];
   let name;
+  // The depth inside a reply's `fields`, which may hold any JSON.
+  let fieldsDepth = 0;
   for (const match of text.matchAll(TOKEN_PATTERN)) {
     const [token, string, colon] = match;
-    if (token === "{") nameSets.push(new Set());
+    if (fieldsDepth > 0 || (token === "{" && name === "fields" && nameSets.length === 1)) {
+      fieldsDepth += (token === "{") - (token === "}");
+      name = undefined;
+    } else if (token === "{") nameSets.push(new Set());
     else if (token === "}") nameSets.pop();
     else if (!string && !FRACTIONAL_MEMBER_NAMES.includes(name))
       rejectValue(`the number at offset ${match.index}`, "an integer");

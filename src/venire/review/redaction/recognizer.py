@@ -3,7 +3,7 @@
 journal/redaction.md compares it with other recognizers.
 """
 
-import os
+import json
 import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -12,11 +12,11 @@ from typing import Final, TypeAlias
 
 import huggingface_hub
 import numpy as np
-import safetensors.numpy
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 from tokenizers import BertWordPieceTokenizer
 
+from venire.client.workers import count_usable_cores
 from venire.model.hub import limit_hub_timeout
 from venire.review.errors import RecognizerError
 
@@ -34,7 +34,7 @@ _NORM_EPSILON: Final = 1e-12
 # A larger batch makes a more efficient matrix product, and more batches keep the threads busy.
 _BATCH_TOKEN_COUNT_RANGE: Final = (256, 1024)
 _BATCH_COUNT: Final = 16
-_THREAD_COUNT: Final = min(8, os.cpu_count() or 1)
+_THREAD_COUNT: Final = min(8, count_usable_cores())
 # The limit on the threads of BLAS applies to the whole process.
 _LOCK: Final = threading.Lock()
 
@@ -126,6 +126,18 @@ def _attend_tokens(parts: Tensor) -> Tensor:
     return np.asarray((weights @ values).swapaxes(0, 1).reshape(parts.shape[1:]))
 
 
+def _map_tensors(path: str) -> dict[str, Tensor]:
+    """Map a safetensors file, which its library would copy into each process of a review."""
+    content = np.asarray(np.memmap(path, mode="r"))
+    header_end = 8 + int.from_bytes(content[:8].tobytes(), "little")
+    data = content[header_end:]
+    return {
+        name: data[slice(*entry["data_offsets"])].view("<f4").reshape(entry["shape"])
+        for name, entry in json.loads(content[8:header_end].tobytes()).items()
+        if entry.get("dtype") == "F32"
+    }
+
+
 @cache
 def _load_model() -> tuple[BertWordPieceTokenizer, _Tagger]:
     limit_hub_timeout()
@@ -136,7 +148,7 @@ def _load_model() -> tuple[BertWordPieceTokenizer, _Tagger]:
         )
         tokenizer = BertWordPieceTokenizer.from_file(vocabulary_path)
         tokenizer.enable_truncation(_MAX_TOKEN_COUNT)
-        return tokenizer, _Tagger(safetensors.numpy.load_file(weights_path))
+        return tokenizer, _Tagger(_map_tensors(weights_path))
     # The errors of these libraries and of the HTTP client have no common base class.
     except Exception as error:
         raise RecognizerError(
