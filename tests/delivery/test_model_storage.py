@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from tests.delivery.harness import list_keys, wait_until
 from tests.model.samples import generate_encoder
 from venire.model.reference import ReferenceEngine
-from venire.model.weights import MAX_OUTLINE_SIZE_BYTES, get_model_path, install_model
+from venire.model.weights import get_model_path, install_model
+from venire.node import downloads
 from venire.node.execution import run_task
 from venire.protocol.messages import MODEL_CHUNK_SIZE_BYTES, Decline, FetchModel
 from venire.runtime import cancel_tasks
@@ -81,11 +82,12 @@ async def test_model_that_does_not_fit_is_neither_downloaded_nor_announced(
     network, monkeypatch, memory_limit, free_bytes, expected_error
 ):
     monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=free_bytes))
+    # The real limit exceeds this model's whole file.
+    monkeypatch.setattr(downloads, "MAX_OUTLINE_SIZE_BYTES", 2 * MODEL_CHUNK_SIZE_BYTES - 1)
     node = await start_node(network, memory_limit)
     node._write_status()
     (error,) = node.report.model_errors
     assert re.search(expected_error, error)
     await network.wait_for_model([node], network.keys.model_id)
     assert network.links[list_keys([node])[0]].model_ids == (network.keys.model_id,)
-    max_count = MAX_OUTLINE_SIZE_BYTES // MODEL_CHUNK_SIZE_BYTES + 1
-    assert network.message_counts[FetchModel] == max_count < CHUNK_COUNT
+    assert network.message_counts[FetchModel] == 2 < CHUNK_COUNT
