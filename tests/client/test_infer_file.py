@@ -160,7 +160,7 @@ def test_output_that_another_program_writes_meanwhile_is_kept(
         ),
         (
             "in.csv",
-            f"Note,Text,Note,File Name\n007,Pay.,=1+1,{'x' * 2_000_000}\n",
+            f"Note,Text,Note,File Name,\n007,Pay.,=1+1,{'x' * 2_000_000},\n",
             f'{{"Note":"007","Note.1":"=1+1","File Name":"{"x" * 2_000_000}"}}',
         ),
     ],

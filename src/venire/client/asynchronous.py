@@ -23,9 +23,9 @@ from venire.client.bulk import (
 )
 from venire.client.bulk_tasks import (
     CallbackTask,
+    EncodedResults,
     EncodingTask,
     check_submissions,
-    decode_result,
     take_submissions,
 )
 from venire.client.config import (
@@ -252,12 +252,12 @@ class AsyncClient:
         It reads ahead of the replies. A request's error is raised in place of its reply.
         """
         options = BulkOptions(deadline_ms, model, max_resubmission_count)
-        runner: TaskRunner[list[bytes | GatewayError]] = self.create_runner(deadline_ms)
+        runner: TaskRunner[EncodedResults] = self.create_runner(deadline_ms)
         chunks = _drive_runner(runner, create_encoding_factory(texts, request_ids, options))
         async with aclosing(chunks):
             async for results in chunks:
-                for result in results:
-                    yield decode_result(result)
+                for reply in results.iterate_replies():
+                    yield reply
 
     def create_runner(self, deadline_ms: int) -> TaskRunner[Any]:
         """For this package's jobs. The runner starts worker processes once its job is long."""
@@ -349,7 +349,7 @@ class AsyncClient:
 
 def create_encoding_factory(
     texts: Iterable[str], request_ids: Iterable[str] | None, options: BulkOptions
-) -> TaskFactory[list[bytes | GatewayError]]:
+) -> TaskFactory[EncodedResults]:
     errors: list[Exception] = []
 
     def iterate_submissions() -> Iterator[Submission]:

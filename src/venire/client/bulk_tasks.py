@@ -2,11 +2,12 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Final
+from typing import TYPE_CHECKING, Final, NamedTuple
 
 import msgspec
 
 from venire.client.bulk import BulkOptions
+from venire.client.compression import LineCompressor, decompress_frame
 from venire.client.errors import GatewayError
 from venire.client.tasks import take_items
 from venire.protocol.api import InvalidRequestError, Submission
@@ -58,20 +59,29 @@ class CallbackTask(_SubmissionTask):
         return None, 0
 
 
-class EncodingTask(_SubmissionTask):
-    """Returns each reply as JSON, which is smaller than its objects and faster to pickle."""
+class EncodedResults(NamedTuple):
+    """Compressed JSON Lines take a tenth of the memory of objects, and are faster to pickle."""
 
-    async def run(self, client: "AsyncClient") -> tuple[list[bytes | GatewayError], int]:
-        results: list[bytes | GatewayError] = [b""] * len(self.submissions)
+    frame: bytes
+    errors: dict[int, GatewayError]  # By the index of the submission.
+
+    def iterate_replies(self) -> Iterator[Reply]:
+        lines = decompress_frame(self.frame).splitlines()
+        yield from map(_REPLY_DECODER.decode, lines[: min(self.errors, default=None)])
+        if self.errors:
+            raise self.errors[min(self.errors)]
+
+
+class EncodingTask(_SubmissionTask):
+    async def run(self, client: "AsyncClient") -> tuple[EncodedResults, int]:
+        lines, errors = LineCompressor(), {}
 
         def store_result(index: int, result: Reply | GatewayError) -> None:
-            results[index] = msgspec.json.encode(result) if isinstance(result, Reply) else result
+            if isinstance(result, Reply):
+                lines.add_line(index, msgspec.json.encode(result))
+            else:
+                errors[index] = result
 
         await client.submit_chunk(self.submissions, self.options, store_result)
-        return results, sum(len(result) for result in results if isinstance(result, bytes))
-
-
-def decode_result(result: bytes | GatewayError) -> Reply:
-    if isinstance(result, GatewayError):
-        raise result
-    return _REPLY_DECODER.decode(result)
+        frame = lines.finish_frame()
+        return EncodedResults(frame, errors), len(frame)

@@ -17,7 +17,44 @@ class CompressionError(VenireError):
 
 
 def compress_frame(data: bytes) -> bytes:
-    return zstandard.ZstdCompressor(write_checksum=True).compress(data)
+    return _create_compressor().compress(data)
+
+
+def decompress_frame(frame: bytes) -> bytes:
+    """For a frame that this program has just made."""
+    return zstandard.ZstdDecompressor().decompressobj().decompress(frame)
+
+
+def _create_compressor() -> zstandard.ZstdCompressor:
+    return zstandard.ZstdCompressor(level=2, write_checksum=True)
+
+
+class LineCompressor:
+    """Puts numbered lines in order, and compresses each once all earlier ones have arrived."""
+
+    def __init__(self) -> None:
+        self._compressor: zstandard.ZstdCompressionObj | None = None
+        self._early_lines: dict[int, bytes] = {}
+        self._next_index = 0
+        self._parts: list[bytes] = []
+
+    def add_line(self, index: int, line: bytes) -> None:
+        self._early_lines[index] = line
+        while self._next_index in self._early_lines:
+            self._compress_line(self._early_lines.pop(self._next_index))
+            self._next_index += 1
+
+    def finish_frame(self) -> bytes:
+        """Return no bytes if there is no line. Some indices may be missing."""
+        for index in sorted(self._early_lines):
+            self._compress_line(self._early_lines.pop(index))
+        return b"".join([*self._parts, self._compressor.flush()]) if self._compressor else b""
+
+    def _compress_line(self, line: bytes) -> None:
+        # It takes 2 MB, and most of a job's calls are only waiting.
+        self._compressor = self._compressor or _create_compressor().compressobj()
+        if part := self._compressor.compress(line + b"\n"):
+            self._parts.append(part)
 
 
 class StreamDecompressor:

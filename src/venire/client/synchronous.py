@@ -17,7 +17,6 @@ from venire.client.asynchronous import (
     create_encoding_factory,
 )
 from venire.client.bulk import BulkOptions
-from venire.client.bulk_tasks import decode_result
 from venire.client.config import load_client_config
 from venire.client.tasks import TaskFactory
 from venire.errors import VenireError
@@ -103,7 +102,7 @@ class Client:
         create_task = create_encoding_factory(texts, request_ids, options)
         with closing(self.run_tasks(create_task, deadline_ms=deadline_ms)) as chunks:
             for results in chunks:
-                yield from map(decode_result, results)
+                yield from results.iterate_replies()
 
     def run_tasks(
         self, create_task: TaskFactory[Result], *, deadline_ms: int

@@ -20,7 +20,7 @@ Result_co = TypeVar("Result_co", covariant=True)
 # A worker process takes as long to start as this many answers take to verify.
 _MAX_LOCAL_ITEM_COUNT: Final = 4_096
 # No task starts while the unfinished tasks and the results that await their turn hold this much.
-_MAX_SIZE_BYTES: Final = 48 * 1024 * 1024
+_MAX_SIZE_BYTES: Final = 32 * 1024 * 1024
 
 
 class Task(Protocol[Result_co]):

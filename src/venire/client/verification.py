@@ -21,7 +21,7 @@ from venire.protocol.verifier import Verifier
 _MAX_RECORD_COUNT: Final = 4 * CHECKPOINT_INTERVAL
 # A verifier's caches of batches and epochs can reach 80 MB, and a job has one for each gateway and
 # worker. It rarely meets a batch or an epoch again, so they are cleared at these counts.
-_MAX_REPLY_COUNT: Final = 16_384
+_MAX_REPLY_COUNT: Final = 8_192
 _MAX_FETCH_COUNT: Final = 8
 
 
@@ -74,10 +74,11 @@ class OnlineVerifier:
 
     def _discard_records(self) -> None:
         self._records: dict[int, EpochRecord] = {}
-        self._clear_caches()
+        self._verifier = Verifier(self._genesis, self._records.get)
+        self._reply_count = self._fetch_count = 0
 
     def _clear_caches(self) -> None:
-        self._verifier = Verifier(self._genesis, self._records.get)
+        self._verifier.clear_caches()
         self._reply_count = self._fetch_count = 0
 
     async def _fetch_latest_round(self) -> PublicRound:

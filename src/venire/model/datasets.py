@@ -168,7 +168,9 @@ def _parse_csv(lines: Iterator[str], record_type: type[RecordT]) -> Iterator[Rec
             line_number, empty_line_numbers = row_line_number, []
             if len(row) != len(columns):
                 raise csv.Error(f"row has {len(row)} fields, expected {len(columns)}")
-            yield record_type.from_row(dict(zip(columns, row, strict=True)))
+            # A separator at the end of each line makes an empty column without a name.
+            cells = zip(columns, header, row, strict=True)
+            yield record_type.from_row({key: cell for key, name, cell in cells if name or cell})
     except (csv.Error, msgspec.ValidationError) as error:
         raise DatasetError(f"line {line_number}: {error}") from error
 

@@ -49,11 +49,17 @@ class Verifier:
         """`load_epoch_record` reads the public log, which is untrusted."""
         self._beacon_key = genesis.beacon_key
         self._network_id = genesis.compute_network_id()
+        self._load_epoch_record = load_epoch_record
         self._epochs = EpochHistory(load_epoch_record)
         self._verify_header_once = lru_cache(2 * _CACHED_BATCH_COUNT)(self._verify_header)
         self._verify_evidence_once = lru_cache(_CACHED_BATCH_COUNT)(self._verify_evidence)
         # By model ID in hex and name: the last round at which the model is known to have the name.
         self._named_rounds: dict[tuple[str, str | None], int] = {}
+
+    def clear_caches(self) -> None:
+        self._epochs = EpochHistory(self._load_epoch_record)
+        self._verify_header_once.cache_clear()
+        self._verify_evidence_once.cache_clear()
 
     def add_model_names(self, header: Header, signature: bytes) -> None:
         """Accept the names that the models have at `header` for their earlier answers too."""

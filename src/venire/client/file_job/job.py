@@ -183,7 +183,7 @@ class _FileJob:
 
         def create_task(max_count: int) -> SubmitRecords | None:
             items = take_items(records, max_count, MissingRecord.get_size_bytes, TASK_SIZE_BYTES)
-            return SubmitRecords(items, self.options, output.is_compressed) if items else None
+            return SubmitRecords(items, self.options) if items else None
 
         blocks = self.client.run_tasks(create_task, deadline_ms=self.options.deadline_ms)
         with closing(blocks):
@@ -192,10 +192,10 @@ class _FileJob:
                     (index, position, outcome)
                     for position, (index, outcome) in enumerate(block.outcomes, output.reply_count)
                 )
-                output.append_block(block.data, reply_count=len(block.outcomes))
+                output.append_frame(block.frame, reply_count=len(block.outcomes))
                 first_error = first_error or next(iter(block.errors), None)
                 self.progress.advance(len(block.outcomes) + len(block.errors))
-        output.append_block(b"", reply_count=0, is_last=True)
+        output.append_frame(b"", reply_count=0, is_last=True)
         return first_error
 
     def _iterate_missing_records(self) -> Iterator[MissingRecord]:

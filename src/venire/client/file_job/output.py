@@ -3,14 +3,19 @@
 import json
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Final
 
-from venire.client.compression import CompressionError, StreamDecompressor, compress_frame
+from venire.client.compression import (
+    CompressionError,
+    StreamDecompressor,
+    compress_frame,
+    decompress_frame,
+)
 from venire.client.reply_files import MAX_LINE_SIZE_BYTES, decode_saved_reply, split_lines
 from venire.client.tasks import take_items
 from venire.errors import VenireError
@@ -30,11 +35,6 @@ class ForeignOutputError(VenireError):
 
     def __str__(self) -> str:
         return f"{super().__str__()}; choose another output file"
-
-
-def encode_block(lines: Iterable[bytes], *, is_compressed: bool) -> bytes:
-    data = b"\n".join([*lines, b""])
-    return compress_frame(data) if data and is_compressed else data
 
 
 class OutputFile:
@@ -101,9 +101,10 @@ class OutputFile:
         self._version = self._read_version()
         sync_directory(self.path.parent)
         if self._lacks_newline:
-            self.append_block(encode_block([b""], is_compressed=self.is_compressed), reply_count=0)
+            self.append_frame(compress_frame(b"\n"), reply_count=0)
 
-    def append_block(self, block: bytes, *, reply_count: int, is_last: bool = False) -> None:
+    def append_frame(self, frame: bytes, *, reply_count: int, is_last: bool = False) -> None:
+        block = frame if self.is_compressed else decompress_frame(frame)
         self._check_version()
         self._unsynced_size_bytes += len(block)
         with self.path.open("ab") as file:
@@ -122,7 +123,8 @@ class OutputFile:
         try:
             with open(copy_path, "wb", opener=partial(os.open, mode=0o600)) as file:
                 while block := take_items(lines, _FRAME_SIZE_BYTES, len, _FRAME_SIZE_BYTES):
-                    file.write(encode_block(block, is_compressed=self.is_compressed))
+                    data = b"\n".join([*block, b""])
+                    file.write(compress_frame(data) if self.is_compressed else data)
                 file.flush()
                 os.fsync(file.fileno())
             self._check_version()

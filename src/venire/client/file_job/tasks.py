@@ -5,9 +5,10 @@ from functools import partial
 from typing import TYPE_CHECKING, Final, NamedTuple
 
 from venire.client.bulk import BulkOptions
+from venire.client.compression import LineCompressor
 from venire.client.errors import GatewayError, PrunedError
 from venire.client.file_job.index import Outcome, ReplyRow, hash_value
-from venire.client.file_job.output import ForeignOutputError, encode_block
+from venire.client.file_job.output import ForeignOutputError
 from venire.client.file_job.records import Record
 from venire.client.file_job.request_ids import find_prefix, renew_request_id
 from venire.client.reply_files import decode_saved_reply, encode_saved_reply
@@ -33,8 +34,8 @@ class MissingRecord(NamedTuple):
 
 @dataclass
 class AnsweredBlock:
-    data: bytes
-    outcomes: list[tuple[int, Outcome]]  # With the record index, for each line of `data`.
+    frame: bytes  # Compressed JSON Lines.
+    outcomes: list[tuple[int, Outcome]]  # With the record index, for each line of `frame`.
     errors: list[GatewayError]
 
 
@@ -42,24 +43,24 @@ class AnsweredBlock:
 class SubmitRecords:
     records: list[MissingRecord]
     options: BulkOptions
-    is_compressed: bool
 
     def get_size_bytes(self) -> int:
         return sum(map(MissingRecord.get_size_bytes, self.records))
 
     async def run(self, client: "AsyncClient") -> tuple[AnsweredBlock, int]:
-        lines: dict[int, tuple[bytes, Outcome]] = {}
+        lines, outcomes = LineCompressor(), dict[int, Outcome]()
         errors: dict[int, GatewayError] = {}
+        line_indices = {item.record_index: index for index, item in enumerate(self.records)}
 
         def store_result(
             items: list[MissingRecord], index: int, result: Reply | GatewayError
         ) -> None:
             record_index, record, _ = items[index]
             if isinstance(result, Reply):
-                lines[record_index] = (
-                    encode_saved_reply(result, record.fields),
-                    _get_outcome(result),
+                lines.add_line(
+                    line_indices[record_index], encode_saved_reply(result, record.fields)
                 )
+                outcomes[record_index] = _get_outcome(result)
                 errors.pop(record_index, None)
             else:
                 errors[record_index] = result
@@ -78,12 +79,8 @@ class SubmitRecords:
             ]
             if not items:
                 break
-        indices = sorted(lines)
-        data = encode_block(
-            [lines[index][0] for index in indices], is_compressed=self.is_compressed
-        )
-        outcomes = [(index, lines[index][1]) for index in indices]
-        return AnsweredBlock(data, outcomes, [errors[index] for index in sorted(errors)]), len(data)
+        frame, ordered_errors = lines.finish_frame(), [errors[index] for index in sorted(errors)]
+        return AnsweredBlock(frame, sorted(outcomes.items()), ordered_errors), len(frame)
 
 
 @dataclass
