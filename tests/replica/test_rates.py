@@ -1,3 +1,4 @@
+from collections import Counter
 from unittest.mock import patch
 
 from tests.simulation.loop import CURRENT_PROCESS
@@ -39,3 +40,22 @@ def test_repeated_valid_shares_are_bounded_across_reconnections(cluster, clients
         assert clients.wait_for_service(timeout_s=1)
     elapsed_s = cluster.loop.now_s - start_s
     assert 0 <= share_count - rate * peers.BURST_DURATION_S <= rate * elapsed_s
+
+
+def test_replica_of_the_other_role_is_polled_less_often_until_it_fails_to_answer(cluster):
+    def record_poll(source, destination, poll):
+        counts[source.name, destination.name] += 1
+        return [poll]
+
+    def is_signer_down():
+        get_live_peers = cluster.gateways[process].follower.peers.get_live_peers
+        return "signer-0" not in process.context.run(get_live_peers)
+
+    counts, process = Counter(), cluster.machines["gateway-0"].process
+    cluster.loop.intercept_messages(Poll, record_poll)
+    cluster.loop.run_for(4)
+    assert counts["gateway-0", "gateway-1"] >= 39 and 7 <= counts["gateway-0", "signer-0"] <= 10
+    assert counts["signer-0", "signer-1"] >= 19 and 7 <= counts["signer-0", "gateway-0"] <= 11
+    assert not cluster.loop.run_until(is_signer_down, timeout_s=2)
+    cluster.loop.block_links([("signer-0", "gateway-0")])
+    assert cluster.loop.run_until(is_signer_down, timeout_s=1)

@@ -1,6 +1,7 @@
 """Mutually authenticated connections to the other gateways and signers."""
 
 import asyncio
+import math
 import ssl
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -25,6 +26,9 @@ from venire.transport.revocation import RevocationSet
 POLL_INTERVAL_S: Final = 0.1
 # No request waits for what a signer learns from a poll.
 SIGNER_POLL_INTERVAL_S: Final = 0.2
+# Nor does one wait for a status from the other role, so such a peer is polled this rarely while it
+# answers. Its shares and announcements need no poll.
+_OTHER_ROLE_POLL_INTERVAL_S: Final = 0.5
 # A peer that has answered no poll for this long counts as down.
 STATUS_TIMEOUT_S: Final = 0.5
 # A new connection recovers from a partition sooner than TCP's retransmission back-off.
@@ -114,6 +118,7 @@ class OutboundPeer(MessageConnection[Response]):
         self._response: asyncio.Future[Response | None] | None = None
         self._query_lock = asyncio.Lock()
         self.status: Status | None = None
+        self._status_time_s = -math.inf
         self._unanswered_duration_s = 0.0
         self._frame: bytes | memoryview = b""
         self.response_frame = b""  # Of the latest response to a query.
@@ -125,6 +130,9 @@ class OutboundPeer(MessageConnection[Response]):
         """Exclude the time in which this replica's own loop was too slow to poll or to read."""
         polled_s = self._unanswered_duration_s + POLL_INTERVAL_S
         return min(self._loop.time() - self.last_received_s, polled_s)
+
+    def get_status_age_s(self) -> float:
+        return self._loop.time() - self._status_time_s
 
     def send_poll(self, signed_round: int, interval_s: float = POLL_INTERVAL_S) -> None:
         self._unanswered_duration_s += interval_s * self.send_message(messages.Poll(signed_round))
@@ -176,7 +184,7 @@ class OutboundPeer(MessageConnection[Response]):
         if isinstance(message, Share):
             self._handle_share(message)
         elif isinstance(message, Status):
-            self.status = message
+            self.status, self._status_time_s = message, self.last_received_s
         else:
             self._deliver_response(message)
 
@@ -231,10 +239,13 @@ class PeerMesh:
 
     def poll_peers(self, policies: list[Policy], signed_round: int, interval_s: float) -> None:
         self._update_dialers(policies)
-        for peer in self._outbound.values():
+        signer_names = {spec.name for policy in policies for spec in policy.signers}
+        for name, peer in self._outbound.items():
             if peer.is_open and peer.get_silence_s() > RECONNECT_TIMEOUT_S:
                 peer.abort()
-            peer.send_poll(signed_round, interval_s)
+            is_own_role = (name in signer_names) == (self.name in signer_names)
+            if is_own_role or peer.get_status_age_s() + interval_s > _OTHER_ROLE_POLL_INTERVAL_S:
+                peer.send_poll(signed_round, interval_s)
 
     def announce_entry(self, entry: Settle, signers: Iterable[SignerSpec], now_s: float) -> None:
         """A signer without the announcement starts to verify `entry` one log write later."""
