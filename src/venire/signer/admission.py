@@ -55,7 +55,7 @@ class Admission:
                 status.signed_round == 0 for name, status in statuses.items() if name in names
             )
             for name, status in statuses.items():
-                if status.last_round is None:  # A gateway.
+                if status.last_round is None:  # A gateway, or a signer that is too old.
                     continue
                 is_witness = is_new_network or self._is_witness(status)
                 # Any report since this start suffices, and the lowest is reached first.
@@ -79,6 +79,11 @@ class Admission:
                     extra={
                         "missing_count": min(missing_count, len(missing_names)),
                         "signers": missing_names,
+                        "older_than_0.4.0": [
+                            name
+                            for name in names & statuses.keys()
+                            if not statuses[name].last_round
+                        ],
                     },
                 )
             await asyncio.sleep(_POLL_INTERVAL_S)
