@@ -12,6 +12,7 @@ from tests.support.store import MemoryStore
 from venire.ledger.ledger import Ledger
 from venire.protocol import entries
 from venire.protocol.entries import LoggedEntry, Malformed, decode_record, encode_record
+from venire.protocol.payloads import ItemizedPayload
 
 # Any holder of an operator certificate may write these with any content.
 UNSIGNED_TYPES = (
@@ -94,3 +95,14 @@ def test_record_head_treats_repeated_keys_as_the_entry_does(pairs, expected_entr
     assert decode_record(data)[0] == (expected_entry or Malformed(entries.hash_payload(data)))
     if expected_entry:
         assert entries.decode_record_head(data) == entries.RecordHead("commit", "b")
+
+
+def test_record_that_is_known_to_be_valid_still_needs_its_payload():
+    payload = ItemizedPayload(b"", [b"item"]).encode()
+    entry = entries.Reseal(
+        gateway="a", position=1, payload_hash=entries.hash_payload(payload), items_hash=bytes(32)
+    )
+    record, damaged = encode_record(entry, payload), encode_record(entry, payload + b"\0")
+    assert decode_record(record, is_known_valid=True) == (entry, payload)
+    assert isinstance(decode_record(record)[0], Malformed)
+    assert isinstance(decode_record(damaged, is_known_valid=True)[0], Malformed)

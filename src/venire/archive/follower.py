@@ -263,8 +263,8 @@ class Follower(Replica):
                 break
             if record.position <= after_position:
                 continue
-            entry, payload = decode_record(record.data)
             is_valid = record.position not in proposal.invalid_positions
+            entry, payload = decode_record(record.data, is_known_valid=is_valid)
             entries.append((LoggedEntry(record.position, entry, is_valid), payload))
         return entries
 

@@ -423,10 +423,10 @@ def hash_payload(payload: bytes) -> bytes:
     return sha256(payload).digest()
 
 
-def is_matching_payload(entry: Entry, payload: bytes) -> bool:
+def is_matching_payload(entry: Entry, payload: bytes, *, trust_items: bool = False) -> bool:
     if isinstance(entry, Accept | Settle | Reseal):
         return entry.payload_hash == hash_payload(payload) and (
-            not entry.items_hash or is_complete_payload(payload, entry.items_hash)
+            trust_items or not entry.items_hash or is_complete_payload(payload, entry.items_hash)
         )
     return not payload
 
@@ -435,8 +435,11 @@ def encode_record(entry: Entry, payload: bytes = b"") -> bytes:
     return _RECORD_PREFIX + msgspec.msgpack.encode((entry, payload))
 
 
-def decode_record(data: bytes) -> tuple[Entry, bytes]:
-    """Return the entry and the payload of a log record. Any bytes give some entry."""
+def decode_record(data: bytes, *, is_known_valid: bool = False) -> tuple[Entry, bytes]:
+    """Return the entry and the payload of a log record. Any bytes give some entry.
+
+    With `is_known_valid`, the signers have checked the items, so `payload_hash` vouches for them.
+    """
     if data.startswith(_RECORD_PREFIX):
         try:
             entry, payload = _RECORD_DECODER.decode(memoryview(data)[len(_RECORD_PREFIX) :])
@@ -444,7 +447,7 @@ def decode_record(data: bytes) -> tuple[Entry, bytes]:
             pass
         else:
             # `restrict_entry` needs an entry of a later version to determine its record.
-            if is_matching_payload(entry, payload) and (
+            if is_matching_payload(entry, payload, trust_items=is_known_valid) and (
                 _is_earlier_record(entry, data) or encode_record(entry) == data
             ):
                 return entry, payload

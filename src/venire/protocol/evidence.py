@@ -103,13 +103,7 @@ class Evidence(Record, frozen=True, kw_only=True, omit_defaults=True):
         return hash_fields("evidence", self)
 
     def compute_commitment(self) -> bytes:
-        return compute_commitment(
-            nonce=self.nonce,
-            model_id=self.model_id,
-            roots=self.roots,
-            worker_signatures=self.worker_signatures,
-            excluded=self.excluded,
-        )
+        return _compute_evidence_commitment(self)
 
     def get_execution(self, segment_index: int) -> Execution:
         return build_execution(self.model_id, self.roots, range(segment_index, segment_index + 1))
@@ -121,6 +115,18 @@ class Evidence(Record, frozen=True, kw_only=True, omit_defaults=True):
             input_root == self.roots[index] and output_root != self.roots[index + 1]
             for index, (input_root, output_root) in transitions
         )
+
+
+@lru_cache(maxsize=64)
+def _compute_evidence_commitment(evidence: Evidence) -> bytes:
+    """A signer needs this five times per `Settle`."""
+    return compute_commitment(
+        nonce=evidence.nonce,
+        model_id=evidence.model_id,
+        roots=evidence.roots,
+        worker_signatures=evidence.worker_signatures,
+        excluded=evidence.excluded,
+    )
 
 
 class EvidenceStatements(NamedTuple):

@@ -1,5 +1,7 @@
 """The round header: the message of the beacon."""
 
+from functools import lru_cache
+
 from venire.protocol import bls
 from venire.protocol.encoding import Hash, Record, Uint, hash_fields
 from venire.protocol.quorum import QuorumRule, get_quorum_rule
@@ -25,10 +27,16 @@ class Header(Record, frozen=True, kw_only=True, omit_defaults=True):
     rules_version: Uint = 1
 
     def compute_hash(self) -> bytes:
-        return hash_fields("header", self)
+        return _hash_header(self)
 
     def get_quorum_rule(self) -> QuorumRule:
         return get_quorum_rule(roster_size=self.roster_size, dishonest_count=self.dishonest_count)
+
+
+@lru_cache(maxsize=128)
+def _hash_header(header: Header) -> bytes:
+    """A signer needs this five times per round, and for each status."""
+    return hash_fields("header", header)
 
 
 class SignedHeader(Record, frozen=True):
