@@ -35,7 +35,7 @@ NODE_COUNT, GATEWAY_COUNT = 4000, 3
 # Between a draw and its settlement.
 CHECK_DURATION_S = 0.02
 # Until the verifiers have decompressed the roster's keys.
-WARM_UP_S = 4.0
+WARM_UP_S = 6.0
 
 
 class BatchSource:
@@ -158,7 +158,7 @@ def main(rate, batch_size, duration_s):
     for stage in ("draw", "settle"):
         values = quantiles([value for item in durations_ms for value in item[stage]], n=100)
         click.echo(f"{stage} ms: p10 {values[9]:.1f}, p50 {values[49]:.1f}, p99 {values[98]:.1f}")
-    by_role = ", ".join(f"{role} {core_count:.2f}" for role, core_count in cores.items())
+    by_role = ", ".join(f"{role} {core_count:.3f}" for role, core_count in cores.items())
     click.echo(f"cores: {sum(cores.values()):.2f}; {by_role}")
 
 
