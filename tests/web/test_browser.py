@@ -28,6 +28,15 @@ from venire.review.document import read_document
 
 MARKUP = '</script><img src="missing.png" onerror="document.body.remove()"> &amp; <b>text</b>'
 MODEL_ID = MANIFEST.compute_model_id().hex()
+# By a vector's name: its row's result, and a text of its details.
+OUTPUT_TEXTS = {
+    "answer": ("Answer 0.91", "Query:How much"),
+    "no answer": ("No answer", "The model found nothing"),
+    "query that is too long": ("Unread: the query is too long for the model", "the query exceeds"),
+    "entities": ("2 entities", "2. MONEY“€1,000,000” (bytes 46 to 58"),
+    "score": ("Score -32768", "Score-32768"),
+    "truncated embedding": ("Embedding\nOnly the first 23 bytes were read", "2 values"),
+}
 SIGNED_RANKS = [rank for rank in range(40) if rank not in (0, 7)]
 
 
@@ -35,9 +44,10 @@ def build_issued_inputs(**options):
     return build_answer_inputs(BASE) | {"evidence": msgspec.json.encode(issue_answer(**options))}
 
 
-def build_vector_inputs(name):
-    (case,) = (case for case in read_vectors("v2/cases.jsonl") if case["name"] == name)
-    return build_answer_inputs(apply_merge_patch(read_vectors("v2/base.json")[0], case["patch"]))
+def build_vector_inputs(name, version="v2"):
+    (case,) = (case for case in read_vectors(f"{version}/cases.jsonl") if case["name"] == name)
+    (base,) = read_vectors(f"{version}/base.json")
+    return build_answer_inputs(apply_merge_patch(base, case["patch"]))
 
 
 def build_blanked_inputs():
@@ -67,6 +77,7 @@ def build_step_inputs():
         "older export": answer | {"epochs": answer["epochs"].splitlines()[0]},
         "pending": answer
         | {"evidence": '{"request_id": "a", "status": "pending", "text": "Pay."}'},
+        **{f"output {name}": build_vector_inputs(name, "v4") for name in OUTPUT_TEXTS},
         "span": build_vector_inputs("span 3"),
         "edited bundle": build_bundle_inputs(jsonpatch.apply_patch(BUNDLE, label_patch)),
         "blanked clause": build_blanked_inputs(),
@@ -132,6 +143,7 @@ def test_page_states_each_verdict(observations):
         "answer": certified,
         "markup": certified,
         "span": certified,
+        **{f"output {name}": certified for name in OUTPUT_TEXTS},
         "dropped": certified,
         "dropped outside": certified,
         "expected model": certified,
@@ -172,6 +184,13 @@ def test_page_shows_the_span_and_the_eligible_set(observations):
     assert "Segments 4 to 6" in view["text"]
     counts = re.search(r"Eligible volunteers(\d+) of (\d+)Segments per committee3", view["text"])
     assert int(counts[1]) < int(counts[2])
+
+
+def test_page_shows_each_kind_of_output(observations):
+    for name, (result, details) in OUTPUT_TEXTS.items():
+        view = observations["views"][f"output {name}"]
+        assert view["rows"][0][3].split() == result.split()
+        assert details in view["text"]
 
 
 def test_page_draws_each_committee_by_rank(observations):

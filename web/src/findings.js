@@ -50,16 +50,29 @@ export function describeFinding(finding) {
   const guesses = Object.entries(REASONS.guesses)
     .filter(([reason]) => finding.guessReasons?.includes(reason))
     .map(([, text]) => text);
-  const mark = guesses.length > 0 ? `Guess: ${guesses.join(", ")}` : "";
-  return `${describeResult(finding)}\n${mark}`.trim();
+  const size = finding.output?.truncated_at;
+  const lines = [
+    describeResult(finding),
+    guesses.length > 0 && `Guess: ${guesses.join(", ")}`,
+    size && `Only the first ${size} bytes were read`,
+  ];
+  return lines.filter(Boolean).join("\n");
+}
+
+function describeSpans({ output: { spans }, query }) {
+  if (query === null) return `${spans.length} ${spans.length === 1 ? "entity" : "entities"}`;
+  return spans.length > 0 ? `Answer ${formatConfidence(spans[0].confidence)}` : "No answer";
 }
 
 function describeResult(finding) {
   const { output, batch, category, headingCategory, isCandidate, isHeading } = finding;
   if (!output) return "";
+  if (output.error === "query_too_long") return "Unread: the query is too long for the model";
   if (output.error) return "Unread: too long for the model";
   if (finding.isDoubtful) return "Not proven";
   if (isHeading && !headingCategory) return "";
+  if (output.spans) return describeSpans(finding);
+  if (output.score !== null) return `Score ${output.score}`;
   if (output.label === null) return "Embedding";
   if (!category && !headingCategory && !isCandidate) return "No category";
   const prefix = isCandidate ? "Uncertain: " : headingCategory ? "Heading: " : "";

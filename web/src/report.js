@@ -108,7 +108,7 @@ function createAnswersReport(replyLoaders, genesis, epochRecords, reportProgress
 }
 
 function describeReply(
-  { request_id, status, text, certificate },
+  { request_id, status, text, query, certificate },
   { batch, output, parts, isDoubtful },
   index,
 ) {
@@ -116,6 +116,7 @@ function describeReply(
     index,
     text: parts ? parts.map((part) => part.text).join("") : text,
     submittedText: text,
+    query,
     parts,
     isDoubtful,
     status,

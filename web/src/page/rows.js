@@ -41,10 +41,19 @@ export function renderPrintedRow(row) {
     {},
     createElement("span", {}, row.index + 1),
     createElement("span", {}, row.section ?? ""),
-    createElement("bdi", {}, ...renderText(row)),
+    createElement("bdi", {}, ...renderText(row), ...listPrintedDetails(row)),
     createElement("span", { className: row.category ? "found" : "" }, result),
     ...(row.failure ? renderFailure(row) : []),
   );
+}
+
+/** A printout has no open rows, so it shows the query and the spans beside the text. */
+function listPrintedDetails({ query, output }) {
+  const details = {
+    ...(typeof query === "string" && { Query: query }),
+    ...(output?.spans && describeOutput(output)),
+  };
+  return Object.entries(details).map(([name, text]) => createParagraph(`${name}: ${text}`, "note"));
 }
 
 export function renderTechnicalCause({ step, message }) {
@@ -86,16 +95,26 @@ function renderFailure({ status, failure }) {
   return [createParagraph(explanation), renderTechnicalCause(failure)];
 }
 
-function describeOutput({ label, confidence, embedding, token_count, error }) {
+function describeOutput({ label, confidence, embedding, spans, score, token_count, error }) {
+  if (error === "query_too_long") return { Result: "None: the query exceeds the model's limit" };
   if (error)
     return { Result: `None: ${formatCount(token_count, "token")} exceed the model's limit` };
+  if (spans?.length === 0) return { Result: "The model found nothing in the text" };
+  if (spans) {
+    const describeSpan = ({ start, end, text, label, confidence }, index) => [
+      `${index + 1}. ${label ?? "Answer"}`,
+      `“${text}” (bytes ${start} to ${end}, confidence ${confidence})`,
+    ];
+    return Object.fromEntries(spans.map(describeSpan));
+  }
+  if (score !== null) return { Score: score };
   if (label !== null) return { "Closest category": label, Confidence: confidence };
   const values = embedding.slice(0, SHOWN_DIMENSION_COUNT).join(", ");
   return { Embedding: `${formatCount(embedding.length, "value")}, starting with ${values}` };
 }
 
 function renderDetails(row, pattern) {
-  const { failure, text, submittedText, output, requestId, tenantId, timeMs, batch } = row;
+  const { failure, text, submittedText, query, output, requestId, tenantId, timeMs, batch } = row;
   if (failure) return renderFailure(row);
   const quotations = [createElement("blockquote", {}, ...renderText(row, pattern))];
   if (submittedText !== text) {
@@ -104,6 +123,8 @@ function renderDetails(row, pattern) {
       createElement("blockquote", {}, ...highlightMatches(submittedText, pattern)),
     );
   }
+  if (query !== null)
+    quotations.push(createParagraph("Query:", "note"), createElement("blockquote", {}, query));
   const facts = {
     "Recorded at": new Date(timeMs).toUTCString(),
     "Account (tenant)": tenantId,
