@@ -197,6 +197,7 @@ def measure_network(model_path, arguments):
         dishonest_share=12 / 59,
         planned_size=61,
         model_paths=[model_path],
+        segments_per_committee=1,
         node_memory_limit=arguments.memory_limit,
     )
     texts = [generate_text(random.randint(8, 142)) for _ in range(arguments.requests - 1)]

@@ -31,7 +31,7 @@ class DistributedProvisioner(Provisioner):
         signer_overrides: tuple[str, ...],
         log_overrides: tuple[str, ...],
         cache_share: float,
-        segments_per_committee: int,
+        segments_per_committee: int | None,
         model_paths: Sequence[Path],
         segment_ms: float,
     ) -> None:

@@ -13,6 +13,7 @@ from tests.system.helpers import (
 )
 from venire.client.errors import ConflictError, GatewayError
 from venire.errors import VenireError
+from venire.model.committee_span import describe_imported_spans
 from venire.model.engine import Engine
 from venire.model.reference import ReferenceEngine
 from venire.model.weights import load_model
@@ -20,10 +21,13 @@ from venire.protocol.certificate import decode_reply
 from venire.protocol.errors import VerificationError
 from venire.protocol.inputs import ModelInput
 from venire.protocol.limits import MAX_TEXT_SIZE_BYTES
+from venire.protocol.policy import decode_genesis
 
 
-@pytest.mark.parametrize("labels", [(), ("no", "yes")], ids=["embedding", "classifier"])
-def test_imported_model_gives_answers_that_verify_offline(start_cluster, tmp_path, labels):
+@pytest.mark.parametrize(
+    ("labels", "span"), [((), 1), (("no", "yes"), None)], ids=["embedding", "classifier"]
+)
+def test_imported_model_gives_answers_that_verify_offline(start_cluster, tmp_path, labels, span):
     source, model_path = (
         write_checkpoint(tmp_path / "source", labels=labels),
         tmp_path / "Tiny.model",
@@ -34,6 +38,7 @@ def test_imported_model_gives_answers_that_verify_offline(start_cluster, tmp_pat
         gateway_count=1,
         signer_count=1,
         model_paths=[model_path],
+        segments_per_committee=span,
         dishonest_share=0.2,
         strategy="forge",
     )
@@ -52,6 +57,12 @@ def test_imported_model_gives_answers_that_verify_offline(start_cluster, tmp_pat
     assert outputs == ReferenceEngine(load_model(model_path)).compute_outputs(texts)
     assert [output.error for output in outputs] == [None, None, "text_too_long"]
     assert verifier.verify_evidence(replies[0].certificate).model_name == "tiny"
+    assert replies[0].certificate.evidence.get_span() == (span or 6)
+    policy = decode_genesis(cluster.genesis_path.read_bytes()).policy
+    assert policy.get_span(load_model().model_id) == 1
+    (line,) = describe_imported_spans(policy)
+    assert line.startswith(f"tiny: At span {span or 6}, a gateway sends")
+    assert "12 kB to 34 nodes" in line and "1,224 kB to 204 nodes" in line
     (tmp_path / "answers.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(replies))
     arguments = f"{tmp_path}/answers.jsonl --log {tmp_path}/log --genesis {cluster.genesis_path}"
     assert "Verified 3 of 3" in run_command(f"verify {arguments}")
@@ -84,7 +95,9 @@ def test_pairs_spans_and_long_texts_verify_after_an_upgrade(start_cluster, tmp_p
     for name, path in paths.items():
         directory = cluster.layout.model_directory
         model_ids[name] = run_command(f"admin model install {path} --model-directory {directory}")
-        run_command(f"admin model add {path} {options}")
+        run_command(f"admin model add {path} {'--span 2' * (name == 'answer')} {options}")
+    # Repeating the command keeps the span that the operator chose.
+    run_command(f"admin model add {paths['answer']} {options}")
 
     longest_text = ("Zürich law. " * 6000).encode()[:MAX_TEXT_SIZE_BYTES].decode()
     inputs = [
@@ -116,6 +129,7 @@ def test_pairs_spans_and_long_texts_verify_after_an_upgrade(start_cluster, tmp_p
     for (name, item), reply in zip(inputs, replies, strict=True):
         assert [reply.output] == Engine(load_model(paths[name])).compute_outputs([item])
     assert [reply.output.error for reply in replies] == [None, None, "query_too_long", None]
+    assert [reply.certificate.evidence.get_span() for reply in replies] == [2, 2, 2, 6]
     assert replies[1].output.truncated_at and replies[3].output.spans[-1].end > 65_000
     (tmp_path / "answers.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(replies))
     arguments = f"{tmp_path}/answers.jsonl --log {tmp_path}/log --genesis {cluster.genesis_path}"

@@ -44,7 +44,7 @@ add_span_option = click.option(
     "--span",
     "segments_per_committee",
     type=click.Choice([1, 2, 3, 6]),
-    default=1,
+    show_default="6 for an imported model, otherwise 1",
     help="Consecutive segments that one committee runs.",
 )
 add_segment_time_option = click.option(

@@ -23,6 +23,8 @@ from venire.cli._types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, Fini
 from venire.client.config import load_client_config
 from venire.cluster.launcher import LocalCluster
 from venire.cluster.settings import MAX_LOCAL_NODE_COUNT
+from venire.model.committee_span import describe_imported_spans
+from venire.protocol.policy import decode_genesis
 
 _add_directory = click.option(
     "--dir",
@@ -86,6 +88,9 @@ def start_cluster(cluster: LocalCluster, detach: bool, **options: Any) -> None:
         raise click.UsageError("--log-members has no effect without --log etcd.")
     interrupt_on_termination()
     cluster.create(**options)
+    policy = decode_genesis(cluster.genesis_path.read_bytes()).policy
+    for line in describe_imported_spans(policy):
+        click.echo(line, err=True)
     cluster.up()
     click.echo(f"{options['node_count']} nodes serve {' '.join(cluster.gateway_urls)}")
     click.echo(f"Client configuration: {cluster.config_path}")

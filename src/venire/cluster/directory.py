@@ -85,7 +85,7 @@ class ClusterDirectory:
         gateway_overrides: Sequence[str] = (),
         signer_overrides: Sequence[str] = (),
         is_https: bool = False,
-        segments_per_committee: int = 1,
+        segments_per_committee: int | None = None,
         cache_count: int = 0,
         slow_share: float = 0.0,
         segment_ms: float = 0.0,
@@ -196,6 +196,8 @@ class ClusterDirectory:
         stored = self.settings.network
         if any(status.pid for status in self.list_processes()):
             raise ClusterError(f"the cluster in {self.directory} is already running")
+        if stored and network.segments_per_committee is None:
+            network = replace(network, segments_per_committee=stored.segments_per_committee)
         if (
             stored is None
             or replace(network, first_port=stored.first_port) != stored

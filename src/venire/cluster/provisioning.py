@@ -16,6 +16,7 @@ from venire.deploy.dkg import Transcript
 from venire.deploy.operator import OperatorDirectory, build_policy
 from venire.gateway.config import GatewayConfig, HttpsFiles
 from venire.log.config import LogClientConfig, LogMemberConfig, LogPeer
+from venire.model.committee_span import get_default_span
 from venire.model.weights import (
     DEFAULT_MODEL_PATH,
     Model,
@@ -62,7 +63,11 @@ class Provisioner:
             rules_version=settings.rules_version,
             models=tuple(model.manifest for model in models.values()),
             model_settings=tuple(
-                ModelSettings(model.model_id, name, settings.segments_per_committee)
+                ModelSettings(
+                    model.model_id,
+                    name,
+                    settings.segments_per_committee or get_default_span(model.manifest),
+                )
                 for name, model in models.items()
             ),
             caches=tuple(f"http://{address}" for address in self._list_cache_addresses()),

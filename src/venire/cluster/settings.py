@@ -31,7 +31,7 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     signer_overrides: tuple[str, ...]
     is_https: bool = False
     light_gateway_count: int = 0  # The last gateways keep no ledger.
-    segments_per_committee: Literal[1, 2, 3, 6] = 1
+    segments_per_committee: Literal[1, 2, 3, 6] | None = 1  # None gives each model its default.
     # In hexadecimal. The shipped model is served after these.
     model_ids: tuple[str, ...] = ()
     # The first nodes also serve as activation caches.

@@ -27,6 +27,7 @@ from venire.deploy.rotation import rotate_gateway_secret
 from venire.deploy.tenants import TenantAdministrator
 from venire.feed.upgrades import OLD_RULES_DETAIL, has_old_rules
 from venire.files import sync_directory, write_file_atomically
+from venire.model.committee_span import get_default_span
 from venire.protocol import ed25519
 from venire.protocol.api import GatewayStatus
 from venire.protocol.authorization import sign_invite, sign_issue, sign_policy, sign_revocation
@@ -34,7 +35,7 @@ from venire.protocol.entries import MAX_ISSUED_INVITE_COUNT
 from venire.protocol.invitation import decode_invitation
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.manifest import ModelManifest
-from venire.protocol.policy import GatewaySpec, Policy
+from venire.protocol.policy import GatewaySpec, ModelSettings, Policy
 from venire.protocol.threshold import compute_threshold
 from venire.runtime import split_chunks
 
@@ -212,8 +213,7 @@ class Administrator:
         changed = replace(previous, **changes)
         if previous.name not in (None, changed.name):
             self._require_no_tenant_default(policy, previous.name)
-        settings = {item.model_id: item for item in (*policy.model_settings, changed)}
-        return self.change_policy(policy, model_settings=tuple(settings.values()))
+        return self.change_policy(policy, model_settings=_merge_settings(policy, changed))
 
     def revoke_invite(self, invite: str) -> None:
         invite_key = self._decode_invite_key(invite)
@@ -318,7 +318,8 @@ class Administrator:
                 self.revoke_removed_process(role="signer", name=spec.name)
         return policy
 
-    def add_model(self, manifest: ModelManifest) -> Policy:
+    def add_model(self, manifest: ModelManifest, *, span: int | None = None) -> Policy:
+        """Without `span`, a listed model keeps its own, and another gets its default."""
         policy, model_id = self.network.fetch_policy(), manifest.compute_model_id().hex()
         if manifest.has_windows and policy.rules_version < 4:
             raise DeploymentError(
@@ -330,7 +331,13 @@ class Administrator:
                 raise DeploymentError(
                     f"{status.name} lacks model {model_id}; run `venire admin model install` there"
                 )
-        return self.change_policy(policy, models=tuple(dict.fromkeys((*policy.models, manifest))))
+        if span is None and manifest not in policy.models:
+            span = get_default_span(manifest)
+        models, settings = tuple(dict.fromkeys((*policy.models, manifest))), policy.model_settings
+        previous = policy.get_model_settings(manifest.compute_model_id())
+        if span not in (None, previous.segments_per_committee):
+            settings = _merge_settings(policy, replace(previous, segments_per_committee=span))
+        return self.change_policy(policy, models=models, model_settings=settings)
 
     def set_default_model(self, model_id: str) -> Policy:
         policy = self.network.fetch_policy()
@@ -437,6 +444,10 @@ class Administrator:
             # A gateway's frontends, which resolve model names, adopt a policy after the gateway.
             self.network.wait_out_leases(self.network.fetch_latest_header().round)
         return in_force
+
+
+def _merge_settings(policy: Policy, changed: ModelSettings) -> tuple[ModelSettings, ...]:
+    return tuple({item.model_id: item for item in (*policy.model_settings, changed)}.values())
 
 
 def _find_manifest(policy: Policy, model_id: str) -> ModelManifest:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.operator import OperatorDirectory, build_policy
+from venire.model.committee_span import get_default_span
 from venire.model.weights import DEFAULT_MODEL_PATH, derive_model_name, load_model
 from venire.protocol.limits import RULES_VERSION
 from venire.protocol.policy import GatewaySpec, Genesis, ModelSettings
@@ -26,7 +27,11 @@ def write_genesis(
         sequence=0,
         rules_version=RULES_VERSION,
         models=(model.manifest,),
-        model_settings=(ModelSettings(model.model_id, derive_model_name(model_path)),),
+        model_settings=(
+            ModelSettings(
+                model.model_id, derive_model_name(model_path), get_default_span(model.manifest)
+            ),
+        ),
         planned_size=planned_size,
         signers=transcript.signers,
         gateways=gateways,

@@ -5,8 +5,10 @@ from typing import TYPE_CHECKING
 
 import click
 
+from venire.cli._cluster_options import add_span_option
 from venire.cli._types import DIRECTORY, EXISTING_FILE, ModelSource
 from venire.cli.admin import _options
+from venire.model.committee_span import describe_span_cost
 from venire.protocol.policy import Policy
 
 if TYPE_CHECKING:
@@ -40,12 +42,18 @@ def install_model(model_source: Path | bytes | None, model_directory: Path) -> N
 
 @command.command("add")
 @click.argument("model_path", metavar="MODEL", type=EXISTING_FILE)
+@add_span_option
 @_options.pass_administrator
-def add_model(administrator: "Administrator", model_path: Path) -> Policy:
+def add_model(
+    administrator: "Administrator", model_path: Path, segments_per_committee: int | None
+) -> Policy:
     """List a model that every gateway has, so that nodes download it."""
     from venire.model.weights import load_model
 
-    return administrator.add_model(load_model(model_path).manifest)
+    model = load_model(model_path)
+    policy = administrator.add_model(model.manifest, span=segments_per_committee)
+    click.echo(describe_span_cost(model.manifest, policy.get_span(model.model_id)), err=True)
+    return policy
 
 
 @command.command("set-name")

@@ -8,6 +8,7 @@ from venire.cli._cluster_options import add_rules_version_option
 from venire.cli.admin import _options
 from venire.cli.admin.key import print_tenants
 from venire.deploy.ceremony import Ceremony
+from venire.model.committee_span import describe_span_cost
 from venire.protocol.policy import GatewaySpec, Policy
 
 if TYPE_CHECKING:
@@ -93,7 +94,10 @@ def set_span(administrator: "Administrator", span: int, model_id: str | None) ->
     Signatures, transfers and the nodes that see a request fall by this factor, and a checker's
     work per task rises by it.
     """
-    return administrator.change_model_settings(model_id, segments_per_committee=span)
+    policy = administrator.change_model_settings(model_id, segments_per_committee=span)
+    manifests = {manifest.compute_model_id().hex(): manifest for manifest in policy.models}
+    click.echo(describe_span_cost(manifests.get(model_id or "", policy.models[0]), span), err=True)
+    return policy
 
 
 @command.command("add-gateway")

@@ -11,6 +11,7 @@ from venire.cli._types import DIRECTORY, EXISTING_FILE
 from venire.cli.admin import _options
 from venire.deploy.ceremony import Ceremony
 from venire.deploy.operator import OperatorDirectory
+from venire.model.committee_span import describe_imported_spans
 from venire.protocol.policy import GatewaySpec
 
 
@@ -58,6 +59,8 @@ def create_genesis(
     genesis = write_genesis(
         operator, ceremony, specs, planned_size=planned_size, model_path=model_path
     )
+    for line in describe_imported_spans(genesis.policy):
+        click.echo(line, err=True)
     network_id = genesis.compute_network_id()
     click.echo(f"Transcript: {ceremony.read_confirmed_transcript().digest.hex()}")
     click.echo(f"Wrote {operator.genesis_path} for network {network_id.hex()}.")

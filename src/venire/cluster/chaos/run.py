@@ -36,7 +36,7 @@ class RunOptions:
     rate_per_minute: float
     duration_s: float
     seed: int
-    segments_per_committee: int
+    segments_per_committee: int | None
     gateway_overrides: Sequence[str]
 
 
