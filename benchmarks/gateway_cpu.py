@@ -90,7 +90,9 @@ def main(origin, call_type, rate, request_count, profiled_role):
         handle.context = TimedContext(handle.context)
 
     texts, size, statuses = generate_texts(), CALL_SIZES[call_type], Counter()
-    submissions = [Submission(str(item), derive_text(texts, str(item))) for item in range(request_count)]
+    submissions = [
+        Submission(str(item), derive_text(texts, str(item))) for item in range(request_count)
+    ]
     calls = [submissions[start : start + size] for start in range(0, request_count, size)]
     tune_garbage_collector()
     with RocksCluster(gateway_count=1, light_gateway_count=1, epoch_duration_ms=5000) as cluster:
@@ -105,7 +107,9 @@ def main(origin, call_type, rate, request_count, profiled_role):
         assert cluster.loop.run_until(process.start_task(load).done, timeout_s=60)
         _Handle.__init__ = initialize
         assert statuses == {"certified": request_count}, statuses
-        commit_count = cluster.gateways[cluster.machines["gateway-0"].process].follower.ledger.counters.commit_count
+        commit_count = cluster.gateways[
+            cluster.machines["gateway-0"].process
+        ].follower.ledger.counters.commit_count
     click.echo(
         f"batches of {request_count / commit_count:.0f}; µs per answer: "
         + ", ".join(

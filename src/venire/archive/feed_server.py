@@ -253,7 +253,17 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
                 records={
                     key: records[key] for key in (indexed.record_keys if previous else records)
                 },
+                outcome_leaves=self._list_outcome_leaves(indexed.update, entries),
             )
+        )
+
+    def _list_outcome_leaves(
+        self, update: RoundUpdate, entries: list[LoggedEntry]
+    ) -> tuple[bytes, ...]:
+        settles = [logged for logged in entries if isinstance(logged.entry, Settle)]
+        tree = self._follower.read_unerased_outcomes(update, settles) if settles else None
+        return (
+            tuple(tree.leaves) if tree and len(tree.leaves) <= feed.MAX_OUTCOME_LEAF_COUNT else ()
         )
 
     def _send_tenants_proof(self) -> None:

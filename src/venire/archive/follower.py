@@ -5,7 +5,7 @@ import logging
 import math
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Final
 
@@ -29,6 +29,7 @@ from venire.protocol.encoding import HASH_SIZE_BYTES, format_key
 from venire.protocol.entries import Entry, Evict, LoggedEntry, Sync, decode_record
 from venire.protocol.epochs import Epoch
 from venire.protocol.limits import MAX_GATEWAY_COUNT
+from venire.protocol.merkle import MerkleTree
 from venire.replica.messages import (
     ErasedUsage,
     FindUnboundKeys,
@@ -107,6 +108,22 @@ class Follower(Replica):
         """Yield each signed round to one consumer. The ledger may already hold later rounds."""
         while True:
             yield await self._updates.get()
+
+    def read_unerased_outcomes(
+        self, update: RoundUpdate, settles: Sequence[LoggedEntry]
+    ) -> MerkleTree | None:
+        # A `Settle` drops the output of each request that it does not certify, or that is erased.
+        if (
+            update.is_single_round
+            and self.lease.is_valid()
+            and update.epoch.policy.pruned_round == self.get_epoch().policy.pruned_round
+            and all(
+                logged.is_valid and not self.ledger.erasures.get_dropped_mask(logged.position)
+                for logged in settles
+            )
+        ):
+            return self.ledger.get_outcome_tree(update.completed.header.round)
+        return None
 
     def get_gateway_statuses(self) -> dict[str, Status]:
         """Return the status of each other gateway that answers polls."""

@@ -1,7 +1,7 @@
 """What the rest of a gateway needs of its store, whether the ledger is local or remote."""
 
 import asyncio
-from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
+from collections.abc import AsyncIterator, Collection, Coroutine, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from venire.feed.calls import Caller, Cancel, Read, StoreOperation
@@ -9,8 +9,9 @@ from venire.feed.lease import Lease
 from venire.ledger.ledger import CompletedRound
 from venire.ledger.schema import SharedRecord
 from venire.log.client import LogClient
-from venire.protocol.entries import Entry
+from venire.protocol.entries import Entry, LoggedEntry
 from venire.protocol.epochs import Epoch
+from venire.protocol.merkle import MerkleTree
 
 CallKey: TypeAlias = tuple[Caller, int]
 
@@ -57,6 +58,15 @@ class Store(Protocol):
     def estimate_log_time_ms(self) -> int: ...
 
     def follow_rounds(self) -> AsyncIterator[RoundUpdate]: ...
+
+    def read_unerased_outcomes(
+        self, update: RoundUpdate, settles: Sequence[LoggedEntry]
+    ) -> MerkleTree | None:
+        """Return the outcome tree of the round that is being handled, which holds `settles`.
+
+        Return None unless, under the lease, they have certified all their requests and none of
+        those is erased.
+        """
 
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool: ...
 

@@ -25,6 +25,8 @@ REPLAYED_ROUND_COUNT: Final = 1024
 MAX_FEED_BUFFER_SIZE_BYTES: Final = 128 * 1024 * 1024
 # The source's loop looks up this many keys within a few milliseconds.
 MAX_LOOKUP_KEY_COUNT: Final = 1024
+# The subscriber hashes this many leaves within a few milliseconds.
+MAX_OUTCOME_LEAF_COUNT: Final = 4096
 
 _LookupKeys: TypeAlias = Annotated[tuple[Hash, ...], Meta(max_length=MAX_LOOKUP_KEY_COUNT)]
 
@@ -96,6 +98,8 @@ class FeedRound(Message, frozen=True, kw_only=True):
     epoch_records: list[EpochRecord]
     invite_keys: dict[bytes, bytes]
     records: dict[bytes, SharedRecord]
+    # All of the round's, if `Store.read_unerased_outcomes` returns them for its `Settle` entries.
+    outcome_leaves: Annotated[tuple[Hash, ...], Meta(max_length=MAX_OUTCOME_LEAF_COUNT)] = ()
 
 
 class TenantsProof(Message, frozen=True):

@@ -29,6 +29,7 @@ from venire.feed.lease import read_boot_time_ms
 from venire.feed.records import SharedRecords
 from venire.feed.tenant_directory import TenantDirectory
 from venire.gateway.admission.binder import RequestBinder
+from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.gateway.admission.service import RequestService
 from venire.gateway.call_router import CallRouter
@@ -90,8 +91,9 @@ class Gateway(ABC):
         self._pools = children.pools
         self._confirmed_round = 0
         binder = RequestBinder(store, keyring, self._tasks)
+        self._own_answers = OwnAnswers(store, reads, keyring)
         self.registrar = registrar
-        timed_log = TimedLog(store)
+        timed_log = TimedLog(self._own_answers)
         self.driver = Driver(
             GatewayIdentity(config.name, network_id, keyring),
             store.get_epoch(),
@@ -116,7 +118,7 @@ class Gateway(ABC):
         self._rate_limits = RateLimits(store, self._records, self.tenant_directory)
         self._requests = RequestService(
             store=store,
-            reads=reads,
+            reads=self._own_answers,
             binder=binder,
             driver=self.driver,
             keyring=keyring,
@@ -173,6 +175,11 @@ class Gateway(ABC):
             task.cancel()
         await task
 
+    def _remove_requests(self, request_keys: list[bytes]) -> None:
+        """End the execution of requests whose outcome no batch of this gateway will be."""
+        self.driver.remove_requests(request_keys)
+        self._own_answers.release_reads(request_keys)
+
     def _get_progress(self) -> GatewayProgress:
         return GatewayProgress(
             name=self._store.name,
@@ -216,6 +223,9 @@ class Gateway(ABC):
             completed = update.completed
             self.registrar.handle_round()
             self._handle_store_round(update)
+            # These two need the requests that the driver is about to remove.
+            self._requests.handle_round(update)
+            self._own_answers.handle_round(update)
             self.driver.handle_round(
                 RoundSummary(
                     SignedHeader(completed.header, update.signature),
@@ -226,7 +236,6 @@ class Gateway(ABC):
                 )
             )
             self._records.handle_round(update)
-            self._requests.handle_round(update)
 
     async def _monitor_health(self) -> None:
         while True:
@@ -239,6 +248,8 @@ class Gateway(ABC):
             base_times = self.driver.executor.scheduler.base_times
             base_times.log_round_trip_ms = self._store.lease.estimate_log_round_trip_ms()
             self._requests.release_waiting_requests()
+            if not self._store.is_serving:  # Another gateway may finish the requests.
+                self._own_answers.release_reads()
             self._history.check_catch_up()
             self._update_frontends()
             await asyncio.sleep(_HEALTH_INTERVAL_S)
@@ -321,9 +332,7 @@ class LedgerGateway(Gateway):
         self._usage.handle_round(update)
         self._feed.handle_round(update)
         self._reads.handle_round(update)
-        self.driver.remove_requests(
-            self._takeover.handle_round(update.completed, self.driver.requests)
-        )
+        self._remove_requests(self._takeover.handle_round(update.completed, self.driver.requests))
 
     def _get_erased_round(self) -> int | None:
         """Without a lease, a gateway cannot erase, so the operator does not wait for it."""

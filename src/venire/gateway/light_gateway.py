@@ -15,7 +15,7 @@ from venire.gateway.admission.lookups import BindingLookups
 from venire.gateway.config import GatewayConfig
 from venire.gateway.gateway import ChildProcesses, Gateway
 from venire.gateway.source.calls import RemoteCalls
-from venire.gateway.source.connections import Sources
+from venire.gateway.source.connections import SourceConnection, Sources
 from venire.gateway.source.registrar import RosterRegistrar
 from venire.gateway.source.rounds import RemoteStore
 from venire.ledger.rocks import StoreError
@@ -40,6 +40,7 @@ class LightGateway(Gateway):
         self._data_directory = config.data_directory
         self._sources = Sources(config, self._handle_tenants_proof)
         self._remote_store = RemoteStore(config, genesis, self._sources, children.pools)
+        self._round_source: SourceConnection | None = None  # That of the latest round.
         self._calls = RemoteCalls(self._sources)
         # It only accepts subscriptions to failure reports.
         self._peers = PeerMesh(config, lambda peer, _: peer.abort(), lambda *_: None)
@@ -81,6 +82,9 @@ class LightGateway(Gateway):
         ]
 
     def _handle_store_round(self, update: RoundUpdate) -> None:
+        if self._sources.selected is not self._round_source:  # Outcomes may go unreported.
+            self._round_source = self._sources.selected
+            self._own_answers.release_reads()
         # An `Accept` whose append seemed to fail has bound requests whose texts are gone from here.
         if missing_keys := set(update.completed.bound_keys).difference(self.driver.requests):
             self._remote_store.abandoned_positions += (
@@ -109,7 +113,7 @@ class LightGateway(Gateway):
             if requests := self.driver.requests:
                 # A refusal can go unreported while the source changes.
                 time_ms = self._remote_store.estimate_log_time_ms()
-                self.driver.remove_requests(
+                self._remove_requests(
                     [key for key, item in requests.items() if item.deadline_ms < time_ms]
                 )
             # A source that withholds or forges draws may be the cause.

@@ -10,13 +10,13 @@ from venire.archive.erasure.tombstones import is_tombstone
 from venire.archive.reads.payloads import PayloadReader
 from venire.feed.calls import Answer, BatchProof, CertifiedOutput, OutcomeProof, Read
 from venire.feed.errors import ConflictError, PrunedError, UnknownRequestError
+from venire.feed.proofs import build_batch_proof
 from venire.gateway.admission.inputs import Input
-from venire.ledger.ledger import Ledger, build_commitment_tree
+from venire.ledger.ledger import Ledger
 from venire.ledger.schema import Outcome, PendingRequest
-from venire.protocol.certificate import Inclusion
 from venire.protocol.entries import Accept, Settle
 from venire.protocol.epochs import list_required_epochs
-from venire.protocol.header import Header
+from venire.protocol.header import Header, SignedHeader
 from venire.protocol.manifest import ModelManifest
 from venire.protocol.merkle import MerkleTree
 from venire.protocol.policy import Policy
@@ -150,15 +150,15 @@ class AnswerReader:
         # A model ID is the hash of its manifest, so one old roster at most is rebuilt per model.
         if entry.evidence.model_id not in self._manifests:
             self._manifests |= self._ledger.epochs.get_epoch(draw_round.header.epoch).manifests
-        manifest = self._manifests[entry.evidence.model_id]
-        draw = Inclusion(
-            draw_round.header,
-            tables.signatures[location.round],
-            location.commitment_index,
-            build_commitment_tree(draw_round.commitments).get_path(location.commitment_index),
+        proof = build_batch_proof(
+            entry.evidence,
+            self._manifests[entry.evidence.model_id],
+            draw=SignedHeader(draw_round.header, tables.signatures[location.round]),
+            commitments=draw_round.commitments,
+            commitment_index=location.commitment_index,
         )
         return _SettledBatch(
-            BatchProof(*map(msgspec.json.encode, (manifest, draw, entry.evidence))),
+            proof,
             build_input_tree(
                 request_keys=entry.request_keys, input_commitments=entry.input_commitments
             ),

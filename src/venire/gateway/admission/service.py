@@ -21,11 +21,12 @@ from venire.clock import compensate_log_time_lag, read_clock_ms
 from venire.cpu_budget import CpuBudget
 from venire.feed import errors
 from venire.feed.calls import Caller, Cancel, Failure, Read, Submit
-from venire.feed.interface import CallKey, Reads, RoundUpdate, Store
+from venire.feed.interface import CallKey, RoundUpdate, Store
 from venire.gateway.admission.atomic_calls import AtomicCalls
 from venire.gateway.admission.binder import RequestBinder
 from venire.gateway.admission.detached_calls import DetachedCalls
 from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request, commit_input
+from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.admission.rate_limits import RateLimits
 from venire.gateway.driver import Driver
 from venire.gateway.executor.fair_queue import FlowKey, get_flow_key
@@ -59,6 +60,7 @@ class _UnappendedRequest(NamedTuple):
     atomic_keys: Sequence[bytes]  # Of the requests that its atomic call has admitted.
     outlives_call: bool
     is_reusable: bool
+    first_read: Read  # That of the submission which admitted it.
 
 
 class RequestService:
@@ -66,7 +68,7 @@ class RequestService:
         self,
         *,
         store: Store,
-        reads: Reads,
+        reads: OwnAnswers,
         binder: RequestBinder,
         driver: Driver,
         keyring: Keyring,
@@ -311,7 +313,7 @@ class RequestService:
         # Nobody may know the IDs of an atomic call, so its texts end with it, whatever its size.
         outlives_call = submit.is_bulk and not atomic_keys
         self._unappended[request.key] = _UnappendedRequest(
-            {}, timer, atomic_keys, outlives_call, submit.is_reusable
+            {}, timer, atomic_keys, outlives_call, submit.is_reusable, read
         )
         self._binder.unbound[request.key] = request
         if outlives_call and read.is_waiting:
@@ -397,8 +399,14 @@ class RequestService:
 
     def _release_reads(self, request_keys: Iterable[bytes]) -> None:
         for key in request_keys:
+            unappended, request = self._unappended.get(key), self._driver.requests.get(key)
             for (caller, _), read in self._pop_reads(key).items():
-                self._start_read(caller, read)
+                if request and unappended and read is unappended.first_read:
+                    self._reads.start_first_read(
+                        caller, read, request, is_bound_on_arrival=unappended.outlives_call
+                    )
+                else:
+                    self._start_read(caller, read)
 
     async def _follow_appends(self) -> None:
         while True:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import AsyncIterator, Collection, Coroutine, Mapping
+from collections.abc import AsyncIterator, Collection, Coroutine, Mapping, Sequence
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -24,10 +24,11 @@ from venire.log.client import LogClient
 from venire.log.interface import LogUnavailableError
 from venire.protocol import bls
 from venire.protocol.encoding import ZERO_HASH
-from venire.protocol.entries import Accept, Commit, Entry, Sync, encode_record
+from venire.protocol.entries import Accept, Commit, Entry, LoggedEntry, Sync, encode_record
 from venire.protocol.epochs import Epoch, EpochHistory, build_genesis_epoch
 from venire.protocol.errors import VerificationError
 from venire.protocol.limits import MAX_RULES_VERSION
+from venire.protocol.merkle import MerkleTree
 from venire.protocol.policy import Genesis
 from venire.replica.replica import STALL_TIMEOUT_S, VerifierPools, preload_roster_keys
 from venire.runtime import run_together
@@ -59,6 +60,7 @@ class RemoteStore:
         self._loop = asyncio.get_running_loop()
         self._epoch = build_genesis_epoch(genesis.policy)
         self._records: dict[bytes, SharedRecord] = {}
+        self._outcome_leaves: tuple[bytes, ...] = ()  # Of the latest round.
         self._log_clock = RemoteClock()
         self._applied_signatures: deque[bytes] = deque(maxlen=feed.REPLAYED_ROUND_COUNT)
         self._verified_time_ms = 0
@@ -102,6 +104,14 @@ class RemoteStore:
     def estimate_log_time_ms(self) -> int:
         return int(self._log_clock.estimate_time_ms())
 
+    def read_unerased_outcomes(
+        self, update: RoundUpdate, settles: Sequence[LoggedEntry]
+    ) -> MerkleTree | None:
+        """The source has checked all `Settle` entries of this gateway in the round."""
+        tree = MerkleTree(self._outcome_leaves)
+        is_valid = tree.root == update.completed.header.outcomes_root and self.lease.is_valid()
+        return tree if is_valid else None
+
     async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
         if isinstance(entry, Commit) and self._awaited_commit is None:
             self._awaited_commit = entry
@@ -131,7 +141,7 @@ class RemoteStore:
                 self._sources.penalize_source(source)
                 source.abort()
                 continue
-            self._records = source.records
+            self._records, self._outcome_leaves = source.records, message.outcome_leaves
             yield self._apply_round(message)
 
     async def run(self, *coroutines: Coroutine[Any, Any, None]) -> None:

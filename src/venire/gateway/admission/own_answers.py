@@ -1,0 +1,178 @@
+"""Answers a submission from the batch that this gateway has settled, without a read of the store.
+
+Only the call that admitted a request is answered here. It began before the `Settle` was appended,
+so any erasure that had completed by then shows in that entry's round. Every other case, such as a
+conflict, an erasure, a takeover or a refusal, goes to the store.
+"""
+
+from collections import OrderedDict
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Final, NamedTuple
+
+import msgspec
+
+from venire.feed.calls import Answer, Caller, Cancel, CertifiedOutput, OutcomeProof, Read
+from venire.feed.interface import Reads, RoundUpdate, Store
+from venire.feed.proofs import build_batch_proof
+from venire.gateway.executor.request import Request
+from venire.protocol.entries import Commit, Entry, Settle
+from venire.protocol.header import SignedHeader
+from venire.protocol.merkle import MerkleTree
+from venire.protocol.requests import build_input_tree, compute_certified_leaf
+from venire.tenancy.keyring import Keyring, UnreadablePayloadError
+
+# More than the batches that a gateway has in flight. A forgotten one is read from the store.
+_MAX_DRAW_COUNT: Final = 1024
+_MAX_SETTLE_COUNT: Final = 256
+
+
+class _Submission(NamedTuple):
+    caller: Caller
+    read: Read
+    request: Request
+
+
+class OwnAnswers:
+    """Implements `Reads` in front of the store's, and `EntryLog` for the driver."""
+
+    def __init__(self, store: Store, reads: Reads, keyring: Keyring) -> None:
+        self._store = store
+        self._reads = reads
+        self._keyring = keyring
+        self._submissions: dict[bytes, _Submission] = {}  # By request key.
+        # By commitment: the round of each own `Commit`.
+        self._draws: OrderedDict[bytes, RoundUpdate] = OrderedDict()
+        # By payload hash: each own `Settle` that no round has shown yet, with its payload.
+        self._settles: OrderedDict[bytes, tuple[Settle, bytes]] = OrderedDict()
+        self._settling_keys: set[bytes] = set()  # Their request keys.
+
+    def is_bound(self, request_key: bytes) -> bool:
+        return self._reads.is_bound(request_key)
+
+    def start_first_read(
+        self, caller: Caller, read: Read, request: Request, *, is_bound_on_arrival: bool
+    ) -> None:
+        """`read` belongs to the call that admitted `request`, which is appended and executing.
+
+        A request that is bound between its arrival and its settlement may have an outcome already.
+        """
+        if read.is_waiting and (is_bound_on_arrival or request.key in self._settling_keys):
+            self.release_reads([request.key])
+            self._submissions[request.key] = _Submission(caller, read, request)
+        else:
+            self.start_read(caller, read, is_appended=True)
+
+    def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
+        self._discard_submission(caller, read)
+        self._reads.start_read(caller, read, is_appended=is_appended)
+
+    def cancel_read(self, caller: Caller, call: Cancel) -> None:
+        self._discard_submission(caller, call)
+        self._reads.cancel_read(caller, call)
+
+    def release_reads(self, request_keys: Iterable[bytes] | None = None) -> None:
+        """Pass the reads of `request_keys`, or all of them, to the store."""
+        for key in [*self._submissions] if request_keys is None else request_keys:
+            if submission := self._submissions.pop(key, None):
+                self._reads.start_read(submission.caller, submission.read, is_appended=False)
+
+    async def append_entry(self, entry: Entry, payload: bytes = b"") -> bool:
+        if isinstance(entry, Settle):
+            if len(self._settles) == _MAX_SETTLE_COUNT:
+                self._pop_payload(next(iter(self._settles)))
+            self._settles[entry.payload_hash] = entry, payload
+            self._settling_keys.update(entry.request_keys)
+        return await self._store.append_entry(entry, payload)
+
+    def handle_round(self, update: RoundUpdate) -> None:
+        for logged in update.completed.entries:
+            entry = logged.entry
+            if isinstance(entry, Commit) and logged.is_valid and entry.gateway == self._store.name:
+                self._draws[entry.commitment] = update
+                if len(self._draws) > _MAX_DRAW_COUNT:
+                    self._draws.popitem(last=False)
+            elif isinstance(entry, Settle) and entry.payload_hash in self._settles:
+                payload = self._pop_payload(entry.payload_hash)
+                draw = self._draws.pop(entry.evidence.compute_commitment(), None)
+                if draw and (tree := self._store.read_unerased_outcomes(update, [logged])):
+                    with suppress(UnreadablePayloadError):
+                        self._answer_batch(entry, payload, draw, update, tree)
+        if self._submissions:
+            self.release_reads(update.completed.finished_keys if update.is_single_round else None)
+
+    def _pop_payload(self, payload_hash: bytes) -> bytes:
+        entry, payload = self._settles.pop(payload_hash)
+        self._settling_keys.difference_update(entry.request_keys)
+        return payload
+
+    def _discard_submission(self, caller: Caller, call: Read | Cancel) -> None:
+        submission = self._submissions.get(call.request_key)
+        if submission and (submission.caller, submission.read.call_id) == (caller, call.call_id):
+            del self._submissions[call.request_key]
+
+    def _answer_batch(
+        self,
+        entry: Settle,
+        payload: bytes,
+        draw: RoundUpdate,
+        update: RoundUpdate,
+        tree: MerkleTree,
+    ) -> None:
+        evidence, header, commitments = (
+            entry.evidence,
+            update.completed.header,
+            draw.completed.commitments,
+        )
+        commitment, manifest = (
+            evidence.compute_commitment(),
+            draw.epoch.manifests.get(evidence.model_id),
+        )
+        # A light gateway has these from its source.
+        if manifest is None or commitment not in commitments:
+            return
+        batch = build_batch_proof(
+            evidence,
+            manifest,
+            draw=SignedHeader(draw.completed.header, draw.signature),
+            commitments=commitments,
+            commitment_index=commitments.index(commitment),
+        )
+        outputs = self._keyring.open_outputs(payload, entry.request_keys)
+        output_tree = MerkleTree(outputs.leaves)
+        input_tree = build_input_tree(
+            request_keys=entry.request_keys, input_commitments=entry.input_commitments
+        )
+        header_json, evidence_hash = msgspec.json.encode(header), evidence.compute_hash()
+        outcome_indices = {leaf: index for index, leaf in enumerate(tree.leaves)}
+        for leaf_index, key in enumerate(entry.request_keys):
+            if (submission := self._submissions.get(key)) is None:
+                continue
+            caller, read, request = submission
+            leaf = compute_certified_leaf(
+                request_key=key,
+                input_commitment=request.input_commitment,
+                evidence_hash=evidence_hash,
+                leaf_index=leaf_index,
+            )
+            index = outcome_indices.get(leaf)
+            if index is None or request.model_id != evidence.model_id:
+                continue
+            output = CertifiedOutput(
+                outputs.read_output(leaf_index),
+                batch,
+                leaf_index,
+                input_tree.get_path(leaf_index),
+                output_tree.get_path(leaf_index),
+            )
+            proof = OutcomeProof(
+                header.rules_version,
+                request.salt,
+                header_json,
+                update.signature,
+                index,
+                tree.get_path(index),
+                output,
+            )
+            del self._submissions[key]
+            caller.send_result(Answer(read.call_id, None, proof))
