@@ -49,7 +49,7 @@ def main(directory, lookup_count, exponent):
             ]
             start_s = time.thread_time()
             for read in reads:
-                answer = reader.build_answer(read, ledger.requests.get_state(read.request_key))
+                answer = reader.build_answer(read, reader.get_state(read.request_key))
                 assert answer.proof.output
                 msgspec.msgpack.encode(answer)
             click.echo(f"{label}: {1e6 * (time.thread_time() - start_s) / lookup_count:.0f} µs")

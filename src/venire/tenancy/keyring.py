@@ -6,8 +6,8 @@ Each secret is a generation. Old generations stay readable, and the active one e
 import hmac
 import secrets
 import struct
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
+from contextlib import ContextDecorator
 from typing import Annotated, Final, NamedTuple, TypeAlias
 
 import msgspec
@@ -45,6 +45,14 @@ _FIRST_NONCE: Final = bytes(_NONCE_SIZE_BYTES)
 
 _ITEMS_DECODER: Final = msgspec.msgpack.Decoder(list[bytes])
 _TENANTS_DECODER: Final = msgspec.msgpack.Decoder(dict[bytes, bytes])
+_DECODING_ERRORS: Final = (
+    InvalidTag,
+    msgspec.DecodeError,
+    IndexError,
+    ValueError,
+    struct.error,
+    zstandard.ZstdError,
+)
 
 Month: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9]{4}-[0-9]{2}$")]
 # Beside the tenants' IDs, this key holds the month and the size of each text.
@@ -128,7 +136,7 @@ class Keyring:
         return key_prefix + cipher.encrypt(_FIRST_NONCE, plaintext, b"record")
 
     def decrypt_record(self, record: bytes) -> bytes:
-        with _translate_errors():
+        with _TRANSLATED_ERRORS:
             cipher, ciphertext = self._split_key_prefix(record)
             return cipher.decrypt(_FIRST_NONCE, ciphertext, b"record")
 
@@ -167,11 +175,9 @@ class Keyring:
         return _encrypt_each_item(cipher, b"".join((key_prefix, *leaves)), items)
 
     def open_inputs(self, payload: bytes) -> OpenedInputs:
-        with _translate_errors():
+        with _TRANSLATED_ERRORS:
             if (itemized := decode_itemized_payload(payload)) is None:
-                return OpenedInputs(
-                    {}, _translate_errors()(self.decrypt_items(payload).__getitem__)
-                )
+                return OpenedInputs({}, _TRANSLATED_ERRORS(self.decrypt_items(payload).__getitem__))
             cipher, plaintext = self._decrypt_preamble(itemized)
             bitmaps = _TENANTS_DECODER.decode(plaintext)
         masks = {
@@ -183,7 +189,7 @@ class Keyring:
 
     def read_billing(self, payload: bytes, request_count: int) -> Billing:
         """Raise UnreadablePayloadError also if the `Accept`'s payload has no `billing_month`."""
-        with _translate_errors():
+        with _TRANSLATED_ERRORS:
             if itemized := decode_itemized_payload(payload):
                 _, plaintext = self._decrypt_preamble(itemized)
             else:
@@ -202,12 +208,12 @@ class Keyring:
         return Billing(month, items)
 
     def open_outputs(self, payload: bytes, request_keys: Sequence[bytes]) -> OpenedOutputs:
-        with _translate_errors():
+        with _TRANSLATED_ERRORS:
             if (itemized := decode_itemized_payload(payload)) is None:
                 data, *salts = self.decrypt_items(payload)
                 outputs = split_activations(data, len(request_keys))
                 leaves = _compute_output_leaves(request_keys, salts, outputs)
-                return OpenedOutputs(leaves, _translate_errors()(outputs.__getitem__))
+                return OpenedOutputs(leaves, _TRANSLATED_ERRORS(outputs.__getitem__))
             cipher, data = self._split_key_prefix(itemized.preamble)
         leaves = [
             data[start : start + HASH_SIZE_BYTES] for start in range(0, len(data), HASH_SIZE_BYTES)
@@ -217,7 +223,7 @@ class Keyring:
     def decrypt_items(self, payload: bytes) -> list[bytes]:
         """Open a payload of rules version 1, which is one ciphertext under generation 0."""
         cipher = self._create_cipher(0, payload[:_VERSION_1_KEY_PREFIX_SIZE_BYTES])
-        with _translate_errors():
+        with _TRANSLATED_ERRORS:
             return _ITEMS_DECODER.decode(
                 cipher.decrypt(_FIRST_NONCE, payload[_VERSION_1_KEY_PREFIX_SIZE_BYTES:], None)
             )
@@ -240,21 +246,20 @@ class Keyring:
         return AESGCM(hmac.digest(self._keys[generation].payload, key_prefix, "sha256"))
 
 
-@contextmanager
-def _translate_errors() -> Iterator[None]:
-    try:
-        yield
-    except (
-        InvalidTag,
-        msgspec.DecodeError,
-        IndexError,
-        ValueError,
-        struct.error,
-        zstandard.ZstdError,
-    ) as error:
-        raise UnreadablePayloadError(
-            "cannot decrypt a log payload; every gateway needs the same secret file"
-        ) from error
+class _TranslatedErrors(ContextDecorator):
+    """Raises UnreadablePayloadError in place of the error of a cipher or a decoder."""
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        if isinstance(error, _DECODING_ERRORS):
+            raise UnreadablePayloadError(
+                "cannot decrypt a log payload; every gateway needs the same secret file"
+            ) from error
+
+
+_TRANSLATED_ERRORS: Final = _TranslatedErrors()
 
 
 def _compute_output_leaves(
@@ -275,6 +280,6 @@ def _encrypt_each_item(cipher: AESGCM, preamble: bytes, items: Sequence[bytes]) 
 
 
 def _decrypt_item(cipher: AESGCM, payload: ItemizedPayload, index: int) -> bytes:
-    with _translate_errors():
+    with _TRANSLATED_ERRORS:
         item = cipher.decrypt((index + 1).to_bytes(_NONCE_SIZE_BYTES), payload.items[index], None)
         return decode_item(item)

@@ -1,6 +1,7 @@
 """Reads texts, outputs and the parts of their certificates from the ledger."""
 
 from bisect import bisect_left
+from collections import OrderedDict
 from functools import lru_cache
 from typing import Final, NamedTuple
 
@@ -26,6 +27,10 @@ from venire.tenancy.keyring import Keyring, UnreadablePayloadError
 # About 30 KiB each.
 _CACHED_BATCH_COUNT: Final = 512
 _CACHED_POLICY_COUNT: Final = 16
+# Rebuilding an answer takes about 20 times as long as serving a cached one.
+_MAX_CACHE_SIZE_BYTES: Final = 64 * 1024 * 1024
+# The objects of a cached answer, besides its text and its encoded evidence and headers.
+_ANSWER_OVERHEAD_BYTES: Final = 2048
 
 
 class _SettledBatch(NamedTuple):
@@ -40,11 +45,21 @@ class _OutcomeRound(NamedTuple):
     tree: MerkleTree
 
 
+class _CachedAnswer(NamedTuple):
+    outcome: Outcome
+    text: bytes
+    proof: OutcomeProof
+    size_bytes: int
+
+
 class AnswerReader:
     def __init__(self, ledger: Ledger, keyring: Keyring) -> None:
         self._ledger = ledger
         self._keyring = keyring
         self._manifests: dict[bytes, ModelManifest] = {}
+        # By request key, the least recently used first. Each use checks for an erasure.
+        self._answers: OrderedDict[bytes, _CachedAnswer] = OrderedDict()
+        self._cache_size_bytes = 0
         self._payloads = PayloadReader(ledger, keyring)
         self._get_model = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_id)
         self._get_model_name = lru_cache(_CACHED_BATCH_COUNT)(self._load_model_name)
@@ -52,10 +67,13 @@ class AnswerReader:
         self._get_batch = lru_cache(_CACHED_BATCH_COUNT)(self._load_batch)
         self._get_outcome_round = lru_cache(_CACHED_BATCH_COUNT)(self._load_outcome_round)
 
+    def get_state(self, request_key: bytes) -> PendingRequest | Outcome | None:
+        cached = self._answers.get(request_key)
+        return cached.outcome if cached else self._ledger.requests.get_state(request_key)
+
     def read_input(self, request_key: bytes, state: PendingRequest | Outcome) -> Input:
-        if stored := self._open_commitment(request_key, self._payloads.read_text(state), state):
-            return stored
-        raise UnreadablePayloadError("the stored text does not match the request's commitment")
+        self._payloads.require_unerased(state)
+        return self._read_unerased_input(request_key, state)
 
     def check_submission(self, read: Read, state: PendingRequest | Outcome) -> Input | None:
         """Raise an error unless `read` can be answered. Return its input, if it has a text."""
@@ -80,8 +98,12 @@ class AnswerReader:
         return submitted
 
     def build_answer(self, read: Read, state: PendingRequest | Outcome) -> Answer:
-        stored = self.check_submission(read, state) or self.read_input(read.request_key, state)
-        text = stored.text if read.text is None else None
+        key, submitted = read.request_key, self.check_submission(read, state)
+        if cached := self._answers.get(key):
+            self._answers.move_to_end(key)
+            return Answer(read.call_id, None if submitted else cached.text, cached.proof)
+        stored = submitted or self._read_unerased_input(key, state)
+        text = None if submitted else stored.text
         if isinstance(state, PendingRequest):
             return Answer(read.call_id, text, None, state.deadline_ms - self._ledger.time_ms)
         header, header_json, signature, tree = self._get_outcome_round(state.round)
@@ -94,7 +116,24 @@ class AnswerReader:
             path=tree.get_path(state.outcome_index),
             output=self._read_output(state),
         )
+        self._cache_answer(key, state, stored.text, proof)
         return Answer(read.call_id, text, proof)
+
+    def _cache_answer(self, key: bytes, outcome: Outcome, text: bytes, proof: OutcomeProof) -> None:
+        size_bytes = _ANSWER_OVERHEAD_BYTES + len(text) + len(proof.header_json)
+        if output := proof.output:
+            size_bytes += (
+                len(output.data) + len(output.batch.draw_json) + len(output.batch.evidence_json)
+            )
+        self._answers[key] = _CachedAnswer(outcome, text, proof, size_bytes)
+        self._cache_size_bytes += size_bytes
+        while self._cache_size_bytes > _MAX_CACHE_SIZE_BYTES:
+            self._cache_size_bytes -= self._answers.popitem(last=False)[1].size_bytes
+
+    def _read_unerased_input(self, request_key: bytes, state: PendingRequest | Outcome) -> Input:
+        if stored := self._open_commitment(request_key, self._payloads.read_text(state), state):
+            return stored
+        raise UnreadablePayloadError("the stored text does not match the request's commitment")
 
     def _open_commitment(
         self, request_key: bytes, text: bytes, state: PendingRequest | Outcome

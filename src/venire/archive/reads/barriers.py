@@ -29,7 +29,7 @@ class LedgerReads:
         self._barrier_budget = CpuBudget()
 
     def is_bound(self, request_key: bytes) -> bool:
-        return self._ledger.requests.get_state(request_key) is not None
+        return self._reader.get_state(request_key) is not None
 
     def start_read(self, caller: Caller, read: Read, *, is_appended: bool) -> None:
         self._reads.setdefault(read.request_key, {})[caller, read.call_id] = read
@@ -93,7 +93,7 @@ class LedgerReads:
         return result is not None
 
     def _find_answer(self, read: Read, is_after_barrier: bool) -> Answer | None:
-        state = self._ledger.requests.get_state(read.request_key)
+        state = self._reader.get_state(read.request_key)
         if state is None:
             if not is_after_barrier:
                 return None

@@ -1,4 +1,4 @@
-"""Reads the texts and outputs of bound requests, unless they are erased."""
+"""Reads the texts and outputs of bound requests. Each read follows `require_unerased`."""
 
 from functools import lru_cache
 from typing import Final
@@ -23,12 +23,8 @@ class PayloadReader:
         self._get_inputs = lru_cache(_CACHED_PAYLOAD_COUNT)(self._load_inputs)
         self._get_outputs = lru_cache(_CACHED_PAYLOAD_COUNT)(self._load_outputs)
 
-    def is_erased(self, state: PendingRequest | Outcome) -> bool:
-        return bool(self._ledger.get_erased_mask(state.accept_position) >> state.accept_index & 1)
-
     def read_text(self, state: PendingRequest | Outcome) -> bytes:
         """The caller checks the text against the input commitment, with `Keyring.find_salt`."""
-        self.require_unerased(state)
         text = self._get_inputs(state.accept_position).read_text(state.accept_index)
         # Any gateway can bind a text that no frontend admits, and on which workers fail.
         model_input = decode_input(text, errors="ignore")
@@ -43,12 +39,11 @@ class PayloadReader:
     def read_output(self, outcome: Outcome) -> tuple[bytes, tuple[bytes, ...]]:
         """Return the output of a certified request, and its path to the last root."""
         assert outcome.settle_position is not None
-        self.require_unerased(outcome)
         outputs, tree = self._get_outputs(outcome.settle_position)
         return outputs.read_output(outcome.leaf_index), tree.get_path(outcome.leaf_index)
 
     def require_unerased(self, state: PendingRequest | Outcome) -> None:
-        if self.is_erased(state):
+        if self._ledger.get_erased_mask(state.accept_position) >> state.accept_index & 1:
             raise PrunedError("this request's text and output have been erased")
 
     def _read_payload(self, position: int) -> bytes:
