@@ -9,7 +9,9 @@ from tests.gateway.test_light import alter_rounds, call_gateway
 from tests.gateway.test_tenant_directory import start_network
 from tests.simulation.clients import TENANT
 from venire.archive.reads.answers import AnswerReader
+from venire.feed.calls import Answer, BatchProof, CertifiedOutput, OutcomeProof
 from venire.feed.messages import FeedRound
+from venire.feed.proofs import RepeatedProofs
 from venire.protocol.certificate import Reply
 from venire.protocol.entries import Settle
 from venire.protocol.limits import RULES_VERSION
@@ -105,3 +107,26 @@ def test_submission_gets_the_outcome_of_a_takeover(network, gateway):
     start_s = cluster.loop.now_s
     assert count_statuses(cluster, call) == {"certified": 3}
     assert cluster.loop.now_s - start_s < 10
+
+
+def test_shared_parts_of_answers_cross_a_connection_once():
+    def build_answer(header_json, batch):
+        output = CertifiedOutput(b"data", batch, 0, (), ())
+        return Answer(0, None, OutcomeProof(3, b"salt", header_json, b"signature", 0, (), output))
+
+    first, second = BatchProof(b"1", b"2", b"3"), BatchProof(b"4", b"5", b"6")
+    answers = [build_answer(b"header", batch) for batch in (first, first, second, second, first)]
+    answers.insert(1, Answer(0, None, None))
+    sender, receiver = RepeatedProofs(), RepeatedProofs()
+    sent = list(map(sender.omit_parts, answers))
+    assert [item == answer for item, answer in zip(sent, answers, strict=True)] == [
+        1,
+        1,
+        0,
+        1,
+        0,
+        1,
+    ]
+    assert list(map(receiver.restore_parts, sent)) == answers
+    sender.reset()
+    assert sender.omit_parts(answers[0]) == answers[0]

@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 
 from venire.feed import calls as messages
+from venire.feed.proofs import RepeatedProofs
 from venire.gateway.children import ChildConnection
 from venire.transport.batching import BatchSender
 
@@ -33,6 +34,7 @@ class FrontendConnection(ChildConnection[list[msgspec.Raw] | None]):
         super().__init__("frontend")
         self._handler = handler
         self._sender = BatchSender(self)
+        self._proofs = RepeatedProofs()
         self._settings: messages.Settings | None = None
         self._lease_end_ms = -math.inf
         self._unacknowledged_count = 0
@@ -62,5 +64,8 @@ class FrontendConnection(ChildConnection[list[msgspec.Raw] | None]):
         return not self._unacknowledged_count
 
     def send_result(self, result: messages.Result) -> None:
+        if isinstance(result, messages.Answer):
+            result = self._proofs.omit_parts(result)
         # A result that the sender refuses is dropped, and its call times out.
-        self._sender.add_item(result, messages.Results)
+        if not self._sender.add_item(result, messages.Results):
+            self._proofs.reset()

@@ -10,6 +10,7 @@ import msgspec
 
 from venire.feed import calls as messages
 from venire.feed.errors import UnavailableError
+from venire.feed.proofs import RepeatedProofs
 from venire.gateway.children import Ping, ProcessConnection
 from venire.gateway.frontend.authentication import Authenticator
 from venire.gateway.frontend.models import ModelCatalog
@@ -82,6 +83,7 @@ class Backend(ProcessConnection[_Incoming]):
         self._call_ids = count()
         self._mailboxes: dict[int, Mailbox] = {}
         self._sender = BatchSender(self)
+        self._proofs = RepeatedProofs()
         self._flush_time_s = 0.0
         self._operation_queues: defaultdict[tuple[type, bytes], _OperationQueue] = defaultdict(
             _OperationQueue
@@ -123,6 +125,8 @@ class Backend(ProcessConnection[_Incoming]):
     def handle_message(self, message: _Incoming) -> None:
         if isinstance(message, messages.Results):
             for result in message.results:
+                if isinstance(result, messages.Answer):
+                    result = self._proofs.restore_parts(result)
                 if mailbox := self._mailboxes.pop(result.call_id, None):
                     mailbox.add_result(result)
         elif isinstance(message, messages.ExtendLease):
