@@ -4,6 +4,7 @@ import asyncio
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import filterfalse
 from typing import Final, NamedTuple
 
 import msgspec
@@ -156,13 +157,14 @@ class FeedServer:
         return _IndexedRound(update, entries, self._group_finished_keys(update), record_keys)
 
     def _group_finished_keys(self, update: RoundUpdate) -> dict[str, list[bytes]]:
-        pending, origins = self.follower.ledger.requests.pending, self._origins
-        for key in update.completed.bound_keys:
-            if state := pending.get(key):
-                origins[key] = state.gateway
+        open_accepts, origins = self.follower.ledger.requests.open_accepts, self._origins
+        positions = (logged.position for logged in update.completed.entries)
+        for position in positions if update.is_single_round else open_accepts:
+            if accept := open_accepts.get(position):
+                origins |= dict.fromkeys(accept.pending_indices, accept.gateway)
         groups: defaultdict[str, list[bytes]] = defaultdict(list)
-        for key in update.completed.finished_keys:
-            groups[origins.pop(key, "")].append(key)
+        for key in filter(origins.__contains__, update.completed.finished_keys):
+            groups[origins.pop(key)].append(key)
         return groups
 
 
@@ -300,6 +302,7 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
             key
             for logged in entries
             if isinstance(entry := logged.entry, Accept)
+            and not self._follower.uses_all_items(logged)
             for key, commitment in zip(entry.request_keys, entry.input_commitments, strict=True)
             if not _is_bound_by(get_state(key), logged.position, entry, commitment)
         ]
@@ -312,13 +315,15 @@ class _FeedConnection(MessageConnection[feed.LightMessage]):
         A `Settle` does not finish a key that is unbound, or bound to another text or model.
         """
         get_state, known_set = self._follower.ledger.requests.get_state, set(known_keys)
-        return [
-            key
-            for logged in entries
-            if isinstance(logged.entry, Settle)
-            for key in logged.entry.request_keys
-            if key not in known_set and isinstance(get_state(key), Outcome)
-        ]
+        keys: list[bytes] = []
+        for logged in entries:
+            if isinstance(logged.entry, Settle):
+                other_keys = filterfalse(known_set.__contains__, logged.entry.request_keys)
+                if self._follower.uses_all_items(logged):
+                    keys += other_keys
+                else:
+                    keys += (key for key in other_keys if isinstance(get_state(key), Outcome))
+        return keys
 
     def _send_or_abort(self, message: feed.LedgerMessage) -> None:
         if not self.send_message(message):

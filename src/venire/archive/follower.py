@@ -109,18 +109,21 @@ class Follower(Replica):
         while True:
             yield await self._updates.get()
 
+    def uses_all_items(self, logged: LoggedEntry) -> bool:
+        """Return whether an `Accept` has bound, or a `Settle` certified, each of its requests.
+
+        It is also false after the erasure of one.
+        """
+        return logged.is_valid and not self.ledger.erasures.get_dropped_mask(logged.position)
+
     def read_unerased_outcomes(
         self, update: RoundUpdate, settles: Sequence[LoggedEntry]
     ) -> MerkleTree | None:
-        # A `Settle` drops the output of each request that it does not certify, or that is erased.
         if (
             update.is_single_round
             and self.lease.is_valid()
             and update.epoch.policy.pruned_round == self.get_epoch().policy.pruned_round
-            and all(
-                logged.is_valid and not self.ledger.erasures.get_dropped_mask(logged.position)
-                for logged in settles
-            )
+            and all(map(self.uses_all_items, settles))
         ):
             return self.ledger.get_outcome_tree(update.completed.header.round)
         return None

@@ -21,8 +21,9 @@ from venire.errors import VenireError
 from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request
 from venire.gateway.executor.request import Request
 from venire.ledger.ledger import CompletedRound, Ledger
-from venire.ledger.schema import Outcome, PendingRequest
+from venire.ledger.schema import PendingRequest
 from venire.protocol.entries import Accept, Settle
+from venire.protocol.header import Header
 from venire.protocol.limits import SETTLE_WINDOW_MS
 
 # An honest gateway reports its own stall. One that claims to be serving may settle nothing for
@@ -41,7 +42,6 @@ _CHECK_SAMPLE_COUNT: Final = 5
 # Decrypting and queuing this many requests blocks the loop for about 10 ms.
 _MAX_ADOPTIONS_PER_CALL: Final = 1024
 _MAX_INSPECTIONS_PER_CALL: Final = 512
-_PROGRESS_SAMPLE_SIZE: Final = 4
 
 
 @dataclass(slots=True, eq=False)
@@ -107,12 +107,14 @@ class Takeover:
         requests = self._ledger.requests
         for logged in () if self._is_stale else completed.entries:
             entry = logged.entry
-            if logged.is_valid and isinstance(entry, Accept):
+            # A waiting request is usually bound and certified in one round.
+            if isinstance(entry, Accept) and logged.position in requests.open_accepts:
                 self._add_accept(logged.position, entry)
             elif logged.is_valid and isinstance(entry, Settle):
-                self._record_progress(logged.position, entry, header.time_ms)
                 expiry_ms = self._ledger.tables.settled_commits[logged.position].expiry_ms
                 self._check_durations_ms.append(header.time_ms + SETTLE_WINDOW_MS - expiry_ms)
+        if self._accepts and completed.finished_keys and not self._is_stale:
+            self._record_progress(header)
         return [
             key
             for key in filter(scheduled.__contains__, completed.bound_keys)
@@ -169,8 +171,7 @@ class Takeover:
     def _load_accepts(self) -> None:
         self._accepts.clear()
         self._rotation.clear()
-        pending = self._ledger.requests.pending
-        for position in sorted({state.accept_position for state in pending.values()}):
+        for position in self._ledger.requests.open_accepts:
             entry = self._ledger.tables.entries[position].entry
             assert isinstance(entry, Accept)
             self._add_accept(position, entry)
@@ -189,19 +190,11 @@ class Takeover:
         )
         self._rotation.append(self._accepts[position])
 
-    def _record_progress(self, position: int, entry: Settle, time_ms: int) -> None:
-        """A sample of the batch suffices, so the work does not grow with its size.
-
-        The sample starts at the end, where a batch has its share of a backlog.
-        """
-        for key in entry.request_keys[:: -1 - len(entry.request_keys) // _PROGRESS_SAMPLE_SIZE]:
-            state = self._ledger.requests.get_state(key)
-            if (
-                isinstance(state, Outcome)
-                and state.settle_position == position
-                and (accept := self._accepts.get(state.accept_position))
-            ):
-                self._progress[accept.origin, accept.owner].add_sample(accept.position, time_ms)
+    def _record_progress(self, header: Header) -> None:
+        for run in self._ledger.outcomes.list_round_runs(header.round):
+            if run.settle_position and (accept := self._accepts.get(run.accept_position)):
+                progress = self._progress[accept.origin, accept.owner]
+                progress.add_sample(accept.position, header.time_ms)
 
     def _advance_owner(
         self,

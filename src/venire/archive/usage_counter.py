@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import Final, NamedTuple, TypeAlias, TypeVar
@@ -58,14 +58,26 @@ def count_bindings(ledger: Ledger, keyring: Keyring, logged: LoggedEntry) -> Ent
         return None
     # An itemized payload drops the text of each key that an earlier entry has bound.
     uncertain_mask = ledger.erasures.get_dropped_mask(position) if entry.items_hash else -1
+    sizes_bytes, unbound_mask = billing.text_sizes_bytes, 0
+    for index in _iterate_indices(uncertain_mask % 2 ** len(sizes_bytes)):
+        state = ledger.requests.get_state(entry.request_keys[index])
+        if state is None or (state.accept_position, state.accept_index) != (position, index):
+            unbound_mask |= 1 << index
     totals: Totals[bytes] = {}
-    for index, (tenant_id, size_bytes) in billing.items.items():
-        if uncertain_mask >> index & 1:
-            state = ledger.requests.get_state(entry.request_keys[index])
-            if state is None or (state.accept_position, state.accept_index) != (position, index):
-                continue
-        add_totals(totals, {tenant_id: (1, size_bytes)})
+    for tenant_id, tenant_mask in billing.tenant_masks.items():
+        mask = tenant_mask & ~unbound_mask
+        if mask.bit_count() == len(sizes_bytes):
+            totals[tenant_id] = len(sizes_bytes), sum(sizes_bytes)
+        elif mask:
+            size_bytes = sum(map(sizes_bytes.__getitem__, _iterate_indices(mask)))
+            totals[tenant_id] = mask.bit_count(), size_bytes
     return EntryUsage(entry.gateway, billing.month, totals)
+
+
+def _iterate_indices(mask: int) -> Iterator[int]:
+    while mask:
+        yield (index := mask.bit_length() - 1)
+        mask ^= 1 << index
 
 
 class UnpublishedUsage:

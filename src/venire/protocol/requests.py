@@ -56,12 +56,16 @@ def build_activation_tree(
     """
     if isinstance(activations, bytes):
         activations = split_activations(activations, len(keyed_salts))
-    return MerkleTree(
-        [
-            sha256(_ACTIVATION_TAG + keyed_salt + activation).digest()
-            for keyed_salt, activation in zip(keyed_salts, activations, strict=True)
-        ]
-    )
+    return MerkleTree(compute_activation_leaves(keyed_salts=keyed_salts, activations=activations))
+
+
+def compute_activation_leaves(
+    *, keyed_salts: Sequence[bytes], activations: Sequence[bytes]
+) -> list[bytes]:
+    return [
+        sha256(_ACTIVATION_TAG + keyed_salt + activation).digest()
+        for keyed_salt, activation in zip(keyed_salts, activations, strict=True)
+    ]
 
 
 def compute_certified_leaf(

@@ -26,7 +26,7 @@ from venire.protocol.payloads import (
 )
 from venire.protocol.requests import (
     TENANT_ID_SIZE_BYTES,
-    build_activation_tree,
+    compute_activation_leaves,
     compute_input_commitment,
     split_activations,
 )
@@ -73,7 +73,8 @@ class OpenedInputs(NamedTuple):
 
 class Billing(NamedTuple):
     month: str
-    items: dict[int, tuple[bytes, int]]  # By index: the tenant's ID and the size of the text.
+    tenant_masks: dict[bytes, int]  # As in `OpenedInputs`. They are disjoint.
+    text_sizes_bytes: list[int]
 
 
 class OpenedOutputs(NamedTuple):
@@ -196,16 +197,15 @@ class Keyring:
                 plaintext = self.decrypt_items(payload)[request_count]
             bitmaps = _TENANTS_DECODER.decode(plaintext)
             month, sizes_bytes = _BILLING_DECODER.decode(bitmaps.pop(_BILLING_KEY, b""))
-            items = {}
+            if len(sizes_bytes) != request_count:
+                raise ValueError(f"{len(sizes_bytes)} sizes differ from {request_count=}")
+            masks, remaining_mask = {}, 2**request_count - 1
             for tenant_id, bitmap in bitmaps.items():
                 if len(tenant_id) != TENANT_ID_SIZE_BYTES:
                     raise ValueError(f"a tenant ID has {len(tenant_id)} bytes")
-                mask = decode_mask(bitmap) % 2**request_count
-                while mask:
-                    index = mask.bit_length() - 1
-                    items[index] = tenant_id, sizes_bytes[index]
-                    mask ^= 1 << index
-        return Billing(month, items)
+                masks[tenant_id] = decode_mask(bitmap) & remaining_mask
+                remaining_mask ^= masks[tenant_id]
+        return Billing(month, masks, sizes_bytes)
 
     def open_outputs(self, payload: bytes, request_keys: Sequence[bytes]) -> OpenedOutputs:
         with _TRANSLATED_ERRORS:
@@ -265,10 +265,8 @@ _TRANSLATED_ERRORS: Final = _TranslatedErrors()
 def _compute_output_leaves(
     request_keys: Sequence[bytes], salts: Sequence[bytes], outputs: Sequence[bytes]
 ) -> list[bytes]:
-    return [
-        build_activation_tree(keyed_salts=[key + salt], activations=[output]).root
-        for key, salt, output in zip(request_keys, salts, outputs, strict=True)
-    ]
+    keyed_salts = [key + salt for key, salt in zip(request_keys, salts, strict=True)]
+    return compute_activation_leaves(keyed_salts=keyed_salts, activations=outputs)
 
 
 def _encrypt_each_item(cipher: AESGCM, preamble: bytes, items: Sequence[bytes]) -> bytes:

@@ -25,6 +25,7 @@ from venire.feed.interface import CallKey, RoundUpdate, Store
 from venire.gateway.admission.atomic_calls import AtomicCalls
 from venire.gateway.admission.binder import RequestBinder
 from venire.gateway.admission.detached_calls import DetachedCalls
+from venire.gateway.admission.expiries import ExpiryTimers
 from venire.gateway.admission.inputs import BULK_DEADLINE_MS, build_request, commit_input
 from venire.gateway.admission.own_answers import OwnAnswers
 from venire.gateway.admission.rate_limits import RateLimits
@@ -56,7 +57,7 @@ class _Admission(NamedTuple):
 
 class _UnappendedRequest(NamedTuple):
     reads: dict[CallKey, Read]
-    expiry_timer: asyncio.TimerHandle
+    expiry_ms: float
     atomic_keys: Sequence[bytes]  # Of the requests that its atomic call has admitted.
     outlives_call: bool
     is_reusable: bool
@@ -98,6 +99,7 @@ class RequestService:
         self._tenants: Sequence[Tenant] = ()
         self._cutoffs_ms: dict[bytes, int] = {}  # The `erased_before_ms` of each of them, by ID.
         self._atomic_calls = AtomicCalls()
+        self._expiries = ExpiryTimers(self._expire_request)
         self._detached_calls = DetachedCalls()
         self._tasks = BackgroundTasks()
 
@@ -307,13 +309,11 @@ class RequestService:
             is_bulk=_is_bulk(submit),
         )
         expiry_ms = submit.arrival_time_ms + UNBOUND_TIME_SHARE * submit.timeout_ms
-        timer = asyncio.get_running_loop().call_later(
-            max(expiry_ms - read_clock_ms(), 0) / 1000, self._expire_request, request
-        )
+        self._expiries.add_request(request, expiry_ms)
         # Nobody may know the IDs of an atomic call, so its texts end with it, whatever its size.
         outlives_call = submit.is_bulk and not atomic_keys
         self._unappended[request.key] = _UnappendedRequest(
-            {}, timer, atomic_keys, outlives_call, submit.is_reusable, read
+            {}, expiry_ms, atomic_keys, outlives_call, submit.is_reusable, read
         )
         self._binder.unbound[request.key] = request
         if outlives_call and read.is_waiting:
@@ -359,7 +359,7 @@ class RequestService:
         self._binder.unbound.pop(request_key, None)
         if (unappended := self._unappended.pop(request_key, None)) is None:
             return {}
-        unappended.expiry_timer.cancel()
+        self._expiries.remove_request(request_key, unappended.expiry_ms)
         for callback in self._append_callbacks.pop(request_key, ()):
             callback()
         return unappended.reads
