@@ -15,3 +15,12 @@ def test_pairings_run():
 def test_generated_history_is_fetched_and_erased(tmp_path):
     run_benchmark(f"commands.history {tmp_path}/cluster --answers 4000 --nodes 512 --log etcd")
     assert "after erasure" in run_benchmark(f"commands history {tmp_path}/cluster catch-up erase")
+
+
+def test_lookups_run(tmp_path):
+    run_benchmark(f"commands.history {tmp_path}/cluster --answers 400 --nodes 512")
+    assert "warm" in run_benchmark(f"lookups {tmp_path}/cluster --count 100")
+
+
+def test_gateway_cpu_runs():
+    assert "µs per answer" in run_benchmark("gateway_cpu --count 500")

@@ -150,5 +150,5 @@ def test_memory_detects_retained_replies(wrap_method):
 
 
 def test_unhandled_exception_is_reported(wrap_method):
-    wrap_method(AnswerReader, "read_input", lambda *arguments: 1 // 0)
+    wrap_method(AnswerReader, "build_answer", lambda *arguments: 1 // 0)
     assert_detected("exceptions", "ZeroDivisionError", duration_s=0.5)
